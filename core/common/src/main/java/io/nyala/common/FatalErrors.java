@@ -33,6 +33,17 @@ public final class FatalErrors {
         }
     }
 
+    /** Returns a body for a thread that nothing would replace, so that any failure which ends it is fatal. */
+    public static Runnable wrapEssential(Runnable body) {
+        return () -> {
+            try {
+                body.run();
+            } catch (RuntimeException | Error e) {
+                exitProcess("the thread " + Thread.currentThread().getName(), e);
+            }
+        };
+    }
+
     /** Halts without shutdown hooks, which would wait for the threads that have failed. */
     public static void exitProcess(String activity, Throwable cause) {
         try {

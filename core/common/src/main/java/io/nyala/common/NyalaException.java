@@ -21,7 +21,10 @@ public class NyalaException extends RuntimeException {
         this.sqlState = sqlState;
     }
 
-    /** Removes future wrappers from error, and reports anything other than a NyalaException as an internal error. */
+    /**
+     * Removes future wrappers from error, and reports anything other than a NyalaException as an internal error. A node
+     * exits on a LinkageError: the JVM never repeats a failed initialization of a class, so every later use would fail too.
+     */
     public static NyalaException from(Throwable error) {
         Throwable cause = error.getCause();
         return switch (error) {
@@ -32,7 +35,12 @@ public class NyalaException extends RuntimeException {
                 new NyalaException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
             case OutOfMemoryError _ ->
                 new NyalaException(SqlState.OUT_OF_MEMORY, "out of memory: " + error.getMessage(), error);
-            default -> new NyalaException(SqlState.INTERNAL_ERROR, "internal error: " + error, error);
+            default -> {
+                if (error instanceof LinkageError) {
+                    FatalErrors.exitProcess("the initialization of a class", error);
+                }
+                yield new NyalaException(SqlState.INTERNAL_ERROR, "internal error: " + error, error);
+            }
         };
     }
 

@@ -1,5 +1,6 @@
 package io.nyala.daemon;
 
+import io.nyala.common.FatalErrors;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.daemon.config.DaemonSetting;
@@ -14,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a Daemon as this process, until SIGTERM or SIGINT. */
 public final class DaemonMain {
-    /** The exit status of a worker that the operator has removed. The JVM exits with 3 when it is out of memory. */
+    /** The exit status of a worker that the operator has removed. FatalErrors.EXIT_STATUS is 3. */
     public static final int REMOVED_EXIT_STATUS = 4;
 
     private static final int MIN_CARRIER_COUNT = 3;
@@ -38,6 +39,7 @@ public final class DaemonMain {
         try {
             Settings settings = Settings.load(role, configFile, flags);
             configureLogging(settings.getValue(DaemonSetting.LOG_LEVEL));
+            FatalErrors.enableExit();
             settings.findValue(DaemonSetting.PARENT_PID).ifPresent(DaemonMain::haltAfterProcess);
             Daemon daemon = new Daemon(settings);
             Runtime.getRuntime().addShutdownHook(new Thread(daemon::close, "shutdown"));

@@ -18,6 +18,7 @@ import io.nyala.execution.LocalWriteRunner;
 import io.nyala.execution.memory.QuotaCharge;
 import io.nyala.execution.scan.FileTableAccess;
 import io.nyala.execution.spill.SpillConfig;
+import io.nyala.function.datetime.ZoneNames;
 import io.nyala.health.MembershipClient;
 import io.nyala.health.MembershipConfig;
 import io.nyala.health.MembershipView;
@@ -26,6 +27,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.worker.MetadataConfig;
 import io.nyala.metadata.worker.WorkerMetadataService;
+import io.nyala.parquet.write.PageCompression;
 import io.nyala.pgwire.PgServer;
 import io.nyala.pgwire.PgServerConfig;
 import io.nyala.rpc.RpcTransport;
@@ -75,6 +77,7 @@ final class WorkerNode implements Node {
         Settings settings = context.settings;
         RpcTransport transport = context.transport;
         Path dataDirectory = context.openDataDirectory();
+        loadResources();
         String rack = settings.findValue(DaemonSetting.RACK)
                 .orElse(transport.getLocalAddress().host());
         membership = context.startMembership(
@@ -239,6 +242,16 @@ final class WorkerNode implements Node {
         while (coordinator.getQueryRunner().getHostedAttemptCount() > 0
                 && System.nanoTime() - startNanos < timeout.toNanos()) {
             Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** Class initializers read these files, and a later lack of descriptors or of temporary space would fail them permanently. */
+    private static void loadResources() {
+        ZoneNames.parseZone("Europe/Berlin");
+        try {
+            PageCompression.loadLibraries();
+        } catch (IOException e) {
+            LOG.error("This worker cannot export Parquet files: {}", e.getMessage());
         }
     }
 

@@ -1,5 +1,7 @@
 package io.nyala.pgwire;
 
+import io.nyala.common.FatalErrors;
+import io.nyala.common.NyalaException;
 import io.nyala.coordinator.client.SessionProvider;
 import io.nyala.coordinator.security.Authenticator;
 import io.nyala.execution.memory.MemoryQuota;
@@ -58,7 +60,7 @@ public final class PgServer implements AutoCloseable {
             throw e;
         }
         PgServer server = new PgServer(serverSocket, config, authenticator, sessionProvider);
-        Thread.ofVirtual().name("pgwire-accept").start(server::acceptConnections);
+        Thread.ofVirtual().name("pgwire-accept").start(FatalErrors.wrapEssential(server::acceptConnections));
         return server;
     }
 
@@ -101,7 +103,12 @@ public final class PgServer implements AutoCloseable {
                         requestExecutor,
                         readAheadTimer,
                         new MessageMemory(messageQuota));
-                Thread.ofVirtual().name("pgwire-session").start(connection::serveClient);
+                // A session releases all that it holds however it ends, so its Errors are not fatal.
+                Thread.ofVirtual()
+                        .name("pgwire-session")
+                        .uncaughtExceptionHandler(
+                                (_, error) -> LOG.error("A session has failed", NyalaException.from(error)))
+                        .start(connection::serveClient);
             } catch (IOException e) {
                 if (!serverSocket.isClosed()) {
                     LOG.warn("Cannot accept a client connection: {}", e.toString());

@@ -1,5 +1,6 @@
 package io.nyala.pgwire;
 
+import io.nyala.common.FatalErrors;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,7 @@ final class SharedTimer {
 
     private void scheduleRun() {
         if (!tasks.isEmpty() && isScheduled.compareAndSet(false, true)) {
-            delayedExecutor.execute(this::runTasks);
+            delayedExecutor.execute(FatalErrors.wrapEssential(this::runTasks));
         }
     }
 

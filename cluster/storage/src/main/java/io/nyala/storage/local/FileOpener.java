@@ -24,6 +24,9 @@ public final class FileOpener {
     /** These threads only wait for the disk, so their number is its queue depth. */
     private static final Executor DISK_EXECUTOR = ThreadPools.createOnDemandPool("storage-read", 16);
 
+    /** Links the system calls when a node starts, since that takes a file descriptor and is never repeated. */
+    private static final boolean CAN_READ_NONBLOCKING = LinuxFiles.IS_AVAILABLE;
+
     private record CachedMetadata(ParquetFooter footer, BlockChecksums checksums) {
         int getRetainedBytes() {
             return (int) Math.min(
@@ -68,7 +71,7 @@ public final class FileOpener {
      */
     public CompletableFuture<OpenFile> openNonblocking(
             Path path, FileIdentity file, Function<IOException, NyalaException> failureHandler) {
-        if (!LinuxFiles.IS_AVAILABLE) {
+        if (!CAN_READ_NONBLOCKING) {
             return CompletableFuture.completedFuture(openFile(path, file, failureHandler));
         }
         CachedMetadata cached = cache.getIfPresent(file);

@@ -3,6 +3,7 @@ package io.nyala.parquet.read;
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.util.Native;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.parquet.ParquetFormatException;
@@ -62,13 +63,24 @@ final class PageDecompressor {
 
     private static int decompressZstd(Range source, Range target) {
         ZstdDecompressCtx context = ZSTD_CONTEXTS.poll();
-        context = context == null ? new ZstdDecompressCtx() : context;
+        context = context == null ? createZstdContext() : context;
         try {
             return context.decompressByteArray(
                     target.bytes, target.start, target.length, source.bytes, source.start, source.length);
         } finally {
             ZSTD_CONTEXTS.add(context);
         }
+    }
+
+    /** The library is unpacked into java.io.tmpdir. If that failed in its class's initializer, it would never be repeated. */
+    private static ZstdDecompressCtx createZstdContext() {
+        try {
+            Native.load();
+        } catch (LinkageError e) {
+            throw new NyalaException(
+                    SqlState.IO_ERROR, "cannot load the ZSTD library through java.io.tmpdir: " + e.getMessage(), e);
+        }
+        return new ZstdDecompressCtx();
     }
 
     private static int decompressLz4(Range source, Range target) {

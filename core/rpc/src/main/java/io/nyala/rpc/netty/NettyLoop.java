@@ -1,6 +1,8 @@
 package io.nyala.rpc.netty;
 
 import io.netty.channel.EventLoop;
+import io.nyala.common.FatalErrors;
+import io.nyala.common.RepeatedErrors;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.Registration;
 import java.time.Duration;
@@ -35,7 +37,7 @@ final class NettyLoop implements ControlLoop {
     @Override
     public void execute(Runnable task) {
         try {
-            eventLoop.execute(task);
+            eventLoop.execute(() -> runTask(task));
         } catch (RejectedExecutionException e) {
             LOG.debug("Dropped a task after shutdown", e);
         }
@@ -43,14 +45,15 @@ final class NettyLoop implements ControlLoop {
 
     @Override
     public Registration schedule(Duration delay, Runnable task) {
-        return startTimer(() -> eventLoop.schedule(() -> runTimer(task), delay.toNanos(), TimeUnit.NANOSECONDS));
+        return startTimer(() -> eventLoop.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS));
     }
 
     @Override
     public Registration scheduleRepeating(Duration interval, Runnable task) {
         long nanos = interval.toNanos();
-        return startTimer(
-                () -> eventLoop.scheduleWithFixedDelay(() -> runTimer(task), nanos, nanos, TimeUnit.NANOSECONDS));
+        RepeatedErrors errors = new RepeatedErrors("a timer of an event loop", this);
+        return startTimer(() -> eventLoop.scheduleWithFixedDelay(
+                () -> runRepeatedTask(task, errors), nanos, nanos, TimeUnit.NANOSECONDS));
     }
 
     private static Registration startTimer(Supplier<Future<?>> starter) {
@@ -63,11 +66,22 @@ final class NettyLoop implements ControlLoop {
         }
     }
 
-    /** A timer's future would hide the error, and end the repetition. */
-    private static void runTimer(Runnable task) {
+    /** Nothing repeats task, which may be the only one that completes a request or enforces its timeout. */
+    private static void runTask(Runnable task) {
         try {
             task.run();
         } catch (RuntimeException | Error e) {
+            FatalErrors.reportFailure("a task of an event loop", e);
+        }
+    }
+
+    /** A timer's future would hide the error, and end the repetition. */
+    private static void runRepeatedTask(Runnable task, RepeatedErrors errors) {
+        try {
+            task.run();
+            errors.recordSuccess();
+        } catch (RuntimeException | Error e) {
+            errors.recordFailure(e);
             LOG.error("A timer task failed", e);
         }
     }

@@ -11,6 +11,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.EventExecutor;
+import io.nyala.common.FatalErrors;
 import io.nyala.rpc.ClusterIdentity;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.ConnectionClosedException;
@@ -70,6 +72,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().daemon().name("tls-handshake").factory());
 
+    private volatile boolean isClosing;
     private volatile NodeIdentity identity;
     private volatile NodeAddress localAddress;
     private volatile @Nullable String disconnectReason;
@@ -87,6 +90,8 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
         controlLoop = new ConnectionLoop(controlGroup.next(), config.silenceTimeout());
         bulkHandshakeLimiter = new HandshakeLimiter(controlLoop.executor);
         dataGroup.forEach(loop -> dataLoops.add(new ConnectionLoop((EventLoop) loop, config.silenceTimeout())));
+        controlGroup.forEach(this::exitOnTermination);
+        dataGroup.forEach(this::exitOnTermination);
     }
 
     /** Starts to listen. The first incarnation is the wall-clock time in milliseconds. */
@@ -161,6 +166,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
     /** Closes the port and all connections, and waits for the event loops to end. */
     @Override
     public void close() {
+        isClosing = true;
         disconnect("node " + config.name() + " is stopping");
         var controlShutdown = controlGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS);
         dataGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
@@ -228,6 +234,16 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
     private static SslHandler configureTls(SslHandler handler) {
         handler.setHandshakeTimeoutMillis(0);
         return handler;
+    }
+
+    /** Netty ends a loop from which a Throwable escapes, and then drops its tasks and timers. */
+    private void exitOnTermination(EventExecutor loop) {
+        loop.terminationFuture().addListener(termination -> {
+            if (!isClosing) {
+                FatalErrors.exitProcess(
+                        "an event loop", new IllegalStateException("the loop has terminated", termination.cause()));
+            }
+        });
     }
 
     private void closeConnections(String reason) {

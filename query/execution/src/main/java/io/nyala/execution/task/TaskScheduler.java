@@ -1,6 +1,7 @@
 package io.nyala.execution.task;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.FatalErrors;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
@@ -127,7 +128,7 @@ public final class TaskScheduler implements AutoCloseable {
 
         @Override
         public void run() {
-            runTasks(this);
+            FatalErrors.wrapEssential(() -> runTasks(this)).run();
         }
     }
 

@@ -91,6 +91,10 @@ record JvmSizing(int processorCount, long memoryBytes) {
                 "-XX:ReservedCodeCacheSize=" + (heapBytes < 1024 * MIB ? 96 : 240) + "m",
                 "-XX:TieredStopAtLevel=" + compilerLevel,
                 "-Djdk.virtualThreadScheduler.maxPoolSize=" + (nodeProcessorCount + SPARE_CARRIER_COUNT)));
+        if (role != NodeRole.WORKER) {
+            // A worker instead fails the statement that has run out of memory.
+            options.add("-XX:+ExitOnOutOfMemoryError");
+        }
         if (usesG1) {
             options.addAll(createG1Options(heapBytes));
         } else {
