@@ -50,9 +50,11 @@ public final class Analyzer {
     /** Like analyzeQuery, and records the meaning of the names and literals of query. */
     public AnalyzedView analyzeView(Query query) {
         Map<ViewBindings.TypedText, Object> literalValues = new LinkedHashMap<>();
-        AnalyzedQuery analyzed = runAnalysis(
-                LiteralBinder.createRecording(context.evaluationContext(), literalValues),
-                scope -> QueryAnalyzer.analyzeQuery(scope, query));
+        AnalyzedQuery analyzed =
+                runAnalysis(LiteralBinder.createRecording(context.evaluationContext(), literalValues), scope -> {
+                    scope.state().skipChecksOfViewOwners();
+                    return QueryAnalyzer.analyzeQuery(scope, query);
+                });
         if (analyzed.tableIds().stream().anyMatch(ScanTableIds::isHistorical)) {
             throw AsOfBinder.createUnsupportedError("in a view");
         }

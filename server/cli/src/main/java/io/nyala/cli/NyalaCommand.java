@@ -9,11 +9,17 @@ import io.nyala.cli.load.LoadCommand;
 import io.nyala.cli.sql.SqlCommand;
 import io.nyala.common.NyalaException;
 import io.nyala.daemon.config.NodeRole;
+import java.io.BufferedWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -46,7 +52,15 @@ public final class NyalaCommand {
                     + System.getProperty("native.encoding"));
             System.exit(CommandLine.ExitCode.USAGE);
         }
-        System.exit(createCommandLine().execute(arguments));
+        CommandLine commandLine = createCommandLine();
+        // Otherwise picocli creates this writer later, and then gives it to every subcommand.
+        commandLine.setOut(commandLine.getOut());
+        // System.out hides write errors, and replaces the characters that its encoding lacks.
+        Writer rowOutput = new OutputStreamWriter(
+                new FileOutputStream(FileDescriptor.out), System.out.charset().newEncoder());
+        Objects.requireNonNull(commandLine.getSubcommands().get("sql"))
+                .setOut(new PrintWriter(new BufferedWriter(rowOutput), true));
+        System.exit(commandLine.execute(arguments));
     }
 
     public static CommandLine createCommandLine() {

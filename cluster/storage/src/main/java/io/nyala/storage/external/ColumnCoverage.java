@@ -29,7 +29,9 @@ public record ColumnCoverage(List<String> excludedNames, Consumer<String> warnin
 
     /** @param optionValue names separated by commas, or null without the option */
     public static ColumnCoverage parseOption(@Nullable String optionValue, Consumer<String> warningSink) {
-        return new ColumnCoverage(optionValue == null ? List.of() : List.of(optionValue.split(",", -1)), warningSink);
+        return new ColumnCoverage(
+                optionValue == null || optionValue.isEmpty() ? List.of() : List.of(optionValue.split(",", -1)),
+                warningSink);
     }
 
     /** Whether excludedNames lists name itself. */

@@ -2,17 +2,15 @@ package io.nyala.storage.external;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.parquet.ChannelInput;
+import io.nyala.parquet.ParquetInput;
 import io.nyala.storage.external.PartitionPath.Assignment;
+import io.nyala.storage.local.UploadFiles;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +27,6 @@ public final class UploadStream {
 
     /** "NYF" and the format version. */
     private static final int FILE_MARKER = 0x4E594602;
-
-    private static final long SPOOL_STEP_BYTES = 16 << 20;
-    private static final long RESERVED_BYTES = 256 << 20;
 
     public record Entry(String path, long sizeBytes, List<Assignment> assignments) {}
 
@@ -78,28 +73,15 @@ public final class UploadStream {
     }
 
     /** Copies the bytes of entry to a new file at path, which is deleted when the result is closed. */
-    public static ChannelInput spoolFile(InputStream source, Entry entry, Path path) throws IOException {
-        FileChannel channel = FileChannel.open(
-                path,
-                StandardOpenOption.CREATE_NEW,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
-        try {
-            for (long position = 0, count = 1; position < entry.sizeBytes && count > 0; position += count) {
-                if (path.resolveSibling(".").toFile().getUsableSpace() < RESERVED_BYTES) {
-                    throw new NyalaException(SqlState.DISK_FULL, "the disk of the receiving worker is full");
-                }
-                long stepBytes = Math.min(SPOOL_STEP_BYTES, entry.sizeBytes - position);
-                count = channel.transferFrom(Channels.newChannel(source), position, stepBytes);
-            }
-            if (entry.sizeBytes != UNTIL_END && channel.size() != entry.sizeBytes) {
-                throw new EOFException("the COPY data ends inside the file");
-            }
-            return new ChannelInput(channel);
-        } catch (IOException | RuntimeException e) {
-            channel.close();
-            throw e;
+    public static ParquetInput spoolFile(InputStream source, Entry entry, Path path) throws IOException {
+        if (entry.sizeBytes < 0) {
+            throw new NyalaException(SqlState.BAD_COPY_FILE_FORMAT, "its size " + entry.sizeBytes + " is negative");
         }
+        ParquetInput file = UploadFiles.spoolFile(source, entry.sizeBytes, path);
+        if (entry.sizeBytes != UNTIL_END && file.getSizeBytes() != entry.sizeBytes) {
+            file.close();
+            throw new EOFException("the COPY data ends inside the file");
+        }
+        return file;
     }
 }

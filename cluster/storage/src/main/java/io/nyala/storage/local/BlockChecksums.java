@@ -1,7 +1,9 @@
 package io.nyala.storage.local;
 
 import io.nyala.parquet.ChannelInput;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
@@ -35,6 +37,29 @@ public record BlockChecksums(long sizeBytes, int fileChecksum, int[] blockChecks
             computeBlockChecksums(buffer, position, length, getBlockBytes(sizeBytes), blockChecksums);
         }
         return new BlockChecksums(sizeBytes, (int) fileChecksum.getValue(), blockChecksums);
+    }
+
+    @FunctionalInterface
+    interface ContentSink {
+        void writeBytes(long position, ByteBuffer bytes) throws IOException;
+    }
+
+    /** Reads source up to its end or maxBytes, and passes the bytes on to sink. */
+    static BlockChecksums computeChecksums(InputStream source, long maxBytes, ContentSink sink) throws IOException {
+        IntArrayList blockChecksums = new IntArrayList();
+        byte[] buffer = new byte[(int) Math.min(maxBytes, READ_BYTES)];
+        CRC32C fileChecksum = new CRC32C();
+        long position = 0;
+        for (int length = READ_BYTES; length == READ_BYTES; position += length) {
+            length = source.readNBytes(buffer, 0, (int) Math.min(buffer.length, maxBytes - position));
+            fileChecksum.update(buffer, 0, length);
+            blockChecksums.size(getBlockCount(position + length));
+            // READ_BYTES exceeds MAX_SMALL_FILE_BYTES, so the first read decides the size of the blocks.
+            computeBlockChecksums(
+                    buffer, position, length, getBlockBytes(position + length), blockChecksums.elements());
+            sink.writeBytes(position, ByteBuffer.wrap(buffer, 0, length));
+        }
+        return new BlockChecksums(position, (int) fileChecksum.getValue(), blockChecksums.toIntArray());
     }
 
     static BlockChecksums computeChecksums(byte[] content) {

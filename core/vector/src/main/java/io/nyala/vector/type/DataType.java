@@ -203,19 +203,29 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
 
     @Override
     public String toString() {
+        if (kind == TypeKind.ARRAY && !isNested()) {
+            return getElementType() + "[]";
+        }
+        return children.isEmpty() && precision == 0 ? kind.getSqlName() : formatDeclaration();
+    }
+
+    /** Returns the SQL that declares exactly this type. Without a length, character would mean character(1). */
+    public String formatDeclaration() {
         if (kind == TypeKind.ARRAY) {
             return getElementType().kind == TypeKind.ARRAY
-                    ? "array(" + getElementType() + ")"
-                    : getElementType() + "[]";
+                    ? "array(" + getElementType().formatDeclaration() + ")"
+                    : getElementType().formatDeclaration() + "[]";
         } else if (kind == TypeKind.MAP) {
-            return "map(" + getKeyType() + ", " + getValueType() + ")";
+            return "map(" + getKeyType().formatDeclaration() + ", "
+                    + getValueType().formatDeclaration() + ")";
         } else if (kind == TypeKind.STRUCT) {
             return IntStream.range(0, children.size())
-                    .mapToObj(index -> Names.quoteFieldName(fieldNames.get(index)) + " " + children.get(index))
+                    .mapToObj(index -> Names.quoteFieldName(fieldNames.get(index)) + " "
+                            + children.get(index).formatDeclaration())
                     .collect(Collectors.joining(", ", "struct(", ")"));
         }
         if (precision == 0) {
-            return kind.getSqlName();
+            return kind == TypeKind.CHAR ? kind.getCatalogName() : kind.getSqlName();
         }
         return kind.getSqlName() + "(" + precision + (kind == TypeKind.NUMERIC ? "," + scale : "") + ")";
     }

@@ -162,7 +162,8 @@ public final class RelationResolver {
     }
 
     private boolean canUseSchema(Schema schema) {
-        return !scope.state().checksPrivileges() || snapshot.hasPrivilege(roleId, schema.id(), Privilege.USAGE);
+        return !scope.state().checksPrivileges(view != null)
+                || snapshot.hasPrivilege(roleId, schema.id(), Privilege.USAGE);
     }
 
     private @Nullable String suggestRelation(String name, List<String> schemaNames) {
@@ -197,7 +198,7 @@ public final class RelationResolver {
 
     /** @param bound null unless the name is in the text of a view */
     private FromItem planRelation(Relation relation, String schemaName, @Nullable BoundRelation bound) {
-        if (scope.state().checksPrivileges()) {
+        if (scope.state().checksPrivileges(view != null)) {
             checkReadable(relation);
         }
         if (view == null) {
@@ -244,7 +245,7 @@ public final class RelationResolver {
 
     /** Whether the user, or the owner of an enclosing view, could not read the relations of nestedView directly. */
     private boolean needsBarrier(ViewMetadata nestedView) {
-        if (!scope.state().checksPrivileges()) {
+        if (!scope.state().checksPrivileges(view != null)) {
             return false;
         }
         List<Integer> readerIds = new ArrayList<>(List.of(getUserId()));

@@ -34,6 +34,7 @@ public final class StatementState {
     private final LiteralBinder literalBinder;
     private final SubqueryAnalyzer subqueryAnalyzer;
     private boolean checksPrivileges = true;
+    private boolean checksViewOwners = true;
     private @Nullable SourceMap sourceMap;
     private boolean needsRowMarkers;
     private int relationCount;
@@ -77,8 +78,14 @@ public final class StatementState {
         return subqueryAnalyzer;
     }
 
-    public boolean checksPrivileges() {
-        return checksPrivileges;
+    /** @param isInsideView whether the privileges in question are those of a view's owner */
+    public boolean checksPrivileges(boolean isInsideView) {
+        return checksPrivileges && (checksViewOwners || !isInsideView);
+    }
+
+    /** For a query that is only stored as a view. A dump defines all views before it grants their owners any privilege. */
+    public void skipChecksOfViewOwners() {
+        checksViewOwners = false;
     }
 
     @Nullable

@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
+import io.nyala.function.text.IntervalParser;
 import io.nyala.function.text.NestedText;
 import io.nyala.function.text.NumberText;
 import io.nyala.function.text.TextFormat;
@@ -92,7 +93,7 @@ public final class ExactText {
             case DATE -> isExactTimestamp(text, (Long) value * Interval.MICROS_PER_DAY);
             case TIMESTAMP, TIMESTAMPTZ -> isExactTimestamp(text, (Long) value);
             case TIME -> TIME_ONLY.matcher(text).matches() && hasExactSeconds(text);
-            case INTERVAL -> !SUBMICROSECOND_DIGITS.matcher(text).find();
+            case INTERVAL -> IntervalParser.isExact(text);
             case OID -> !text.contains("-");
             case ARRAY -> {
                 for (Object element :

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.copy;
 
-import com.google.protobuf.ByteString;
 import io.nyala.common.Futures;
 import io.nyala.execution.memory.QuotaCharge;
 import io.nyala.parquet.ParquetInput;
@@ -57,14 +56,16 @@ final class WideFileReader implements AutoCloseable {
     record Source(
             FileColumn.Supported column, Supplier<ColumnReader> readerFactory, UnaryOperator<Vector> conversion) {}
 
+    private record Extent(long position, int length, int checksum) {}
+
     private final ParquetInput input;
     private final Iterator<RowGroup> rowGroups;
     private final List<Source> sources;
     private final long limitBytes;
     private final QuotaCharge charge;
     private final SpoolFile file;
-    /** For each column, where its next vector starts. A vector is stored as its length and its encoding. */
-    private final long[] positions;
+    /** For each column, its unread vectors in file. */
+    private final List<Queue<Extent>> extents = new ArrayList<>();
 
     private List<ColumnReader> readers = List.of();
     private final Queue<Batch> decodedBatches = new ArrayDeque<>();
@@ -85,7 +86,6 @@ final class WideFileReader implements AutoCloseable {
         limitBytes = resources.decoderBytes();
         charge = new QuotaCharge(resources.decoderQuota());
         file = resources.spools().createFile();
-        positions = new long[sources.size()];
     }
 
     /** Returns null after the last batch. */
@@ -129,9 +129,10 @@ final class WideFileReader implements AutoCloseable {
         charge.setBytes(PAGES_PER_COLUMN * PAGE_BYTES + STEP_BYTES);
         batchRowCount = BatchFileReader.computeBatchRowCount(rowGroup, createReaders());
         long position = 0;
-        for (int index = 0; index < positions.length; index++) {
-            positions[index] = position;
-            position = spoolColumn(sources.get(index).readerFactory().get(), rowGroup, position);
+        extents.clear();
+        for (Source source : sources) {
+            extents.add(new ArrayDeque<>());
+            position = spoolColumn(source.readerFactory().get(), rowGroup, position);
         }
         spooledBatchCount = Math.ceilDiv(rowGroup.rowCount(), batchRowCount);
     }
@@ -193,7 +194,7 @@ final class WideFileReader implements AutoCloseable {
         return sources.stream().map(source -> source.readerFactory().get()).toList();
     }
 
-    /** Returns the position after the column. */
+    /** Fills the last queue of extents, and returns the position after the column. */
     private long spoolColumn(ColumnReader reader, RowGroup rowGroup, long startPosition) {
         reader.openRowGroup(input, rowGroup, true);
         ByteArrayOutputStream buffer = new ByteArrayOutputStream();
@@ -202,10 +203,14 @@ final class WideFileReader implements AutoCloseable {
             int rowCount = Math.min(batchRowCount, rowGroup.rowCount() - firstRow);
             Vector values = reader.readRows(firstRow, RowRanges.getSequence(rowCount), rowCount)
                     .toFlat();
-            ByteString encoded = BatchCodec.encodeBatch(new Batch(new Vector[] {values}, rowCount));
-            buffer.writeBytes(
-                    ByteBuffer.allocate(Integer.BYTES).putInt(encoded.size()).array());
-            buffer.writeBytes(encoded.toByteArray());
+            byte[] encoded = BatchCodec.encodeBatch(new Batch(new Vector[] {values}, rowCount))
+                    .toByteArray();
+            extents.getLast()
+                    .add(new Extent(
+                            position + buffer.size(),
+                            encoded.length,
+                            SpoolFile.computeChecksum(encoded, encoded.length)));
+            buffer.writeBytes(encoded);
             firstRow += rowCount;
             if (buffer.size() >= WRITE_BUFFER_BYTES || firstRow == rowGroup.rowCount()) {
                 file.writeBytes(position, buffer.toByteArray(), 0, buffer.size());
@@ -218,10 +223,9 @@ final class WideFileReader implements AutoCloseable {
 
     private Batch readSpooledBatch() {
         spooledBatchCount--;
-        Vector[] vectors = new Vector[positions.length];
+        Vector[] vectors = new Vector[sources.size()];
         for (int index = 0; index < vectors.length; index++) {
-            ByteBuffer encoded =
-                    readBytes(index, readBytes(index, Integer.BYTES).getInt());
+            ByteBuffer encoded = readExtent(extents.get(index).remove());
             vectors[index] = sources.get(index)
                     .conversion()
                     .apply(BatchCodec.decodeBatch(encoded).getColumn(0));
@@ -229,10 +233,9 @@ final class WideFileReader implements AutoCloseable {
         return new Batch(vectors, vectors[0].size());
     }
 
-    private ByteBuffer readBytes(int columnIndex, int length) {
-        byte[] bytes = new byte[length];
-        file.readBytes(positions[columnIndex], bytes, 0, length);
-        positions[columnIndex] += length;
+    private ByteBuffer readExtent(Extent extent) {
+        byte[] bytes = new byte[extent.length];
+        file.readBytes(extent.position, bytes, bytes.length, extent.checksum);
         return ByteBuffer.wrap(bytes);
     }
 }

@@ -136,10 +136,37 @@ public final class TableInference {
                 columnNames.add(name);
                 if (!column.isAlwaysNull()) {
                     parquetTypes.merge(
-                            name, column.getType(DataType.UNKNOWN), (left, right) -> findCommonType(name, left, right));
+                            name,
+                            removeListedFields(name, column.getType(DataType.UNKNOWN)),
+                            (left, right) -> findCommonType(name, left, right));
                 }
             }
         }
+    }
+
+    /** @param path the dotted path of a value of type, as in ColumnCoverage */
+    private DataType removeListedFields(String path, DataType type) {
+        if (type.kind() == TypeKind.ARRAY) {
+            return DataType.ofArray(removeListedFields(path, type.getElementType()));
+        } else if (type.kind() == TypeKind.MAP) {
+            return DataType.ofMap(type.getKeyType(), removeListedFields(path + ".value", type.getValueType()));
+        } else if (type.kind() != TypeKind.STRUCT) {
+            return type;
+        }
+        List<String> names = type.fieldNames().stream()
+                .filter(name -> !coverage.isListed(path + "." + name))
+                .toList();
+        if (names.isEmpty()) {
+            throw new NyalaException(SqlState.INVALID_TABLE_DEFINITION, "every field of \"" + path + "\" is excluded")
+                    .withHint("Exclude \"" + path + "\" itself.");
+        }
+        return DataType.ofStruct(
+                names,
+                names.stream()
+                        .map(name -> removeListedFields(
+                                path + "." + name,
+                                type.getChildType(type.fieldNames().indexOf(name))))
+                        .toList());
     }
 
     private TextTypeInference getTextType(String name) {

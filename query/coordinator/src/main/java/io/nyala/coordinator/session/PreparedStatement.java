@@ -4,6 +4,7 @@ import io.nyala.analyzer.context.Parameters;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.StaleStatementException;
 import io.nyala.coordinator.client.StatementDescription;
+import io.nyala.coordinator.format.PgTypes;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
 import io.nyala.parser.SqlParser;
@@ -14,7 +15,6 @@ import java.lang.ref.SoftReference;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -152,9 +152,11 @@ public final class PreparedStatement {
                 .toList();
     }
 
-    private static List<Map.Entry<String, Integer>> getSignature(List<ResultColumn> columns) {
+    /** Drivers decode by the type modifier too: pgjdbc rounds a numeric to the scale that it was told. */
+    private static List<List<Object>> getSignature(List<ResultColumn> columns) {
         return columns.stream()
-                .map(column -> Map.entry(column.name(), column.type().getOid()))
+                .map(column ->
+                        List.<Object>of(column.name(), column.type().getOid(), PgTypes.getModifier(column.type())))
                 .toList();
     }
 }

@@ -38,6 +38,8 @@ public final class IntervalParser {
     private BigInteger days = BigInteger.ZERO;
     private BigInteger micros = BigInteger.ZERO;
 
+    private boolean isRounded;
+
     private IntervalParser(String text) {
         this.text = text;
     }
@@ -45,12 +47,7 @@ public final class IntervalParser {
     /** @param fieldRange the fields of the type, such as [day, hour], or none. The result is not truncated to them */
     public static Interval parseInterval(String text, List<String> fieldRange) {
         IntervalParser parser = new IntervalParser(text);
-        boolean isNegated = false;
-        if (text.startsWith("P")) {
-            parser.readIsoFields();
-        } else {
-            isNegated = parser.readFields(fieldRange);
-        }
+        boolean isNegated = parser.readText(fieldRange);
         parser.checkSyntax(!parser.usedUnits.isEmpty());
         parser.checkRange(parser.micros.bitLength() < Long.SIZE
                 && parser.days.bitLength() < Integer.SIZE
@@ -58,6 +55,29 @@ public final class IntervalParser {
         Interval interval =
                 Intervals.createInterval(parser.months.longValue(), parser.days.longValue(), parser.micros.longValue());
         return isNegated ? Intervals.negateInterval(interval) : interval;
+    }
+
+    /** Whether parseInterval needs to round text neither to whole months nor to whole microseconds. */
+    public static boolean isExact(String text) {
+        IntervalParser parser = new IntervalParser(text);
+        parser.readText(List.of());
+        return !parser.isRounded;
+    }
+
+    /** Returns whether the result has to be negated. */
+    private boolean readText(List<String> fieldRange) {
+        if (text.startsWith("P")) {
+            readIsoFields();
+            return false;
+        }
+        return readFields(fieldRange);
+    }
+
+    private void recordRounding(BigDecimal quantity, long stepsPerUnit) {
+        isRounded |= quantity.multiply(BigDecimal.valueOf(stepsPerUnit))
+                        .remainder(BigDecimal.ONE)
+                        .signum()
+                != 0;
     }
 
     /**
@@ -126,6 +146,7 @@ public final class IntervalParser {
         checkRange(Double.parseDouble(minutes) < 60 && seconds.doubleValue() < 61);
 
         String sign = field.group("sign");
+        recordRounding(seconds, MICROS_PER_SECOND);
         double fractionMicros = Math.rint(seconds.remainder(BigDecimal.ONE).doubleValue() * MICROS_PER_SECOND);
         addQuantity(sign + (hasHours ? field.group("first") : "0"), DateField.HOUR);
         addQuantity(sign + minutes, DateField.MINUTE);
@@ -151,19 +172,24 @@ public final class IntervalParser {
             case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR -> {
                 micros = micros.add(count.multiply(BigInteger.valueOf(unit.getMicros())));
                 addMicros(fraction * unit.getMicros());
+                recordRounding(quantity, unit.getMicros());
             }
             case DAY, WEEK -> {
                 int unitDays = unit == DateField.WEEK ? 7 : 1;
                 days = days.add(count.multiply(BigInteger.valueOf(unitDays)));
                 addDays(fraction * unitDays);
+                recordRounding(quantity, unitDays * MICROS_PER_DAY);
             }
             case MONTH -> {
                 months = months.add(count);
                 addDays(fraction * 30);
+                recordRounding(quantity, 30 * MICROS_PER_DAY);
             }
-            default ->
+            default -> {
+                recordRounding(quantity, unit.getMonths());
                 months = months.add(count.multiply(BigInteger.valueOf(unit.getMonths())))
                         .add(BigInteger.valueOf((long) Math.rint(fraction * (unit.getMonths() / 12.0) * 12)));
+            }
         }
     }
 

@@ -115,14 +115,23 @@ public final class JsonText {
 
     /** Converts a boxed SQL value, as to_json does. */
     public static String formatValue(DataType type, @Nullable Object value, EvaluationContext context) {
-        if (value == null || value instanceof Boolean || type.kind().isJson()) {
+        return formatValue(type, value, "null", context);
+    }
+
+    /** @param jsonNull the text of a json or jsonb value that is the JSON null */
+    static String formatValue(DataType type, @Nullable Object value, String jsonNull, EvaluationContext context) {
+        if (value instanceof String json
+                && type.kind().isJson()
+                && getTypeName(json).equals("null")) {
+            return json.replace("null", jsonNull);
+        } else if (value == null || value instanceof Boolean || type.kind().isJson()) {
             return String.valueOf(value);
         }
         if (value instanceof List<?> elements) {
             StringJoiner joiner =
                     type.kind() == TypeKind.ARRAY ? new StringJoiner(",", "[", "]") : new StringJoiner(",", "{", "}");
             for (int index = 0; index < elements.size(); index++) {
-                joiner.add(formatMember(type, index, elements.get(index), context));
+                joiner.add(formatMember(type, index, elements.get(index), jsonNull, context));
                 ValueLimits.checkTextLength(joiner.length());
             }
             return joiner.toString();
@@ -139,12 +148,12 @@ public final class JsonText {
 
     /** Converts the element, entry or field at index of a value of containerType. */
     private static String formatMember(
-            DataType containerType, int index, @Nullable Object member, EvaluationContext context) {
+            DataType containerType, int index, @Nullable Object member, String jsonNull, EvaluationContext context) {
         if (containerType.kind() == TypeKind.MAP && member instanceof List<?> entry) {
             return formatKey(containerType.getKeyType(), entry.getFirst(), context) + ":"
-                    + formatValue(containerType.getValueType(), entry.getLast(), context);
+                    + formatValue(containerType.getValueType(), entry.getLast(), jsonNull, context);
         }
-        String json = formatValue(containerType.getChildType(index), member, context);
+        String json = formatValue(containerType.getChildType(index), member, jsonNull, context);
         return containerType.kind() == TypeKind.ARRAY
                 ? json
                 : quoteString(containerType.getFieldName(index)) + ":" + json;

@@ -18,6 +18,9 @@ import tools.jackson.core.JsonToken;
 
 /** Parses JSON as a boxed struct, map or array. A struct field that an object lacks is NULL. */
 public final class NestedText {
+    /** A json or jsonb member that is the JSON null, where a plain null is SQL NULL. To a JSON reader both are null. */
+    static final String JSON_NULL = "null\t";
+
     private final String json;
     private final JsonParser parser;
     private final BiFunction<DataType, String, Object> scalarParser;
@@ -44,7 +47,10 @@ public final class NestedText {
     /** Reads the value that starts at the current token. */
     private @Nullable Object readValue(DataType type) {
         if (parser.currentToken() == JsonToken.VALUE_NULL) {
-            return null;
+            boolean isJsonNull = type.kind().isJson()
+                    && json.startsWith(
+                            JSON_NULL, (int) parser.currentTokenLocation().getCharOffset());
+            return isJsonNull ? scalarParser.apply(type, "null") : null;
         } else if (!type.children().isEmpty()) {
             return readContainer(type);
         } else if (type.kind().isJson()) {

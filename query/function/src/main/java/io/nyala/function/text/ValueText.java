@@ -68,7 +68,7 @@ public final class ValueText {
             case BigDecimal number -> number.toPlainString();
             case Interval interval -> formatInterval(interval);
             case ByteString bytes -> "\\x" + HexFormat.of().formatHex(bytes.toByteArray());
-            case List<?> _ when type.isNested() -> JsonText.formatValue(type, value, context);
+            case List<?> _ when type.isNested() -> JsonText.formatValue(type, value, NestedText.JSON_NULL, context);
             case List<?> elements -> CompositeText.formatElements(type, elements, context);
             case Long oid
             when TypeCategory.isObjectName(type.kind()) ->

@@ -2,9 +2,12 @@ package io.nyala.runtime.spool;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -27,6 +30,9 @@ public final class InputSpool implements AutoCloseable {
     private final List<Waiter> waiters = new ArrayList<>();
     /** The whole input if it is shorter than a chunk, in which case no file is created. */
     private byte @Nullable [] shortInput;
+
+    /** By the position of a chunk in the file. */
+    private final Long2IntMap checksumsBySlot = new Long2IntOpenHashMap();
 
     private long receivedBytes;
     private long consumedBytes;
@@ -61,6 +67,7 @@ public final class InputSpool implements AutoCloseable {
     /** Returns the input from its start. It throws the client's errors as NyalaException. */
     public InputStream openStream() {
         return new InputStream() {
+            private ByteBuffer chunk = ByteBuffer.allocate(0);
             private long position;
 
             @Override
@@ -71,9 +78,18 @@ public final class InputSpool implements AutoCloseable {
 
             @Override
             public int read(byte[] buffer, int offset, int length) throws IOException {
-                int byteCount = length == 0 ? 0 : readBytes(position, buffer, offset, length);
-                position += Math.max(0, byteCount);
-                return byteCount;
+                if (length == 0) {
+                    return 0;
+                }
+                waitUntil(() -> isEnded || receivedBytes > position);
+                if (!chunk.hasRemaining()) {
+                    chunk = readChunk(position, chunk);
+                }
+                int byteCount = Math.min(length, chunk.remaining());
+                chunk.get(buffer, offset, byteCount);
+                position += byteCount;
+                changeState(() -> consumedBytes = position);
+                return byteCount == 0 ? -1 : byteCount;
             }
         };
     }
@@ -86,22 +102,22 @@ public final class InputSpool implements AutoCloseable {
         }
     }
 
-    private int readBytes(long position, byte[] buffer, int offset, int length) throws IOException {
-        int byteCount;
+    /** Returns the verified chunk that starts at position, in reusedBuffer if it fits. It is empty at the end of the input. */
+    private ByteBuffer readChunk(long position, ByteBuffer reusedBuffer) {
+        int length;
+        int checksum;
         synchronized (this) {
-            waitUntil(() -> isEnded || receivedBytes > position);
-            byteCount = (int)
-                    Math.min(length, Math.min(receivedBytes - position, capacityBytes - position % capacityBytes));
-            if (byteCount == 0) {
-                return -1;
+            length = (int) Math.min(CHUNK_BYTES, receivedBytes - position);
+            if (length == 0) {
+                return reusedBuffer;
             } else if (shortInput != null) {
-                System.arraycopy(shortInput, (int) position, buffer, offset, byteCount);
-                return byteCount;
+                return ByteBuffer.wrap(shortInput, 0, length);
             }
+            checksum = checksumsBySlot.get(position % capacityBytes);
         }
-        file.readBytes(position % capacityBytes, buffer, offset, byteCount);
-        changeState(() -> consumedBytes = position + byteCount);
-        return byteCount;
+        byte[] bytes = reusedBuffer.capacity() < length ? new byte[length] : reusedBuffer.array();
+        file.readBytes(position % capacityBytes, bytes, length, checksum);
+        return ByteBuffer.wrap(bytes, 0, length);
     }
 
     /** Every chunk but the last is full, so none wraps around the end of the ring. */
@@ -120,7 +136,12 @@ public final class InputSpool implements AutoCloseable {
                     waitUntil(() -> endPosition - consumedBytes <= capacityBytes);
                     file.writeBytes(position % capacityBytes, chunk, 0, length);
                 }
+                long slot = position % capacityBytes;
+                int checksum = SpoolFile.computeChecksum(chunk, length);
                 changeState(() -> {
+                    if (length > 0) {
+                        checksumsBySlot.put(slot, checksum);
+                    }
                     shortInput = isShortInput ? chunk : null;
                     receivedBytes = endPosition;
                     isEnded = length < CHUNK_BYTES;

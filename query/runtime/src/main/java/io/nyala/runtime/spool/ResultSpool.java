@@ -29,8 +29,9 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
     private static final long MAX_UNWRITTEN_BYTES = 1 << 20;
     private static final CompletableFuture<Void> WRITABLE = CompletableFuture.completedFuture(null);
 
-    /** @param unwrittenBytes null once they are in the file */
-    private record Extent(long offset, int length, @Nullable ByteString unwrittenBytes) {}
+    /** @param unwrittenBytes null once they are in the file, from when on checksum is valid */
+    private record Extent(
+            long offset, int length, int checksum, @Nullable ByteString unwrittenBytes) {}
 
     private final SpoolDirectory directory;
     private final Executor writeExecutor;
@@ -84,7 +85,7 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
             return BatchCodec.decodeBatch(extent.unwrittenBytes());
         }
         byte[] bytes = new byte[extent.length()];
-        file.readBytes(extent.offset(), bytes, 0, bytes.length);
+        file.readBytes(extent.offset(), bytes, bytes.length, extent.checksum());
         return BatchCodec.decodeBatch(ByteBuffer.wrap(bytes));
     }
 
@@ -159,7 +160,7 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
                     .withHint("Add a LIMIT, or store the result with CREATE TABLE AS.");
         }
         file.reserveLength(fileBytes + bytes.size());
-        extents.add(new Extent(fileBytes, bytes.size(), bytes));
+        extents.add(new Extent(fileBytes, bytes.size(), 0, bytes));
         fileBytes += bytes.size();
         rowCount += batchRowCount;
         if (writableFuture.state() == Future.State.SUCCESS && getUnwrittenBytes() > MAX_UNWRITTEN_BYTES) {
@@ -180,12 +181,11 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
             extent = extents.get(writtenExtentCount);
         }
         CompletableFuture<Void> blocked;
+        int checksum;
         try {
-            file.writeBytes(
-                    extent.offset(),
-                    Objects.requireNonNull(extent.unwrittenBytes()).toByteArray(),
-                    0,
-                    extent.length());
+            byte[] bytes = Objects.requireNonNull(extent.unwrittenBytes()).toByteArray();
+            checksum = SpoolFile.computeChecksum(bytes, bytes.length);
+            file.writeBytes(extent.offset(), bytes, 0, bytes.length);
         } catch (RuntimeException | OutOfMemoryError e) {
             synchronized (this) {
                 blocked = writableFuture;
@@ -198,7 +198,7 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
             if (isClosed) {
                 return;
             }
-            extents.set(writtenExtentCount++, new Extent(extent.offset(), extent.length(), null));
+            extents.set(writtenExtentCount++, new Extent(extent.offset(), extent.length(), checksum, null));
             if (writtenExtentCount < extents.size()) {
                 writeExecutor.execute(this::writeExtent);
             }

@@ -6,6 +6,7 @@ import io.nyala.common.SqlState;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,10 +49,20 @@ public final class SpoolFile implements AutoCloseable {
         }
     }
 
-    public void readBytes(long position, byte[] bytes, int offset, int length) {
+    public static int computeChecksum(byte[] bytes, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        return (int) checksum.getValue();
+    }
+
+    /** @param expectedChecksum the result of computeChecksum for the range before it was written */
+    public void readBytes(long position, byte[] bytes, int length, int expectedChecksum) {
         synchronized (fileLock) {
             try {
-                seekFile(position).readFully(bytes, offset, length);
+                seekFile(position).readFully(bytes, 0, length);
+                if (computeChecksum(bytes, length) != expectedChecksum) {
+                    throw new IOException("the data at byte " + position + " does not match its checksum");
+                }
             } catch (IOException e) {
                 throw new NyalaException(
                         SqlState.IO_ERROR, "cannot read from the spool directory: " + e.getMessage(), e);

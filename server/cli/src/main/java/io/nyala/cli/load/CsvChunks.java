@@ -15,7 +15,7 @@ import java.util.function.Function;
 import java.util.stream.Gatherer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvChunks {
     private static final int CHUNK_LENGTH = 256 * 1024;
-    private static final int BUFFER_BYTES = 64 * 1024;
+
     private static final int MAX_PARALLEL_CHUNK_COUNT = 24;
 
     /** The parser refuses a record long before this length. */
@@ -174,6 +174,12 @@ final class CsvChunks {
         if (fileName.endsWith(".zst")) {
             return new ZstdInputStream(content);
         }
-        return fileName.endsWith(".gz") ? new GZIPInputStream(content, BUFFER_BYTES) : content;
+        // The JDK's GZIPInputStream takes a damaged member for the end of the file.
+        return fileName.endsWith(".gz")
+                ? GzipCompressorInputStream.builder()
+                        .setInputStream(content)
+                        .setDecompressConcatenated(true)
+                        .get()
+                : content;
     }
 }

@@ -1,5 +1,7 @@
 package io.nyala.cli.load;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.inference.TextNotation;
 import io.nyala.coordinator.inference.TextNotation.DateOrder;
 import java.nio.charset.Charset;
@@ -64,6 +66,9 @@ final class CsvOptions {
             description = "Numbers in CSV files and directory names are written as 1234,5 or 1.234,5.")
     boolean hasDecimalComma;
 
+    @Option(names = "--decimal-point", description = "The point in a CSV number such as 25.000 is a decimal point.")
+    boolean hasDecimalPoint;
+
     @Option(
             names = "--date-order",
             paramLabel = "ORDER",
@@ -72,6 +77,10 @@ final class CsvOptions {
     DateOrder dateOrder;
 
     TextNotation getNotation() {
+        if (hasDecimalComma && hasDecimalPoint) {
+            throw new NyalaException(
+                    SqlState.INVALID_PARAMETER_VALUE, "--decimal-comma and --decimal-point cannot be used together");
+        }
         return new TextNotation(nullMarkers, hasDecimalComma, dateOrder);
     }
 

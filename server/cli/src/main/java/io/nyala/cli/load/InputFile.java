@@ -6,6 +6,7 @@ import io.nyala.common.SqlState;
 import io.nyala.parquet.ChannelInput;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.FooterParser;
+import io.nyala.storage.external.PartitionPath;
 import io.nyala.storage.external.SourceTree;
 import io.nyala.storage.local.StorageErrors;
 import java.io.IOException;
@@ -15,7 +16,9 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,7 +43,7 @@ record InputFile(
     private static final Pattern OTHER_FORMAT = Pattern.compile(
             "(?i)(\\.(7z|arrow|avro|bz2|feather|jsonl?|ndjson|ods|orc|tar|tgz|xls[bmx]?|xz|zip))(\\.gz|\\.zst)?$");
 
-    static List<InputFile> listFiles(Path root, boolean skipsHiddenFiles) throws IOException {
+    static List<InputFile> listFiles(Path root, boolean skipsHiddenFiles, Warnings warnings) throws IOException {
         if (!FileLookups.exists(root)) {
             throw new NyalaException(SqlState.UNDEFINED_FILE, "\"" + root + "\" does not exist");
         }
@@ -64,7 +67,26 @@ record InputFile(
         if (files.isEmpty()) {
             throw new NyalaException(SqlState.UNDEFINED_FILE, "directory \"" + root + "\" has no data files");
         }
-        return files;
+        return removeAliases(files, warnings);
+    }
+
+    /** Keeps one of the paths that symbolic links give to a file. They must agree on their column=value directories. */
+    private static List<InputFile> removeAliases(List<InputFile> files, Warnings warnings) throws IOException {
+        Map<Path, InputFile> filesByRealPath = new LinkedHashMap<>();
+        for (InputFile file : files) {
+            InputFile first = filesByRealPath.putIfAbsent(file.path.toRealPath(), file);
+            if (first == null) {
+                continue;
+            } else if (!PartitionPath.parseAssignments(first.name).equals(PartitionPath.parseAssignments(file.name))) {
+                throw new NyalaException(
+                                SqlState.DUPLICATE_OBJECT,
+                                "\"%s\" and \"%s\" are one file, but their directories set different values"
+                                        .formatted(first.name, file.name))
+                        .withHint("Remove the symbolic link. To load the rows twice, replace it with a copy.");
+            }
+            warnings.printWarning("files that a symbolic link gives a second path are loaded once");
+        }
+        return List.copyOf(filesByRealPath.values());
     }
 
     private static @Nullable FileSchema readParquetSchema(Path path) throws IOException {

@@ -20,6 +20,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Locale;
@@ -113,20 +114,24 @@ public final class LoadCommand implements Callable<Integer> {
         PrintWriter errorOutput = spec.commandLine().getErr();
         Warnings warnings = new Warnings(errorOutput);
         String sqlName = quoteTableName(tableName);
-        List<InputFile> files = InputFile.listFiles(root, skipsHiddenFiles);
+        List<InputFile> files = InputFile.listFiles(root, skipsHiddenFiles, warnings);
         ColumnCoverage coverage = new ColumnCoverage(excludedNames, warnings::printWarning);
         try (Connection connection = connectionOptions.openConnection("nyala load");
                 Statement statement = connection.createStatement()) {
             String definition =
                     shouldCreate && !hasTable(statement, sqlName) ? inferTable(files, sqlName, coverage) : null;
-            statement.execute(
-                    "BEGIN; SET LOCAL load_label = " + SqlQuoting.quoteLiteral(label) + "; SET LOCAL TIME ZONE 'UTC'");
+            // One snapshot for DESCRIBE and every COPY, so that a concurrent ALTER cannot give a name another meaning.
+            statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL load_label = "
+                    + SqlQuoting.quoteLiteral(label) + "; SET LOCAL TIME ZONE 'UTC'");
             if (definition != null) {
                 statement.execute(definition);
             }
             TargetTable table = new TargetTable(
                     sqlName, TargetTable.describeColumns(connection, sqlName), coverage, allowsRounding);
             long rowCount = sendFiles(connection, table, files, errorOutput);
+            for (SQLWarning notice = connection.getWarnings(); notice != null; notice = notice.getNextWarning()) {
+                warnings.printWarning(String.valueOf(notice.getMessage()));
+            }
             statement.execute("COMMIT");
             if (!label.isEmpty() && statement.getWarnings() != null) {
                 output.println("Nothing loaded: " + statement.getWarnings().getMessage());
@@ -184,7 +189,8 @@ public final class LoadCommand implements Callable<Integer> {
             }
         }
         String columns = inference.getColumns().stream()
-                .map(column -> SqlQuoting.quoteIdentifier(column.name()) + " " + column.type())
+                .map(column -> SqlQuoting.quoteIdentifier(column.name()) + " "
+                        + column.type().formatDeclaration())
                 .collect(Collectors.joining(", "));
         String key = (partitionKey.isEmpty()
                         ? inference.getPartitionKey().stream()
@@ -241,8 +247,13 @@ public final class LoadCommand implements Callable<Integer> {
             List<UploadStream.Entry> entries,
             ProgressBar progress)
             throws IOException, SQLException {
-        String sql = "COPY %s FROM STDIN (FORMAT %s, EXCLUDE_COLUMNS *, ALLOW_ROUNDING %b)"
-                .formatted(table.sqlName(), UploadStream.COPY_FORMAT, table.allowsRounding());
+        String sql = "COPY %s FROM STDIN (FORMAT %s, EXCLUDE_COLUMNS %s, ALLOW_ROUNDING %b)"
+                .formatted(
+                        table.sqlName(),
+                        UploadStream.COPY_FORMAT,
+                        SqlQuoting.quoteLiteral(
+                                String.join(",", table.coverage().excludedNames())),
+                        table.allowsRounding());
         return CopyStream.copyData(connection, sql, stream -> {
             DataOutputStream output = new DataOutputStream(stream);
             for (int index = 0; index < files.size(); index++) {

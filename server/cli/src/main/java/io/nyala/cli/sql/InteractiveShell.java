@@ -36,7 +36,7 @@ final class InteractiveShell {
     InteractiveShell(Connection connection, Terminal terminal, OutputFormat format) throws SQLException {
         this.connection = connection;
         this.terminal = terminal;
-        runner = new StatementRunner(connection, terminal.writer(), terminal.writer(), format);
+        runner = new StatementRunner(connection, terminal.writer(), terminal.output(), terminal.writer(), format);
     }
 
     /** Returns the exit status, which is 1 if the connection was lost. */

@@ -6,15 +6,21 @@ import static java.util.Objects.requireNonNull;
 import io.nyala.cli.connection.ConnectionOptions;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import java.io.BufferedOutputStream;
 import java.io.Console;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +63,7 @@ public final class SqlCommand implements Callable<Integer> {
         if (sql != null && scriptFile != null) {
             throw new NyalaException(SqlState.INVALID_PARAMETER_VALUE, "-c and -f cannot be used together");
         }
-        String script = scriptFile != null ? Files.readString(scriptFile) : sql;
+        String script = scriptFile != null ? decodeScript(Files.readAllBytes(scriptFile), scriptFile.toString()) : sql;
         try (Connection connection = connectionOptions.openConnection("nyala sql")) {
             if (script == null
                     && Optional.ofNullable(System.console())
@@ -68,9 +74,32 @@ public final class SqlCommand implements Callable<Integer> {
                 }
             }
             PrintWriter output = requireNonNull(spec).commandLine().getOut();
-            StatementRunner runner =
-                    new StatementRunner(connection, output, spec.commandLine().getErr(), format);
-            return runner.runScript(script != null ? script : new String(System.in.readAllBytes(), UTF_8)) ? 0 : 1;
+            StatementRunner runner = new StatementRunner(
+                    connection,
+                    output,
+                    new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)),
+                    spec.commandLine().getErr(),
+                    format);
+            return runner.runScript(script != null ? script : decodeScript(System.in.readAllBytes(), "standard input"))
+                    ? 0
+                    : 1;
+        }
+    }
+
+    private static String decodeScript(byte[] bytes, String sourceName) {
+        ByteBuffer input = ByteBuffer.wrap(bytes);
+        try {
+            return UTF_8.newDecoder().decode(input).toString();
+        } catch (CharacterCodingException e) {
+            long lineNumber = 1
+                    + IntStream.range(0, input.position())
+                            .filter(index -> bytes[index] == '\n')
+                            .count();
+            throw new NyalaException(
+                            SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+                            "line %d of %s is not valid UTF-8".formatted(lineNumber, sourceName),
+                            e)
+                    .withHint("Convert the script, for example with iconv -f windows-1252 -t UTF-8.");
         }
     }
 }

@@ -1,12 +1,15 @@
 package io.nyala.cli.sql;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.regex.Pattern;
+import org.postgresql.copy.CopyOut;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 import org.postgresql.util.PSQLException;
@@ -15,19 +18,28 @@ import org.postgresql.util.ServerErrorMessage;
 /** Runs statements on one connection, and prints their rows, notices and errors. */
 final class StatementRunner {
     private static final int FETCH_ROW_COUNT = 10_000;
+    private static final int TEXT_FORMAT = 0;
     private static final Pattern QUERY_START = Pattern.compile("(?i)\\(|(select|with|values|table)\\b");
     private static final Pattern COPY_OUTPUT = Pattern.compile("(?is)copy\\b.*\\bto\\s+stdout\\b");
 
     private final BaseConnection connection;
     private final PrintWriter output;
+    private final OutputStream binaryOutput;
     private final PrintWriter errorOutput;
     private OutputFormat format;
     private Runnable completionListener = () -> {};
 
-    StatementRunner(Connection connection, PrintWriter output, PrintWriter errorOutput, OutputFormat format)
+    /** @param binaryOutput the stream under output, for COPY in a binary format */
+    StatementRunner(
+            Connection connection,
+            PrintWriter output,
+            OutputStream binaryOutput,
+            PrintWriter errorOutput,
+            OutputFormat format)
             throws SQLException {
         this.connection = connection.unwrap(BaseConnection.class);
         this.output = output;
+        this.binaryOutput = binaryOutput;
         this.errorOutput = errorOutput;
         this.format = format;
     }
@@ -57,12 +69,16 @@ final class StatementRunner {
         try {
             if (COPY_OUTPUT.matcher(sql).lookingAt()) {
                 completionListener.run();
-                connection.getCopyAPI().copyOut(sql, output);
+                copyOutput(sql);
             } else if (getTransactionState() == TransactionState.IDLE
                     && QUERY_START.matcher(sql).lookingAt()) {
                 streamQuery(sql);
             } else {
                 executeStatement(sql);
+            }
+            if (output.checkError()) {
+                throw new IOException(
+                        "the output is incomplete: it cannot be written, or the locale's encoding lacks one of its characters");
             }
             return true;
         } catch (SQLException | IOException e) {
@@ -81,6 +97,18 @@ final class StatementRunner {
         } catch (SQLException e) {
             errorOutput.println("error: cannot cancel the statement: " + e.getMessage());
         }
+    }
+
+    private void copyOutput(String sql) throws SQLException, IOException {
+        CopyOut copy = connection.getCopyAPI().copyOut(sql);
+        for (byte[] data = copy.readFromCopy(); data != null; data = copy.readFromCopy()) {
+            if (copy.getFormat() == TEXT_FORMAT) {
+                output.write(new String(data, StandardCharsets.UTF_8));
+            } else {
+                binaryOutput.write(data);
+            }
+        }
+        binaryOutput.flush();
     }
 
     /** The driver fetches rows in parts only inside a transaction. */

@@ -102,6 +102,30 @@ class JdbcTest extends ClientTestBase {
     }
 
     @Test
+    void aPreparedStatementFollowsAWidenedNumeric() throws SQLException {
+        execute("CREATE TABLE t (rate numeric(8,2))");
+        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (?)");
+                PreparedStatement select = connection.prepareStatement(
+                        "SELECT rate, rate * ?, ?, coalesce(?, rate) FROM t ORDER BY rate DESC")) {
+            for (int index = 0; index < 10; index++) {
+                if (index == 9) {
+                    cluster.executeSql(1, "ALTER TABLE " + schemaName + ".t ALTER COLUMN rate TYPE numeric(12,4)");
+                }
+                insert.setObject(1, "1.2345", Types.OTHER);
+                insert.execute();
+                for (int number = 1; number <= 3; number++) {
+                    select.setBigDecimal(number, BigDecimal.valueOf(123, index));
+                }
+                try (ResultSet rows = select.executeQuery()) {
+                    assertThat(rows.next()).isTrue();
+                    assertThat(rows.getString(1)).isEqualTo(index == 9 ? "1.2345" : "1.23");
+                    assertThat((BigDecimal) rows.getObject(3)).isEqualByComparingTo(BigDecimal.valueOf(123, index));
+                }
+            }
+        }
+    }
+
+    @Test
     void interleavesSuspendedPortals() throws SQLException {
         connection.setAutoCommit(false);
         try (Statement first = connection.createStatement();

@@ -3,11 +3,19 @@ package io.nyala.testing.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.cli.NyalaCommand;
+import java.io.ByteArrayOutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 class SqlShellTest extends ClientTestBase {
     private static final String QUERY =
@@ -56,6 +64,49 @@ class SqlShellTest extends ClientTestBase {
                    ^
                 """));
         assertThat(query("SELECT * FROM t")).containsExactly("1");
+    }
+
+    @Test
+    void writesBinaryCopyOutputUnchanged(@TempDir Path directory) throws Exception {
+        String copy = "COPY (SELECT generate_series(1, 1000) AS id) TO STDOUT (FORMAT parquet)";
+        ByteArrayOutputStream expected = new ByteArrayOutputStream();
+        connection.unwrap(PGConnection.class).getCopyAPI().copyOut(copy, expected);
+        Path file = directory.resolve("ids.parquet");
+        assertThat(runProcess("> " + file, "-c", copy)).isEqualTo(new ProcessResult(0, ""));
+        assertThat(file).hasBinaryContent(expected.toByteArray());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", "COPY (SELECT 1) TO STDOUT", "COPY (SELECT 1) TO STDOUT (FORMAT binary)"})
+    void stopsIfTheOutputCannotBeWritten(String sql) throws Exception {
+        ProcessResult result = runProcess("> /dev/full", "-c", sql + "; CREATE TABLE " + schemaName + ".t (n int)");
+        assertThat(result.exitStatus()).as(result.output()).isOne();
+        assertFails("TABLE t", "42P01");
+    }
+
+    @Test
+    void refusesStandardInputThatIsNotUtf8(@TempDir Path directory) throws Exception {
+        Path script = Files.writeString(
+                directory.resolve("a.sql"), "SELECT 1;\nSELECT 'Müller';", StandardCharsets.ISO_8859_1);
+        ProcessResult result = runProcess("< " + script);
+        assertThat(result.output()).contains("line 2 of standard input is not valid UTF-8");
+        assertThat(result.exitStatus()).isOne();
+    }
+
+    private ProcessResult runProcess(String redirection, String... arguments) throws Exception {
+        Stream<String> command = Stream.of(
+                "sh",
+                "-c",
+                "exec \"$@\" " + redirection,
+                "sh",
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                NyalaCommand.class.getName(),
+                "sql",
+                "--url",
+                cluster.getSqlUrl(0));
+        return runClient("", Stream.concat(command, Stream.of(arguments)).toArray(String[]::new));
     }
 
     private static ProcessResult runShell(String... arguments) {

@@ -35,7 +35,7 @@ public record DescribeCommand(Statement.Describe describe) implements Command {
                 relation.columns().stream()
                         .map(column -> List.of(
                                 column.name(),
-                                column.type().toString(),
+                                column.type().formatDeclaration(),
                                 !column.notNull(),
                                 relation.getPartitionKey().contains(column)))
                         .toList());

@@ -52,7 +52,8 @@ public record ShowCreateCommand(Statement.ShowCreate show) implements Command {
     }
 
     private static String formatColumn(Column column) {
-        return SqlQuoting.quoteIdentifier(column.name()) + " " + column.type() + (column.notNull() ? " NOT NULL" : "");
+        return SqlQuoting.quoteIdentifier(column.name()) + " " + column.type().formatDeclaration()
+                + (column.notNull() ? " NOT NULL" : "");
     }
 
     private static String formatNames(List<Column> columns) {

@@ -1,0 +1,17 @@
+# load-5: an aborted MOVE lost its sources after one failed call
+
+**Found by** a model tester of disk faults.
+
+**Symptom.** After one EIO the worker deleted the staged sources. After a lack of descriptors they stayed hidden until a restart.
+
+**Cause.** A failed `Files.exists` counted as "no source", the directory was then deleted as a tree, and the write was forgotten
+after any error.
+
+**Fix.** `StagingDirectory` throws every error, and refuses to delete a directory that still has a source. The worker repeats the
+step every second, and imports of the path fail with 55006 until it has succeeded. A staged source whose path has been given the
+same bytes again is deleted.
+
+**Test.** `ImportFilesTest.returnsTheSourcesOfAnAbortedMoveOnceAnIoErrorHasEnded` failed before the fix. The original script
+passes.
+
+**Cost.** The file `paths` has version 2, with a checksum. Version 1 is still read.

@@ -1,0 +1,14 @@
+# load-8: pgjdbc rounded a widened numeric
+
+**Found by** a model tester of the clients.
+
+**Symptom.** A prepared statement returned 1.23 for 1.2345 after `numeric(8,2)` had become `numeric(12,4)`.
+
+**Cause.** The check for changed result columns compared names and type OIDs, but not type modifiers.
+
+**Fix.** It compares the modifiers too, so the driver gets 0A000 and prepares the statement again.
+
+**Test.** `JdbcTest.aPreparedStatementFollowsAWidenedNumeric` failed before the fix. Its first version passed without the fix,
+because it ran the ALTER on the same connection.
+
+**Cost.** As in PostgreSQL, a widened `varchar` or `numeric` invalidates prepared statements.

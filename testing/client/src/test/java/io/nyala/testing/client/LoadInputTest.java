@@ -1,0 +1,130 @@
+package io.nyala.testing.client;
+
+import static io.nyala.testing.client.ParquetFixtures.createRow;
+import static io.nyala.testing.client.ParquetFixtures.writeFile;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.nyala.cli.NyalaCommand;
+import io.nyala.vector.type.DataType;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+
+/** A load stores each row of its input once and in the right columns, or fails. */
+class LoadInputTest extends LoadTestBase {
+    @Test
+    void aConcurrentAlterDoesNotChangeTheMeaningOfColumnNames() throws Exception {
+        execute("CREATE TABLE t (note text, origin text, destination text)");
+        writeFile(
+                directory.resolve("a.parquet"),
+                "origin,destination",
+                List.of(DataType.TEXT, DataType.TEXT),
+                createRow("Oslo", "Bergen"));
+        writeText("b.csv", "note,origin,destination\nx,Riga,Tartu\n");
+        // The warning about the missing column comes after DESCRIBE and before the first COPY.
+        PrintWriter errorOutput = new PrintWriter(System.err, true, UTF_8) {
+            @Override
+            public void println(String line) {
+                if (line.contains("\"note\" is missing")) {
+                    assertThatCode(() -> execute(
+                                    "ALTER TABLE t RENAME origin TO source",
+                                    "ALTER TABLE t DROP note, ADD remark text"))
+                            .doesNotThrowAnyException();
+                }
+            }
+        };
+
+        int exitStatus = NyalaCommand.createCommandLine()
+                .setErr(errorOutput)
+                .execute("load", "--url", cluster.getSqlUrl(1), "--table", schemaName + ".t", directory.toString());
+
+        assertThat(exitStatus).isZero();
+        assertThat(query("SELECT source, destination, remark FROM t ORDER BY 1"))
+                .containsExactly("Oslo|Bergen|null", "Riga|Tartu|null");
+    }
+
+    @Test
+    void refusesADamagedGzipMember() throws Exception {
+        execute("CREATE TABLE t (id bigint)");
+        byte[] member = compressText("2\n");
+        for (byte[] tail : List.of(Arrays.copyOf(member, 8), new byte[] {'2', '\n'}, new byte[] {0, 0, 1})) {
+            assertLoadFails(writeMembers(tail), "a.csv.gz");
+        }
+        assertLoadSucceeds(writeMembers(member));
+        assertThat(query("SELECT id FROM t ORDER BY id")).containsExactly("1", "2");
+    }
+
+    @Test
+    void refusesAPointThatCouldSeparateThousands() throws Exception {
+        execute("CREATE TABLE t (quantity bigint, price numeric(8,2))");
+        assertLoadFails(
+                writeText("a.csv", "quantity;price\n25.000;1\n"), "line 2, column quantity: the point in \"25.000\"");
+        Path file = writeText("a.csv", "quantity;price\n7;1.500\n");
+        assertLoadFails(file, "--decimal-point");
+        assertLoadSucceeds(file, "--decimal-point");
+        assertLoadSucceeds(file, "--decimal-comma");
+        assertLoadSucceeds(writeText("a.csv", "quantity,price\n1250.000,2.500\n"));
+        assertThat(query("TABLE t ORDER BY 1, 2")).containsExactly("7|1.50", "7|1500.00", "1250|2.50");
+    }
+
+    @Test
+    void refusesARoundedInterval() throws Exception {
+        execute("CREATE TABLE t (age interval)");
+        for (String text : List.of(
+                "1.05 years", "0.4 microseconds", "0.0001 ms", "P0.1Y", "0.00000000001 days", "0:00:00.0000001")) {
+            assertLoadFails(writeText("a.csv", "age\n" + text), "cannot hold \"" + text + "\" exactly");
+        }
+        assertLoadSucceeds(writeText("a.csv", "age\n1.5 years\n0.1 days\n1.5 mons\n"));
+        assertThat(query("SELECT age::text FROM t ORDER BY t.age"))
+                .containsExactly("02:24:00", "1 mon 15 days", "1 year 6 mons");
+    }
+
+    @Test
+    void loadsAFileOnceThatASymbolicLinkGivesASecondPath() throws Exception {
+        Path batch = writeText("day=1/batch-2/a.csv", "id\n1\n").getParent();
+        Files.createSymbolicLink(directory.resolve("day=1/latest"), batch);
+        assertLoadSucceeds(directory, "--create");
+        Files.createSymbolicLink(directory.resolve("day=2"), batch);
+        assertLoadFails(directory, "are one file");
+        assertThat(query("TABLE t")).containsExactly("1|1");
+    }
+
+    @Test
+    void aCreatedTableLacksTheExcludedFields() throws Exception {
+        DataType person = DataType.ofStruct(List.of("name", "SSN"), List.of(DataType.TEXT, DataType.TEXT));
+        Path file = writeFile(
+                cluster.getImportDirectory(cluster.getWorkerNames().getFirst()).resolve(schemaName, "a.parquet"),
+                "people,roles",
+                List.of(DataType.ofArray(person), DataType.ofMap(DataType.TEXT, person)),
+                createRow(List.of(List.of("a", "1")), List.of(List.of("k", List.of("b", "2")))));
+        assertLoadSucceeds(file, "--create", "--exclude-column", "people.ssn,roles.value.ssn");
+        execute("CREATE TABLE imported FROM FILES '" + schemaName
+                + "' (EXCLUDE_COLUMNS (\"people.ssn\", \"roles.value.ssn\"))");
+        assertThat(query("TABLE t UNION ALL TABLE imported"))
+                .hasSize(2)
+                .containsOnly("[{\"name\":\"a\"}]|{\"k\":{\"name\":\"b\"}}");
+    }
+
+    private Path writeMembers(byte[] tail) throws IOException {
+        return Files.write(
+                Files.write(directory.resolve("a.csv.gz"), compressText("id\n1\n")), tail, StandardOpenOption.APPEND);
+    }
+
+    private static byte[] compressText(String text) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(bytes)) {
+            output.write(text.getBytes(UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+}
