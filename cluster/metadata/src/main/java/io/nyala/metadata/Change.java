@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One operation on the metadata. A commit applies a list of them in order, all or none. Changes name objects by id and
  * are validated against the state at commit time, with PostgreSQL's SQLSTATEs; an object that has been dropped
- * meanwhile is an error. Privileges are the caller's to check. New ids come from MetadataService.allocateObjectId.
+ * meanwhile is an error. Privileges are the caller's to check, and names and privileges its to verify. New ids come from MetadataService.allocateObjectId.
  */
 public sealed interface Change permits Change.Request, Change.FingerprintedRequest, Operation {
     /** The changes that a worker may send to the catalog. */
@@ -126,6 +126,18 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
     /** A serialization failure if the schema has a table other than tableIds. */
     record VerifyTables(int schemaId, List<Integer> tableIds) implements Request {}
 
+    /** A serialization failure unless key has expectedValue. Needs FeatureLevel.VERIFIED_COMMITS. */
+    record VerifyDefinition(DefinitionKey key, long expectedValue) implements Request {}
+
+    /**
+     * A serialization failure if the name of the table, or of a column of columnNamesById, denotes another one. It is also
+     * one if such a name denotes none, and Extension.TABLE_MIGRATION_COUNT is no longer migrationCount. Needs
+     * FeatureLevel.VERIFIED_COMMITS.
+     */
+    record VerifyAppend(
+            int tableId, String schemaName, String tableName, Map<Integer, String> columnNamesById, int migrationCount)
+            implements Request {}
+
     /** Replaces the attributes of those of fileIds that are still in the table. */
     record SetFileAttributes(int tableId, List<Long> fileIds, List<FileAttributes> attributes) implements Request {}
 
@@ -149,7 +161,7 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
     /**
      * If the table already has the label, the whole commit is a no-op, or an error if contentDigest differs.
      *
-     * @param contentDigest a hash of all rows that the commit adds; 0, which matches any other, if it is unknown
+     * @param contentDigest a hash of what the commit writes; 0, which matches any other, if it is unknown
      */
     record RecordLabel(int tableId, String label, long contentDigest) implements Request {
         public RecordLabel(int tableId, String label) {

@@ -15,6 +15,9 @@ public enum Extension {
     TABLE_BOUND_COLUMNS(7),
     ROLE_DEFAULT_PRIVILEGES(20),
 
+    /** The number of transactions that read the table's rows and renamed it, or renamed or dropped one of its columns. */
+    TABLE_MIGRATION_COUNT(21),
+
     /** Present while the table may have rows of imports that are missing from its ImportedFiles. */
     TABLE_UNRECORDED_IMPORTS(12);
 

@@ -27,5 +27,6 @@ public interface TableHistory {
      */
     record CompactionTrace(Set<Long> currentFileIds, List<Long> otherSourceIds, List<Blob> sourceManifests) {}
 
-    record DroppedTable(RelationHeader header, String schemaName) {}
+    /** @param version the version that dropped the table */
+    record DroppedTable(RelationHeader header, String schemaName, long version) {}
 }

@@ -2,6 +2,7 @@ package io.nyala.metadata.state;
 
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.access.Privilege;
@@ -81,6 +82,18 @@ public final class ChangeReader {
                 new Change.VerifyRows(
                         in.readInt(), in.readPartitionSelection(), in.readLong(), in.readWriteHorizon(), in.readLong());
             case VERIFY_TABLES -> new Change.VerifyTables(in.readInt(), in.readInts());
+            case VERIFY_DEFINITION ->
+                new Change.VerifyDefinition(
+                        new DefinitionKey(
+                                in.readEnum(DefinitionKey.Aspect.class), in.readInt(), in.readInt(), in.readString()),
+                        in.readLong());
+            case VERIFY_APPEND ->
+                new Change.VerifyAppend(
+                        in.readInt(),
+                        in.readString(),
+                        in.readString(),
+                        in.readMap(in::readInt, in::readString),
+                        in.readInt());
             case RECORD_DIGESTED_LABEL -> new Change.RecordLabel(in.readInt(), in.readString(), in.readLong());
             case RECORD_IMPORT -> new Change.RecordImport(in.readInt(), in.readBytes(), in.readBoolean());
             case SET_FILE_ATTRIBUTES ->

@@ -2,6 +2,7 @@ package io.nyala.metadata.state;
 
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryWriter;
@@ -138,6 +139,22 @@ public final class ChangeWriter {
                         c.fileIds(),
                         FileCodec.encodeAttributes(c.attributes()));
             case Change.VerifyTables c -> List.of(ChangeTag.VERIFY_TABLES, c.schemaId(), c.tableIds());
+            case Change.VerifyDefinition(DefinitionKey key, long expectedValue) ->
+                List.of(
+                        ChangeTag.VERIFY_DEFINITION,
+                        key.aspect(),
+                        key.objectId(),
+                        key.secondaryId(),
+                        key.name(),
+                        expectedValue);
+            case Change.VerifyAppend c ->
+                List.of(
+                        ChangeTag.VERIFY_APPEND,
+                        c.tableId(),
+                        c.schemaName(),
+                        c.tableName(),
+                        c.columnNamesById(),
+                        c.migrationCount());
             case Change.RecordLabel c
             when c.contentDigest() != 0 ->
                 List.of(ChangeTag.RECORD_DIGESTED_LABEL, c.tableId(), c.label(), c.contentDigest());

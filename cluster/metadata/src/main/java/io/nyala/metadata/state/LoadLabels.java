@@ -3,16 +3,40 @@ package io.nyala.metadata.state;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.blob.BlobId;
 import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 
 /**
  * Stores load labels in a KeyLog. An entry's value is the content digest with the sign bit set, or the version of the
- * commit if the digest is unknown.
+ * commit if the digest is unknown. The text of a cluster label or a marker contains a NUL, which no user's label can.
  */
 public final class LoadLabels {
+    private static final int CLUSTER_ID = 0;
+    private static final char SEPARATOR = '\0';
+
     private LoadLabels() {}
+
+    /** Returns the label of a transaction that no table identifies. Transactions with another key do not affect it. */
+    public static Change.RecordLabel createClusterLabel(String label, long transactionKey, long contentDigest) {
+        return new Change.RecordLabel(CLUSTER_ID, label + SEPARATOR + Long.toHexString(transactionKey), contentDigest);
+    }
+
+    /** Returns the entry that makes hasLabelOrMarker true, and leaves label free for a load of the table. */
+    public static Change.RecordLabel createMarker(int tableId, String label, long contentDigest) {
+        return new Change.RecordLabel(tableId, label + SEPARATOR, contentDigest);
+    }
+
+    public static boolean hasLabelOrMarker(MetadataSnapshot snapshot, int tableId, String label) {
+        return snapshot.hasLabel(tableId, label) || snapshot.hasLabel(tableId, label + SEPARATOR);
+    }
+
+    /** Whether snapshot has the label of change with exactly its digest. */
+    public static boolean hasDigest(MetadataSnapshot snapshot, Change.RecordLabel change) {
+        return findValue(((MetadataState) snapshot).labels, change.tableId(), change.label())
+                .equals(OptionalLong.of(encodeDigest(change)));
+    }
 
     /** Whether state has the label of change. Throws if it was recorded with other content. */
     public static boolean isRepeated(MetadataState state, Change.RecordLabel change) {
@@ -20,11 +44,14 @@ public final class LoadLabels {
         if (value.orElse(0) < 0 && change.contentDigest() != 0 && value.getAsLong() != encodeDigest(change)) {
             throw new NyalaException(
                             SqlState.DUPLICATE_OBJECT,
-                            "load label \"%s\" has already been committed to table \"%s\" with other rows"
+                            "load label \"%s\" has already been committed%s with other rows or statements"
                                     .formatted(
-                                            change.label(),
-                                            state.requireTable(change.tableId()).getName()))
-                    .withHint("Nothing was changed. Use a new load_label for new rows, or RESET load_label.");
+                                            change.label().split(String.valueOf(SEPARATOR), -1)[0],
+                                            state.findRelation(change.tableId())
+                                                    .map(table -> " to table \"" + table.getName() + "\"")
+                                                    .orElse("")))
+                    .withHint("Nothing was changed. If this transaction repeats the earlier one, that has taken effect."
+                            + " Otherwise use a new load_label, or RESET load_label.");
         }
         return value.isPresent();
     }

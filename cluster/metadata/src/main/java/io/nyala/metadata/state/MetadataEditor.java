@@ -83,6 +83,8 @@ public final class MetadataEditor {
             case Change.OverwritePartitions overwrite -> resolver.overwritePartitions(overwrite);
             case Change.VerifyRows verify -> detector.verifyRows(verify);
             case Change.VerifyTables verify -> detector.verifyTables(verify);
+            case Change.VerifyDefinition verify -> DefinitionVerifier.verifyDefinition(state, verify);
+            case Change.VerifyAppend verify -> DefinitionVerifier.verifyAppend(state, verify);
             case Change.FingerprintedRequest.Verify verify ->
                 detector.verifyFingerprint(
                         verify.tableId(),
@@ -173,6 +175,8 @@ public final class MetadataEditor {
                     Change.OverwritePartitions _,
                     Change.VerifyRows _,
                     Change.VerifyTables _,
+                    Change.VerifyDefinition _,
+                    Change.VerifyAppend _,
                     Change.FingerprintedRequest _,
                     Change.ReplaceFiles _ ->
                 throw new IllegalArgumentException("a delta has the unresolved change " + change.getClass());

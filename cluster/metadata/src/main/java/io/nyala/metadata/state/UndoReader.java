@@ -85,8 +85,10 @@ record UndoReader(MetadataState state) implements TableHistory {
     @Override
     public List<DroppedTable> listDroppedTables() {
         return findDrops().reversed().values().stream()
-                .map(drop -> RetiredTable.decode(drop.entry))
-                .map(retired -> new DroppedTable(retired.table().getHeader(), retired.schemaName()))
+                .map(drop -> {
+                    RetiredTable retired = RetiredTable.decode(drop.entry);
+                    return new DroppedTable(retired.table().getHeader(), retired.schemaName(), drop.version);
+                })
                 .toList();
     }
 

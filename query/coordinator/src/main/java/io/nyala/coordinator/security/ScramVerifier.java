@@ -3,6 +3,7 @@ package io.nyala.coordinator.security;
 import com.google.protobuf.ByteString;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -32,6 +33,13 @@ public record ScramVerifier(int iterationCount, ByteString salt, ByteString stor
                 ByteString.copyFrom(
                         ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword))),
                 ByteString.copyFrom(ScramFunctions.serverKey(MECHANISM, saltedPassword)));
+    }
+
+    /** Returns a hash of digest and saltText that costs as much to compute as a verifier. */
+    public static long stretchDigest(long digest, String saltText) {
+        byte[] salt = ByteString.copyFromUtf8("salt:" + saltText).toByteArray();
+        return ByteBuffer.wrap(hashPassword(Long.toHexString(digest), salt, ITERATION_COUNT))
+                .getLong();
     }
 
     /** Returns a verifier that no password matches. Its salt is a prefix of digest, which has 32 bytes. */

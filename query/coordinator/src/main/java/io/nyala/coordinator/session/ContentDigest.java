@@ -4,40 +4,72 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.metadata.statistics.WriteStatistics;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 
-/** Identifies the rows that a transaction adds, for its load labels. */
+/** Identifies what a transaction writes, for its load labels. Labels store these digests, so they must never change. */
 final class ContentDigest {
     private ContentDigest() {}
 
-    /** Returns 0, which stands for an unknown digest, only if changes rewrite files: a repetition finds other rows. */
-    static long computeDigest(List<Change> changes) {
-        if (changes.stream().anyMatch(Change.DeleteFiles.class::isInstance)) {
-            return 0;
+    /**
+     * Returns a digest that is never 0, and that depends neither on the order of rows nor on their division into
+     * statements.
+     *
+     * @param tableKeys identifies a table, given its id
+     */
+    static long computeDigest(long statementDigest, List<Change> changes, IntFunction<String> tableKeys) {
+        Map<String, Long> digestsByTable = new TreeMap<>();
+        for (Change change : changes) {
+            long digest = switch (change) {
+                case Change.AddFiles add -> hashRows(add.files(), add.statistics());
+                case Change.OverwritePartitions overwrite -> hashRows(overwrite.files(), overwrite.statistics()) + 1;
+                case Change.DropPartitions drop ->
+                    hashFields(drop.conditions().stream()
+                            .sorted(Comparator.comparing(KeyCondition::columnId))
+                            .toList());
+                default -> 0;
+            };
+            if (digest != 0) {
+                digestsByTable.merge(tableKeys.apply(ChangeTargets.getObjectId(change)), digest, Long::sum);
+            }
         }
+        return hashFields(statementDigest, digestsByTable) | Long.MIN_VALUE;
+    }
+
+    /** Returns the digest that releases before FeatureLevel.VERIFIED_COMMITS stored: that of the added rows alone. */
+    static long computeRowDigest(List<Change> changes) {
         long digest = 0;
         for (Change change : changes) {
             digest += switch (change) {
-                case Change.AddFiles add -> computeDigest(add.files(), add.statistics());
-                case Change.OverwritePartitions overwrite -> computeDigest(overwrite.files(), overwrite.statistics());
+                case Change.AddFiles add -> hashRows(add.files(), add.statistics());
+                case Change.OverwritePartitions overwrite -> hashRows(overwrite.files(), overwrite.statistics());
                 default -> 0;
             };
         }
         return digest | Long.MIN_VALUE;
     }
 
+    static long hashFields(Object... fields) {
+        return hashBytes(new BinaryWriter().writeFields(fields));
+    }
+
+    static long hashBytes(BinaryWriter writer) {
+        return BlobId.computeId(writer.toBytes().asReadOnlyByteBuffer()).high();
+    }
+
     /** The rows of imported files are not hashed, so these count by their checksum, size and partition. */
-    private static long computeDigest(List<NewFile> files, WriteStatistics statistics) {
+    private static long hashRows(List<NewFile> files, WriteStatistics statistics) {
         return statistics.contentDigest() != 0
                 ? statistics.contentDigest()
                 : files.stream()
-                        .map(file -> new BinaryWriter()
+                        .mapToLong(file -> hashBytes(new BinaryWriter()
                                 .writeFields(file.checksum(), file.sizeBytes())
-                                .writeValue(file.partitionValues())
-                                .toBytes())
-                        .mapToLong(bytes ->
-                                BlobId.computeId(bytes.asReadOnlyByteBuffer()).high())
+                                .writeValue(file.partitionValues())))
                         .sum();
     }
 }

@@ -1,6 +1,7 @@
 package io.nyala.coordinator.session;
 
 import com.google.protobuf.ByteString;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.vector.Batch;
@@ -11,18 +12,25 @@ import java.util.List;
 /** Rows that INSERT ... VALUES statements have added to one table, and that are not yet in a file. */
 final class InsertBuffer {
     private final TableMetadata table;
+    private final MetadataSnapshot committedSnapshot;
     private final List<DataType> types;
     private final List<Batch> batches = new ArrayList<>();
     private final List<List<Object>> openRows = new ArrayList<>();
     private long byteCount;
 
-    InsertBuffer(TableMetadata table) {
+    /** @param committedSnapshot the snapshot on which the first of the statements was analyzed */
+    InsertBuffer(TableMetadata table, MetadataSnapshot committedSnapshot) {
+        this.committedSnapshot = committedSnapshot;
         this.table = table;
         types = table.getColumns().stream().map(Column::type).toList();
     }
 
     TableMetadata getTable() {
         return table;
+    }
+
+    MetadataSnapshot getCommittedSnapshot() {
+        return committedSnapshot;
     }
 
     long getByteCount() {

@@ -3,50 +3,76 @@ package io.nyala.coordinator.session;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.state.DefinitionVerifier;
 import io.nyala.plan.PlanNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /**
  * The conditions under which a transaction may remove rows: they must be the rows that it saw when it first read their
- * table, or, if it never did, when the removing statement ran.
+ * table, or, if it never did, when the removing statement ran. A migration, which reads a table and removes its name or
+ * that of a column, has the same condition, since it may replace them with a copy.
  */
 final class RemovalChecks {
     private record TableRead(StatementContext statement, MetadataSnapshot snapshot) {}
 
     /**
-     * @param changeIndex the index of the removal among the transaction's changes
+     * @param changeIndex the index of the removal among the transaction's changes, skipped ones included
      * @param dependsOnRows whether the transaction has read the table, or replaces its rows
      */
     private record Check(int changeIndex, Change verification, boolean dependsOnRows) {}
 
     private final Map<Integer, TableRead> firstReadsByTableId = new HashMap<>();
+    private final Map<Integer, TableRead> firstColumnReadsByTableId = new HashMap<>();
     private final List<Check> checks = new ArrayList<>();
 
-    /** A statement that the fence makes plan again replaces the snapshot of its own reads. */
-    void recordReads(StatementContext statement, MetadataSnapshot committedSnapshot, PlanNode root) {
+    /** The index of the first change that removes the name of each table, or that of one of its columns. */
+    private final Map<Integer, Integer> nameRemovalIndexesByTableId = new TreeMap<>();
+
+    private int changeCount;
+
+    /** Returns the ids of the tables that the unoptimized plan root reads. */
+    static Set<Integer> findReadTableIds(PlanNode root) {
+        Set<Integer> tableIds = new HashSet<>();
         Set<PlanNode> visitedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
         Deque<PlanNode> pendingNodes = new ArrayDeque<>(List.of(root));
         while (!pendingNodes.isEmpty()) {
             PlanNode node = pendingNodes.pop();
             if (node instanceof PlanNode.TableScan scan) {
-                firstReadsByTableId.merge(
-                        (int) scan.tableId(),
-                        new TableRead(statement, committedSnapshot),
-                        (first, next) -> first.statement() == statement ? next : first);
+                tableIds.add((int) scan.tableId());
             } else if (visitedNodes.add(node)) {
                 pendingNodes.addAll(node.getInputs());
             }
+        }
+        return tableIds;
+    }
+
+    /**
+     * A statement that the fence makes plan again replaces the snapshot of its own reads.
+     *
+     * @param readsRows false if statement reads only the table's columns
+     */
+    void recordRead(StatementContext statement, MetadataSnapshot committedSnapshot, int tableId, boolean readsRows) {
+        TableRead read = new TableRead(statement, committedSnapshot);
+        BinaryOperator<TableRead> keepFirst = (first, next) -> first.statement() == statement ? next : first;
+        firstColumnReadsByTableId.merge(tableId, read, keepFirst);
+        if (readsRows) {
+            firstReadsByTableId.merge(tableId, read, keepFirst);
         }
     }
 
@@ -55,8 +81,8 @@ final class RemovalChecks {
      *
      * @param changedSnapshot committedSnapshot with the earlier changes of the transaction
      */
-    void addChecks(
-            int changeIndex, Change change, MetadataSnapshot committedSnapshot, MetadataSnapshot changedSnapshot) {
+    void addChecks(Change change, MetadataSnapshot committedSnapshot, MetadataSnapshot changedSnapshot) {
+        int changeIndex = changeCount++;
         switch (change) {
             case Change.OverwritePartitions overwrite ->
                 committedSnapshot
@@ -70,8 +96,15 @@ final class RemovalChecks {
                         drop.tableId(),
                         new PartitionSelection.Matching(drop.conditions()),
                         false);
-            case Change.DropRelation drop ->
-                addRowCheck(changeIndex, committedSnapshot, drop.relationId(), PartitionSelection.ALL, false);
+            case Change.DropRelation drop -> addDropChecks(changeIndex, committedSnapshot, drop.relationId());
+            case Change.RenameRelation rename -> addNameRemoval(changeIndex, committedSnapshot, rename.relationId());
+            case Change.RenameColumn rename -> addNameRemoval(changeIndex, committedSnapshot, rename.tableId());
+            case Change.DropColumn drop
+            when firstReadsByTableId.containsKey(drop.tableId()) ->
+                addNameRemoval(changeIndex, committedSnapshot, drop.tableId());
+            case Change.RenameSchema rename ->
+                listTableIds(changedSnapshot, rename.schemaId())
+                        .forEach(tableId -> addNameRemoval(changeIndex, committedSnapshot, tableId));
             case Change.DropSchema drop
             when drop.cascade() -> {
                 checks.add(new Check(
@@ -79,16 +112,20 @@ final class RemovalChecks {
                         new Change.VerifyTables(drop.schemaId(), listTableIds(committedSnapshot, drop.schemaId())),
                         false));
                 listTableIds(changedSnapshot, drop.schemaId())
-                        .forEach(tableId ->
-                                addRowCheck(changeIndex, committedSnapshot, tableId, PartitionSelection.ALL, false));
+                        .forEach(tableId -> addDropChecks(changeIndex, committedSnapshot, tableId));
             }
             default -> {}
         }
     }
 
+    int getChangeCount() {
+        return changeCount;
+    }
+
     /** Discards the checks of the changes from changeIndex on. Reads stay, since the client has seen their results. */
     void discardChecks(int changeIndex) {
         checks.removeIf(check -> check.changeIndex() >= changeIndex);
+        nameRemovalIndexesByTableId.values().removeIf(index -> index >= changeIndex);
     }
 
     /**
@@ -98,10 +135,51 @@ final class RemovalChecks {
      *     row can take effect at the commit
      */
     List<Change> listVerifications(boolean isSingleStatement) {
-        return checks.stream()
+        List<Change> verifications = new ArrayList<>();
+        checks.stream()
                 .filter(check -> check.dependsOnRows() || !isSingleStatement)
-                .map(Check::verification)
+                .forEach(check -> verifications.add(check.verification()));
+        for (int tableId : nameRemovalIndexesByTableId.keySet()) {
+            findColumnCheck(tableId).ifPresent(verifications::add);
+            findBase(firstReadsByTableId, tableId)
+                    .ifPresent(base -> verifications.add(Change.VerifyRows.of(base, tableId, PartitionSelection.ALL)));
+        }
+        return verifications;
+    }
+
+    /** Returns the changes that make an append fail if it began before one of the transaction's migrations. */
+    List<Change> listMigrationRecords() {
+        return nameRemovalIndexesByTableId.keySet().stream()
+                .flatMap(tableId ->
+                        findBase(firstReadsByTableId, tableId).flatMap(base -> base.findTable(tableId)).stream())
+                .map(DefinitionVerifier::createMigrationRecord)
                 .toList();
+    }
+
+    private void addDropChecks(int changeIndex, MetadataSnapshot committedSnapshot, int tableId) {
+        addRowCheck(changeIndex, committedSnapshot, tableId, PartitionSelection.ALL, false);
+        findColumnCheck(tableId).ifPresent(verification -> checks.add(new Check(changeIndex, verification, true)));
+    }
+
+    /** The checks follow in listVerifications, since a later statement may copy the table or column under its new name. */
+    private void addNameRemoval(int changeIndex, MetadataSnapshot committedSnapshot, int tableId) {
+        committedSnapshot.findTable(tableId).ifPresent(table -> {
+            checkNotReplaced(committedSnapshot, table);
+            nameRemovalIndexesByTableId.putIfAbsent(tableId, changeIndex);
+        });
+    }
+
+    private Optional<Change> findColumnCheck(int tableId) {
+        return findBase(firstColumnReadsByTableId, tableId)
+                .map(base -> DefinitionVerifier.createVerification(
+                        base, DefinitionKey.ofObject(DefinitionKey.Aspect.RELATION_DEFINITION, tableId)));
+    }
+
+    /** Returns the snapshot of the first read of a committed table. */
+    private static Optional<MetadataSnapshot> findBase(Map<Integer, TableRead> readsByTableId, int tableId) {
+        return Optional.ofNullable(readsByTableId.get(tableId))
+                .map(TableRead::snapshot)
+                .filter(snapshot -> snapshot.findTable(tableId).isPresent());
     }
 
     /** Adds nothing for a view, or for a table that the transaction has created. */
@@ -127,7 +205,7 @@ final class RemovalChecks {
     private void checkNotReplaced(MetadataSnapshot committedSnapshot, Relation table) {
         String schemaName =
                 committedSnapshot.findSchema(table.getSchemaId()).orElseThrow().name();
-        firstReadsByTableId.forEach((readTableId, read) -> {
+        firstColumnReadsByTableId.forEach((readTableId, read) -> {
             boolean hadSameName = read.snapshot()
                     .findSchema(schemaName)
                     .flatMap(schema -> read.snapshot().findRelation(schema.id(), table.getName()))

@@ -158,7 +158,7 @@ public final class Session implements ClientSession {
     @Override
     public void commitImplicitTransaction() {
         if (transaction != null && !transaction.isBlock()) {
-            commitTransaction();
+            StatementRetry.commitWithRetries(this);
         }
         finishRequest();
     }
@@ -328,6 +328,9 @@ public final class Session implements ClientSession {
         if (!threshold.equals("error")
                 && (!threshold.equals("warning") || notice.severity() == Notice.Severity.WARNING)) {
             channel.sendNotice(notice);
+            if (transaction != null) {
+                transaction.recordNotice();
+            }
         }
     }
 
@@ -336,6 +339,13 @@ public final class Session implements ClientSession {
         checkTransactionUsable(statement);
         catalogCalls.beginStatement();
         cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT));
+    }
+
+    /** @param portal null if the statement that has just succeeded cannot be executed again */
+    void finishStatement(@Nullable StatementPortal portal) {
+        if (transaction != null) {
+            transaction.finishStatement(portal);
+        }
     }
 
     /** Throws if pinnedSnapshot grants this session anything that has been revoked in currentSnapshot. */

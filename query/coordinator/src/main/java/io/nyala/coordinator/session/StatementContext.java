@@ -6,12 +6,15 @@ import io.nyala.analyzer.context.Parameters;
 import io.nyala.analyzer.context.RevocationCheck;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.session.DefinitionChecks.ActingRoles;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.ScanTableIds;
+import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableHistory;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.KeyQuery;
@@ -19,6 +22,7 @@ import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.planner.SecurityBarriers;
+import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
@@ -31,11 +35,13 @@ import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -54,6 +60,7 @@ public final class StatementContext {
     private final Parameters parameters;
 
     private final @Nullable PreparedStatement prepared;
+    private final Set<Integer> readTableIds = new HashSet<>();
     private RevocationCheck revocationCheck = RevocationCheck.NONE;
     private @Nullable SnapshotScope scope;
     private @Nullable TrackedQuery trackedQuery;
@@ -107,7 +114,7 @@ public final class StatementContext {
 
     /**
      * Applies planner to the statement's scope. The first call runs planner on the local snapshot while the fence is
-     * being polled, and runs it again only if the fence finds a later version. No result or error of planner leaves
+     * being polled, and runs it again only if the fence finds another version. No result or error of planner leaves
      * before the fence is done.
      */
     public <T> T planFenced(Function<SnapshotScope, T> planner) {
@@ -141,7 +148,7 @@ public final class StatementContext {
         MetadataSnapshot fencedSnapshot = session.getCancellation().awaitResult(fence);
         long fenceNanos = System.nanoTime() - waitStartNanos;
         session.getCatalogCalls().recordWait(fenceNanos);
-        if (fencedSnapshot.getVersion() > snapshot.getVersion()) {
+        if (fencedSnapshot != snapshot) {
             snapshot = fencedSnapshot;
             outcome = tryPlanning(snapshot, planner);
         }
@@ -171,7 +178,10 @@ public final class StatementContext {
 
     public Plan createPlan(SnapshotScope planScope, PlanNode root, List<Expression.Column> resultColumns) {
         session.getTemporarySchema().checkReads(root);
-        getTransaction().recordReads(this, planScope.committedSnapshot(), root);
+        for (int tableId : RemovalChecks.findReadTableIds(root)) {
+            readTableIds.add(tableId);
+            getTransaction().recordRead(this, planScope.committedSnapshot(), tableId, true);
+        }
         PlanningContext context = createPlanningContext(planScope);
         PlannedQuery query = prepared != null && prepared.recordPlanning()
                 ? session.getServices().preparedPlans().planQuery(session.getRoleId(), root, resultColumns, context)
@@ -301,7 +311,15 @@ public final class StatementContext {
                     "cannot execute " + commandName + " in a read-only transaction");
         }
         if (!isDescribing()) {
-            getTransaction().recordWriteStatement(getTrackedQuery().getQueryId());
+            SessionSettings settings = session.getSettings();
+            ParsedStatement parsed = Objects.requireNonNull(prepared).getParsedStatement();
+            WriteStatement statement = new WriteStatement(
+                    Objects.requireNonNull(parsed),
+                    parameters,
+                    settings.getValue(Setting.LOAD_LABEL),
+                    getLabelSearchPath(),
+                    readTableIds);
+            getTransaction().recordWriteStatement(getTrackedQuery().getQueryId(), statement);
         }
     }
 
@@ -311,7 +329,8 @@ public final class StatementContext {
         getTransaction()
                 .addChanges(
                         snapshot,
-                        UnboundViews.bindBeforeRenames(() -> getTransaction().applyChanges(snapshot), changes));
+                        UnboundViews.bindBeforeRenames(() -> getTransaction().applyChanges(snapshot), changes),
+                        getActingRoles());
         if (scope != null) {
             scope = createScope(snapshot);
         }
@@ -319,6 +338,23 @@ public final class StatementContext {
 
     public void addChange(Change change) {
         addChanges(List.of(change));
+    }
+
+    /** Makes the commit verify the conditions of change, which the statement omits because it would have no effect. */
+    public void skipChange(Change change) {
+        getTransaction().skipChange(getScope().committedSnapshot(), change, getActingRoles());
+    }
+
+    /** Makes the commit verify keys, whose values make the statement skip an object under IF [NOT] EXISTS. */
+    public void skipObject(List<DefinitionKey> keys, boolean isTemporary) {
+        getTransaction().skipObject(getScope().committedSnapshot(), keys, isTemporary);
+    }
+
+    /** Records a read that no plan makes. If readsRows is false, it is one of the columns of relation only. */
+    public void recordRead(Relation relation, boolean readsRows) {
+        if (!isDescribing()) {
+            getTransaction().recordRead(this, getScope().committedSnapshot(), relation.getId(), readsRows);
+        }
     }
 
     public int allocateObjectId() {
@@ -329,10 +365,13 @@ public final class StatementContext {
     public void bufferRows(TableMetadata table, List<List<Object>> rows) {
         Map<Integer, InsertBuffer> buffers = getTransaction().getInsertBuffers();
         InsertBuffer previous = buffers.get(table.getId());
-        if (previous != null && !previous.getTable().getColumns().equals(table.getColumns())) {
+        if (previous != null
+                && !(previous.getTable().getColumns().equals(table.getColumns())
+                        && previous.getTable().getHeader().equals(table.getHeader()))) {
             flushRows();
         }
-        rows.forEach(buffers.computeIfAbsent(table.getId(), _ -> new InsertBuffer(table))::addRow);
+        MetadataSnapshot committedSnapshot = Objects.requireNonNull(scope).committedSnapshot();
+        rows.forEach(buffers.computeIfAbsent(table.getId(), _ -> new InsertBuffer(table, committedSnapshot))::addRow);
         if (buffers.values().stream().mapToLong(InsertBuffer::getByteCount).sum() > MAX_BUFFERED_BYTES
                 || session.isOverMemoryQuota()) {
             flushRows();
@@ -372,6 +411,23 @@ public final class StatementContext {
             trackedQuery.finishQuery(error == null ? null : NyalaException.from(error));
             trackedQuery = null;
         }
+    }
+
+    /** Omits "$user" unless that schema exists, so that another user can repeat a labelled statement. */
+    private List<String> getLabelSearchPath() {
+        SessionSettings settings = session.getSettings();
+        String roleName = settings.getValue(Setting.ROLE);
+        String userName = roleName.equals(Setting.ROLE.getDefaultValue())
+                ? settings.getValue(Setting.SESSION_AUTHORIZATION)
+                : roleName;
+        return settings.getSearchPath(getUnfencedSnapshot().findSchema(userName).isPresent() ? userName : "");
+    }
+
+    /** Without a scope, the only changes are the files of buffered rows. */
+    private ActingRoles getActingRoles() {
+        return scope == null
+                ? ActingRoles.NONE
+                : new ActingRoles(session.getRoleId(), scope.catalog().getRole().id());
     }
 
     private MetadataSnapshot getUnfencedSnapshot() {

@@ -80,7 +80,8 @@ public final class StatementPortal implements Portal {
 
     /** Runs the statement on the first call. A statement that has failed is never run again. */
     public CommandResult getResult() {
-        session.beginStatement(requireNonNull(prepared.getParsedStatement()).statement());
+        ParsedStatement parsed = requireNonNull(prepared.getParsedStatement());
+        session.beginStatement(parsed.statement());
         if (isUnfinished) {
             throw createNotRunnableError();
         }
@@ -91,8 +92,15 @@ public final class StatementPortal implements Portal {
             current.context().finishStatement(null);
             isUnfinished = false;
             execution = null;
+            session.finishStatement(columns.isEmpty() && StatementRetry.isRepeatable(parsed.statement()) ? this : null);
         }
         return result;
+    }
+
+    /** Runs the statement in a new transaction. Returns whether its command tag is that of the first execution. */
+    boolean executeAgain() {
+        CommandResult repeated = new StatementPortal(session, prepared, parameters, formats).getResult();
+        return repeated.tag().equals(requireNonNull(result).tag());
     }
 
     /** Frees the rows that have not been read. */

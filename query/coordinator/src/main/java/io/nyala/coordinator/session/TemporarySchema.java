@@ -136,53 +136,11 @@ public final class TemporarySchema {
 
     /** Whether change, which leads from previousSnapshot to nextSnapshot, must not be sent to the catalog. */
     static boolean isTemporaryChange(Change change, MetadataSnapshot previousSnapshot, MetadataSnapshot nextSnapshot) {
-        int objectId =
-                change instanceof Operation.SetStatistics set ? set.tableId() : getRelationId((Change.Request) change);
+        int objectId = ChangeTargets.getObjectId(change);
         return previousSnapshot
                 .findRelation(objectId)
                 .or(() -> nextSnapshot.findRelation(objectId))
                 .filter(Relation::isTemporary)
                 .isPresent();
-    }
-
-    /** Returns an id that no relation has if request changes another kind of object. */
-    private static int getRelationId(Change.Request request) {
-        return switch (request) {
-            case Change.CreateTable change -> change.tableId();
-            case Change.AddColumn change -> change.tableId();
-            case Change.DropColumn change -> change.tableId();
-            case Change.RenameColumn change -> change.tableId();
-            case Change.AlterColumnType change -> change.tableId();
-            case Change.DropNotNull change -> change.tableId();
-            case Change.AddFiles change -> change.tableId();
-            case Change.OverwritePartitions change -> change.tableId();
-            case Change.DropPartitions change -> change.tableId();
-            case Change.VerifyRows change -> change.tableId();
-            case Change.SetFileAttributes change -> change.tableId();
-            case Change.DeleteFiles change -> change.tableId();
-            case Change.LockFiles change -> change.tableId();
-            case Change.ReplaceFiles change -> change.tableId();
-            case Change.RecordLabel change -> change.tableId();
-            case Change.RecordImport change -> change.tableId();
-            case Change.CreateView change -> change.viewId();
-            case Change.DropRelation change -> change.relationId();
-            case Change.RenameRelation change -> change.relationId();
-            case Change.SetOwner change -> change.objectId();
-            case Change.SetExtension change -> change.objectId();
-            case Change.SetPrivileges change -> change.objectId();
-            case Change.CreateSchema _,
-                    Change.RenameSchema _,
-                    Change.DropSchema _,
-                    Change.VerifyTables _,
-                    Change.AwaitLock _,
-                    Change.UndropTable _,
-                    Change.RecordTime _,
-                    Change.UpdateReplicaSet _,
-                    Change.SetWorkerLifecycle _,
-                    Change.CreateRole _,
-                    Change.AlterRole _,
-                    Change.DropRole _,
-                    Change.SetMembership _ -> 0;
-        };
     }
 }

@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.session.DefinitionChecks.ActingRoles;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
+import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.bounds.BulkCommits;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.state.DefinitionVerifier;
 import io.nyala.metadata.state.TemporaryRelations;
-import io.nyala.plan.PlanNode;
 import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
@@ -26,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -40,7 +44,9 @@ public final class Transaction {
             int changeCount,
             int writeCount,
             long portalSequence,
-            Set<Change.RecordLabel> labels,
+            int statementLogSize,
+            int verificationCount,
+            int removalCount,
             SessionSettings.State settings) {}
 
     private final MetadataService metadata;
@@ -52,7 +58,8 @@ public final class Transaction {
     private final List<Change> changes = new ArrayList<>();
     private final BitSet temporaryChangeIndexes = new BitSet();
     private final List<Long> writeIds = new ArrayList<>();
-    private final Set<Change.RecordLabel> labels = new LinkedHashSet<>();
+    private final WriteLog writeLog = new WriteLog();
+    private final SequencedSet<Change> definitionChecks = new LinkedHashSet<>();
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final Deque<String> writeQueryIds = new ArrayDeque<>();
     private final Map<Integer, InsertBuffer> insertBuffers = new LinkedHashMap<>();
@@ -61,8 +68,12 @@ public final class Transaction {
     private long lockWriteId;
     private boolean isBlock;
     private boolean isFailed;
-    private boolean hasReadSnapshot;
+    private boolean hasSentNotice;
     private @Nullable MetadataSnapshot pinnedSnapshot;
+    private @Nullable StatementPortal repeatablePortal;
+
+    /** The committed snapshot of the last statement that took one. */
+    private @Nullable MetadataSnapshot statementSnapshot;
     /** The last argument and result of applyChanges. */
     private @Nullable MetadataSnapshot baseSnapshot;
 
@@ -100,7 +111,7 @@ public final class Transaction {
     }
 
     public boolean hasReadSnapshot() {
-        return hasReadSnapshot;
+        return statementSnapshot != null;
     }
 
     public boolean hasChanges() {
@@ -121,19 +132,14 @@ public final class Transaction {
         return lockWriteId;
     }
 
-    /** Applies the session's load label, if it has one, to a table that this transaction writes. */
+    /** Applies the session's load label, if it has one, to the table whose rows the current statement adds or changes. */
     public void labelWrite(TableMetadata table) {
-        String label = settings.getValue(Setting.LOAD_LABEL);
-        if (!label.isEmpty() && !table.isTemporary()) {
-            labels.add(new Change.RecordLabel(table.getId(), label));
-        }
+        writeLog.recordRowWrite(table, applyChanges(requireNonNull(statementSnapshot)));
     }
 
     /** Returns the row count to report for a write: 0 if snapshot has a label of this transaction, which then commits nothing. */
     public long getReportedRowCount(MetadataSnapshot snapshot, long writtenRowCount) {
-        return labels.stream().anyMatch(label -> snapshot.hasLabel(label.tableId(), label.label()))
-                ? 0
-                : writtenRowCount;
+        return writeLog.isRepeated(snapshot) ? 0 : writtenRowCount;
     }
 
     /** The caller must have flushed the row buffers. */
@@ -143,7 +149,9 @@ public final class Transaction {
                 changes.size(),
                 writeIds.size(),
                 portals.getNextSequence(),
-                Set.copyOf(labels),
+                writeLog.getSize(),
+                definitionChecks.size(),
+                removalChecks.getChangeCount(),
                 settings.getState()));
     }
 
@@ -156,8 +164,12 @@ public final class Transaction {
         Savepoint savepoint = savepoints.get(index);
         savepoints.subList(index + 1, savepoints.size()).clear();
         discardWork(savepoint.changeCount(), savepoint.writeCount());
+        removalChecks.discardChecks(savepoint.removalCount());
         portals.closePortalsFrom(savepoint.portalSequence());
-        labels.retainAll(savepoint.labels());
+        writeLog.truncate(savepoint.statementLogSize());
+        while (definitionChecks.size() > savepoint.verificationCount()) {
+            definitionChecks.removeLast();
+        }
         settings.restoreState(savepoint.settings());
         isFailed = false;
     }
@@ -171,9 +183,25 @@ public final class Transaction {
         statementCount += count;
     }
 
-    /** Records that statement reads the tables of the unoptimized plan root. */
-    void recordReads(StatementContext statement, MetadataSnapshot committedSnapshot, PlanNode root) {
-        removalChecks.recordReads(statement, committedSnapshot, root);
+    /** @param readsRows false if statement reads only the columns of the table */
+    void recordRead(StatementContext statement, MetadataSnapshot committedSnapshot, int tableId, boolean readsRows) {
+        removalChecks.recordRead(statement, committedSnapshot, tableId, readsRows);
+    }
+
+    void recordNotice() {
+        hasSentNotice = true;
+    }
+
+    /** @param portal null if the statement that has just succeeded cannot be executed again */
+    void finishStatement(@Nullable StatementPortal portal) {
+        writeLog.finishStatement();
+        repeatablePortal = portal;
+    }
+
+    /** Returns the transaction's only statement, if the client can have seen no more of it than the command tag. */
+    @Nullable
+    StatementPortal findRepeatablePortal() {
+        return isSingleStatement() && !hasSentNotice ? repeatablePortal : null;
     }
 
     void markFailed() {
@@ -190,7 +218,7 @@ public final class Transaction {
     }
 
     void recordSnapshot(MetadataSnapshot snapshot) {
-        hasReadSnapshot = true;
+        statementSnapshot = snapshot;
         if (settings.getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read")) {
             pinnedSnapshot = snapshot;
         }
@@ -202,32 +230,62 @@ public final class Transaction {
             return committedSnapshot;
         }
         if (changedSnapshot == null || baseSnapshot != committedSnapshot) {
-            changedSnapshot = temporarySchema.addTo(committedSnapshot).withUncommitted(prependVerifications(false));
+            changedSnapshot = temporarySchema
+                    .addTo(committedSnapshot)
+                    .withUncommitted(Stream.concat(streamVerifications(false), changes.stream())
+                            .toList());
             baseSnapshot = committedSnapshot;
         }
         return changedSnapshot;
     }
 
     /** Validates newChanges against committedSnapshot and the earlier changes, and adds them. */
-    void addChanges(MetadataSnapshot committedSnapshot, List<? extends Change> newChanges) {
+    void addChanges(MetadataSnapshot committedSnapshot, List<? extends Change> newChanges, ActingRoles roles) {
         MetadataSnapshot previousSnapshot = applyChanges(committedSnapshot);
         MetadataSnapshot newSnapshot = previousSnapshot.withUncommitted(newChanges);
-        newChanges.forEach(
-                change -> removalChecks.addChecks(changes.size(), change, committedSnapshot, previousSnapshot));
+        newChanges.forEach(change -> removalChecks.addChecks(change, committedSnapshot, previousSnapshot));
         changedSnapshot = newSnapshot;
         baseSnapshot = committedSnapshot;
         for (Change change : newChanges) {
-            temporaryChangeIndexes.set(
-                    changes.size(),
-                    temporarySchema.isCreated()
-                            && TemporarySchema.isTemporaryChange(change, previousSnapshot, newSnapshot));
+            boolean isTemporary = temporarySchema.isCreated()
+                    && TemporarySchema.isTemporaryChange(change, previousSnapshot, newSnapshot);
+            // A buffer outlives the addition of its files, whose rows belong to earlier statements.
+            InsertBuffer buffer = change instanceof Change.AddFiles add ? insertBuffers.get(add.tableId()) : null;
+            if (buffer == null) {
+                writeLog.recordChange(change, newSnapshot, isTemporary);
+            }
+            if (!isTemporary) {
+                definitionChecks.addAll(DefinitionChecks.listVerifications(
+                        change, buffer == null ? committedSnapshot : buffer.getCommittedSnapshot(), roles));
+            }
+            temporaryChangeIndexes.set(changes.size(), isTemporary);
             changes.add(change);
         }
         metadata.announceChanges(newChanges);
     }
 
+    /** Adds the conditions of change, which its statement omits because it would have no effect on committedSnapshot. */
+    void skipChange(MetadataSnapshot committedSnapshot, Change change, ActingRoles roles) {
+        MetadataSnapshot snapshot = applyChanges(committedSnapshot);
+        boolean isTemporary = TemporarySchema.isTemporaryChange(change, snapshot, snapshot);
+        writeLog.recordChange(change, snapshot, isTemporary);
+        if (!isTemporary) {
+            removalChecks.addChecks(change, committedSnapshot, snapshot);
+            definitionChecks.addAll(DefinitionChecks.listVerifications(change, committedSnapshot, roles));
+        }
+    }
+
+    /** Makes the commit verify keys, because of whose values the current statement skips an object. */
+    void skipObject(MetadataSnapshot committedSnapshot, List<DefinitionKey> keys, boolean isTemporary) {
+        writeLog.recordTarget(isTemporary);
+        if (!isTemporary) {
+            keys.forEach(key -> definitionChecks.add(DefinitionVerifier.createVerification(committedSnapshot, key)));
+        }
+    }
+
     /** Keeps only as many ids as the query history does. */
-    void recordWriteStatement(String queryId) {
+    void recordWriteStatement(String queryId, WriteStatement statement) {
+        writeLog.beginStatement(statement);
         writeQueryIds.add(queryId);
         if (writeQueryIds.size() > QueryHistory.RECENT_QUERY_COUNT) {
             writeQueryIds.remove();
@@ -257,11 +315,16 @@ public final class Transaction {
 
     /** Returns nothing if there was nothing to commit. The caller must have flushed the row buffers. */
     Optional<CommitResult> commit(CatalogCalls catalogCalls, CompactionReversal reversal) {
+        List<Change> labels = writeLog.createLabels(changes, metadata.getSnapshot());
+        boolean hasOnlyNewColumns = changes.stream().allMatch(Change.AddColumn.class::isInstance);
         if (!temporarySchema.isCreated() || changes.isEmpty()) {
-            return commitToCatalog(catalogCalls, reversal);
+            return commitToCatalog(catalogCalls, reversal, labels, hasOnlyNewColumns);
         }
         MetadataSnapshot committedSnapshot = requireNonNull(baseSnapshot);
-        addChanges(committedSnapshot, temporarySchema.listCommitChanges(applyChanges(committedSnapshot)));
+        addChanges(
+                committedSnapshot,
+                temporarySchema.listCommitChanges(applyChanges(committedSnapshot)),
+                ActingRoles.NONE);
         TemporaryRelations relations = temporarySchema.extractRelations(applyChanges(committedSnapshot));
         List<Change> sharedChanges = IntStream.range(0, changes.size())
                 .filter(index -> !temporaryChangeIndexes.get(index))
@@ -274,7 +337,7 @@ public final class Transaction {
         writeIds.removeAll(temporaryWriteIds);
         boolean isApplied = false;
         try {
-            Optional<CommitResult> result = commitToCatalog(catalogCalls, reversal);
+            Optional<CommitResult> result = commitToCatalog(catalogCalls, reversal, labels, hasOnlyNewColumns);
             isApplied = result.filter(CommitResult::duplicateLabel).isEmpty();
             return result;
         } finally {
@@ -293,23 +356,30 @@ public final class Transaction {
         }
     }
 
-    private Optional<CommitResult> commitToCatalog(CatalogCalls catalogCalls, CompactionReversal reversal) {
-        boolean isSync = settings.isEnabled(Setting.SYNC_MODE);
-        Optional<CommitResult> result = Optional.empty();
+    private Optional<CommitResult> commitToCatalog(
+            CatalogCalls catalogCalls, CompactionReversal reversal, List<Change> labels, boolean hasOnlyNewColumns) {
+        List<Change> request = new ArrayList<>();
         if (changes.isEmpty()) {
             discardWork(0, 0);
         } else {
+            if (hasOnlyNewColumns) {
+                releaseColumnIds();
+            }
+            reversal.rebaseChanges(changes);
+            request.addAll(listCatalogVerifications());
+            request.addAll(removalChecks.listMigrationRecords());
+            request.addAll(BulkCommits.limitBounds(changes));
+            request.add(new Change.RecordTime(Session.getNowMicros()));
+        }
+        request.addAll(labels);
+        Optional<CommitResult> result = Optional.empty();
+        // A write that changes nothing may owe that to a commit which the witnesses lack, so it waits for them too.
+        if (!request.isEmpty() || writeLog.hasPermanentWrite()) {
             // From here on the catalog decides about the writes, so a later rollback must not abort them.
             List<Long> committedWriteIds = List.copyOf(writeIds);
             writeIds.clear();
-            addLabels();
-            releaseColumnIds();
-            reversal.rebaseChanges(changes);
-            changes.add(new Change.RecordTime(Session.getNowMicros()));
-            result = Optional.of(catalogCalls.commitChanges(
-                    BulkCommits.limitBounds(prependVerifications(!isBlock && statementCount == 1)),
-                    committedWriteIds,
-                    isSync));
+            result = Optional.of(
+                    catalogCalls.commitChanges(request, committedWriteIds, settings.isEnabled(Setting.SYNC_MODE)));
         }
         settings.clearLocalValues();
         return result;
@@ -320,28 +390,37 @@ public final class Transaction {
         settings.restoreState(initialSettings);
     }
 
-    private List<Change> prependVerifications(boolean isSingleStatement) {
-        return Stream.concat(removalChecks.listVerifications(isSingleStatement).stream(), changes.stream())
-                .toList();
+    private boolean isSingleStatement() {
+        return !isBlock && statementCount == 1;
     }
 
-    private void addLabels() {
-        long digest = labels.isEmpty() ? 0 : ContentDigest.computeDigest(changes);
-        labels.forEach(label -> changes.add(new Change.RecordLabel(label.tableId(), label.label(), digest)));
+    private Stream<Change> streamVerifications(boolean isSingleStatement) {
+        return Stream.concat(definitionChecks.stream(), removalChecks.listVerifications(isSingleStatement).stream());
     }
 
-    /** If no change can refer to the new columns, lets the catalog number them, so that concurrent additions succeed. */
-    private void releaseColumnIds() {
-        if (changes.stream().allMatch(Change.AddColumn.class::isInstance)) {
-            changes.replaceAll(change -> change instanceof Change.AddColumn add
-                    ? new Change.AddColumn(add.tableId(), 0, add.name(), add.type(), add.notNull())
-                    : change);
+    /** While a catalog replica may lack the verifications of definitions, decides those on this worker's snapshot. */
+    private List<Change> listCatalogVerifications() {
+        List<Change> verifications = streamVerifications(isSingleStatement()).toList();
+        MetadataSnapshot snapshot = metadata.getSnapshot();
+        if (snapshot.getFeatureLevel() >= FeatureLevel.VERIFIED_COMMITS) {
+            return verifications;
         }
+        Map<Boolean, List<Change>> verificationsByIsNew = verifications.stream()
+                .collect(Collectors.partitioningBy(
+                        change -> change instanceof Change.VerifyDefinition || change instanceof Change.VerifyAppend));
+        snapshot.withUncommitted(requireNonNull(verificationsByIsNew.get(true)));
+        return requireNonNull(verificationsByIsNew.get(false));
+    }
+
+    /** Lets the catalog number new columns that no other change can refer to, so that concurrent additions succeed. */
+    private void releaseColumnIds() {
+        changes.replaceAll(change -> change instanceof Change.AddColumn add
+                ? new Change.AddColumn(add.tableId(), 0, add.name(), add.type(), add.notNull())
+                : change);
     }
 
     private void discardWork(int keptChangeCount, int keptWriteCount) {
         changes.subList(keptChangeCount, changes.size()).clear();
-        removalChecks.discardChecks(keptChangeCount);
         List<Long> discardedWriteIds = writeIds.subList(keptWriteCount, writeIds.size());
         discardedWriteIds.forEach(metadata::abortWrite);
         discardedWriteIds.clear();

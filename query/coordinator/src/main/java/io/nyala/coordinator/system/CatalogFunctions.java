@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.format.PgTypes;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.state.LoadLabels;
 import io.nyala.parser.Keywords;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
@@ -98,7 +99,8 @@ record CatalogFunctions(CatalogView catalog) {
             case "pg_database_size" -> getDatabaseSize();
             case "pg_terminate_backend" -> catalog.getVisibleQueries().terminateBackend((int) oid);
             case "pg_cancel_backend" -> catalog.getVisibleQueries().cancelBackend((int) oid);
-            case "has_load_label" -> catalog.getSnapshot().hasLabel((int) oid, (String) arguments.getLast());
+            case "has_load_label" ->
+                LoadLabels.hasLabelOrMarker(catalog.getSnapshot(), (int) oid, (String) arguments.getLast());
             default -> throw createUnknownFunctionError(name);
         };
     }

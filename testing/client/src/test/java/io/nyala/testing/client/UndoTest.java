@@ -26,7 +26,7 @@ class UndoTest extends ClientTestBase {
     void everyWorkerReadsEachEarlierStateByVersionAndByTime() throws SQLException {
         Map<String, List<String>> rowsByClause = new LinkedHashMap<>();
         try (Connection other = openConnection(2, Map.of())) {
-            query(other, "BEGIN; INSERT INTO t SELECT 9, 'late', 9");
+            query(other, "BEGIN; INSERT INTO t SELECT 9, NULL::text, 9");
             for (String sql : List.of(
                     "SELECT",
                     "UPDATE t SET part = 3 WHERE id = 1",

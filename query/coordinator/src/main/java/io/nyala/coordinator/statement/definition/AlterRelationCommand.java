@@ -26,7 +26,8 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
         CatalogView catalog = context.getScope().catalog();
         Relation relation = catalog.findRelation(alter.name()).orElse(null);
         if (relation == null) {
-            Definitions.skipOrThrow(context, alter.ifExists(), CatalogView.createUndefinedRelationError(alter.name()));
+            Definitions.skipAbsentRelation(
+                    context, alter.name(), alter.ifExists(), CatalogView.createUndefinedRelationError(alter.name()));
             return CommandResult.ofTag(tag);
         }
         if (alter.kind() == Statement.ObjectKind.VIEW) {
@@ -69,8 +70,10 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
                         .findColumn(drop.name())
                         .ifPresentOrElse(
                                 column -> context.addChange(new Change.DropColumn(id, column.id(), drop.isCascade())),
-                                () -> Definitions.skipOrThrow(
+                                () -> Definitions.skipColumn(
                                         context,
+                                        relation,
+                                        drop.name(),
                                         drop.ifExists(),
                                         Definitions.createUndefinedColumnError(relation, drop.name())));
             case AlterAction.RenameColumn rename ->
@@ -102,7 +105,12 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
         if (table.findColumn(column.name()).isPresent()) {
             String message =
                     "column \"%s\" of relation \"%s\" already exists".formatted(column.name(), table.getName());
-            Definitions.skipOrThrow(context, add.ifNotExists(), new NyalaException(SqlState.DUPLICATE_COLUMN, message));
+            Definitions.skipColumn(
+                    context,
+                    table,
+                    column.name(),
+                    add.ifNotExists(),
+                    new NyalaException(SqlState.DUPLICATE_COLUMN, message));
         } else {
             context.addChange(
                     new Change.AddColumn(table.getId(), column.id(), column.name(), column.type(), column.notNull()));

@@ -9,8 +9,10 @@ import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.coordinator.system.SystemSchema;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.access.Role;
 import io.nyala.parser.ast.Statement;
+import java.util.List;
 
 /** CREATE SCHEMA. */
 public record CreateSchemaCommand(Statement.CreateSchema create) implements Command {
@@ -24,7 +26,9 @@ public record CreateSchemaCommand(Statement.CreateSchema create) implements Comm
             Definitions.skipOrThrow(
                     context,
                     create.ifNotExists(),
-                    new NyalaException(SqlState.DUPLICATE_SCHEMA, "schema \"" + create.name() + "\" already exists"));
+                    new NyalaException(SqlState.DUPLICATE_SCHEMA, "schema \"" + create.name() + "\" already exists"),
+                    List.of(DefinitionKey.ofSchemaName(create.name())),
+                    false);
         } else {
             Role owner = create.owner() == null ? catalog.getRole() : catalog.getRole(create.owner());
             int schemaId = context.allocateObjectId();

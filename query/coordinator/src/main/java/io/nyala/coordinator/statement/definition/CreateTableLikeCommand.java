@@ -22,6 +22,7 @@ public record CreateTableLikeCommand(Statement.CreateTableLike create) implement
             CatalogView catalog = context.getScope().catalog();
             Relation source = catalog.getRelation(create.source());
             catalog.checkPrivilege(source, Privilege.SELECT);
+            context.recordRead(source, false);
             List<Column> columns = new ArrayList<>();
             for (Column column : source.getColumns()) {
                 columns.add(new Column(

@@ -9,6 +9,7 @@ import io.nyala.coordinator.security.DefaultPrivilege;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
@@ -72,24 +73,64 @@ public final class Definitions {
     /** Returns whether name is taken and ifNotExists allows that. Throws if it is taken otherwise. */
     static boolean skipExisting(StatementContext context, QualifiedName name, boolean ifNotExists) {
         CatalogView catalog = context.getScope().catalog();
-        if (catalog.getSnapshot()
-                .findRelation(catalog.getCreationSchema(name).id(), name.getName())
-                .isEmpty()) {
+        Schema schema = catalog.getCreationSchema(name);
+        if (catalog.getSnapshot().findRelation(schema.id(), name.getName()).isEmpty()) {
             return false;
         }
-        return skipOrThrow(
+        skipOrThrow(
                 context,
                 ifNotExists,
-                new NyalaException(SqlState.DUPLICATE_TABLE, "relation \"" + name.getName() + "\" already exists"));
+                new NyalaException(SqlState.DUPLICATE_TABLE, "relation \"" + name.getName() + "\" already exists"),
+                List.of(
+                        DefinitionKey.ofSchemaName(schema.name()),
+                        DefinitionKey.ofRelationName(schema.id(), name.getName())),
+                schema.equals(Schema.TEMPORARY));
+        return true;
     }
 
-    /** Sends error as a notice and returns true if IF EXISTS or IF NOT EXISTS was given, and otherwise throws it. */
-    static boolean skipOrThrow(StatementContext context, boolean isConditional, NyalaException error) {
+    /** Like skipOrThrow, for a name that denotes no relation in any schema that the statement searched. */
+    static void skipAbsentRelation(
+            StatementContext context, QualifiedName name, boolean ifExists, NyalaException error) {
+        CatalogView catalog = context.getScope().catalog();
+        List<DefinitionKey> keys = new ArrayList<>();
+        for (String schemaName : name.getQualifier() == null ? catalog.getSearchPath() : List.of(name.getQualifier())) {
+            keys.add(DefinitionKey.ofSchemaName(schemaName));
+            catalog.getSnapshot()
+                    .findSchema(schemaName)
+                    .ifPresent(schema -> keys.add(DefinitionKey.ofRelationName(schema.id(), name.getName())));
+        }
+        skipOrThrow(context, ifExists, error, keys, Schema.isTemporaryName(name.getQualifier()));
+    }
+
+    /** Like skipOrThrow, for a column that table has or lacks. */
+    static void skipColumn(
+            StatementContext context, Relation table, String columnName, boolean isConditional, NyalaException error) {
+        skipOrThrow(
+                context,
+                isConditional,
+                error,
+                List.of(
+                        DefinitionKey.ofRelationName(table.getSchemaId(), table.getName()),
+                        DefinitionKey.ofColumnName(table.getId(), columnName)),
+                table.isTemporary());
+    }
+
+    /**
+     * Sends error as a notice if IF EXISTS or IF NOT EXISTS was given, and otherwise throws it.
+     *
+     * @param keys the facts that cause error, which the commit verifies
+     */
+    static void skipOrThrow(
+            StatementContext context,
+            boolean isConditional,
+            NyalaException error,
+            List<DefinitionKey> keys,
+            boolean isTemporary) {
         if (!isConditional) {
             throw error;
         }
+        context.skipObject(keys, isTemporary);
         context.getSession().sendNotice(Notice.ofInformation(error.getMessage() + ", skipping"));
-        return true;
     }
 
     /** Adds a table to the transaction and returns it. */

@@ -9,6 +9,7 @@ import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.coordinator.system.Comments;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.ViewMetadata;
@@ -30,10 +31,16 @@ public record DropCommand(Statement.Drop drop) implements Command {
             switch (drop.kind()) {
                 case TABLE, VIEW ->
                     catalog.findRelation(name)
-                            .ifPresentOrElse(relations::add, () -> skipAbsent(context, name, SqlState.UNDEFINED_TABLE));
+                            .ifPresentOrElse(
+                                    relations::add,
+                                    () -> Definitions.skipAbsentRelation(
+                                            context,
+                                            name,
+                                            drop.ifExists(),
+                                            createAbsenceError(name, SqlState.UNDEFINED_TABLE)));
                 case SCHEMA -> dropSchema(context, name);
                 case ROLE -> dropRole(context, name);
-                case INDEX -> skipAbsent(context, name, SqlState.UNDEFINED_OBJECT);
+                case INDEX -> skipAbsent(context, name, SqlState.UNDEFINED_OBJECT, List.of());
             }
         }
         for (Relation relation : relations) {
@@ -73,7 +80,11 @@ public record DropCommand(Statement.Drop drop) implements Command {
                             context.addChange(new Change.DropSchema(schema.id(), drop.isCascade()));
                             removeComment(context, schema.id());
                         },
-                        () -> skipAbsent(context, name, SqlState.INVALID_SCHEMA_NAME));
+                        () -> skipAbsent(
+                                context,
+                                name,
+                                SqlState.INVALID_SCHEMA_NAME,
+                                List.of(DefinitionKey.ofSchemaName(name.toString()))));
     }
 
     private void dropRole(StatementContext context, QualifiedName name) {
@@ -81,7 +92,7 @@ public record DropCommand(Statement.Drop drop) implements Command {
         catalog.checkSuperuser("drop roles");
         Role role = catalog.getSnapshot().findRole(name.toString()).orElse(null);
         if (role == null) {
-            skipAbsent(context, name, SqlState.UNDEFINED_OBJECT);
+            skipAbsent(context, name, SqlState.UNDEFINED_OBJECT, List.of(DefinitionKey.ofRoleName(name.toString())));
         } else if (role.id() == catalog.getRole().id()
                 || role.id() == catalog.getSessionRole().id()) {
             throw new NyalaException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
@@ -101,8 +112,12 @@ public record DropCommand(Statement.Drop drop) implements Command {
         }
     }
 
-    private void skipAbsent(StatementContext context, QualifiedName name, SqlState sqlState) {
+    private void skipAbsent(StatementContext context, QualifiedName name, SqlState sqlState, List<DefinitionKey> keys) {
+        Definitions.skipOrThrow(context, drop.ifExists(), createAbsenceError(name, sqlState), keys, false);
+    }
+
+    private NyalaException createAbsenceError(QualifiedName name, SqlState sqlState) {
         String message = "%s \"%s\" does not exist".formatted(drop.kind().name().toLowerCase(Locale.ROOT), name);
-        Definitions.skipOrThrow(context, drop.ifExists(), new NyalaException(sqlState, message));
+        return new NyalaException(sqlState, message);
     }
 }

@@ -26,9 +26,11 @@ final class PartitionDrops {
         List<KeyCondition> conditions = drop.filters().stream()
                 .map(filter -> resolveFilter(context.getScope(), table, filter))
                 .toList();
+        Change change = new Change.DropPartitions(table.getId(), conditions);
         if (table.hasFiles(new PartitionSelection.Matching(conditions))) {
-            context.addChange(new Change.DropPartitions(table.getId(), conditions));
+            context.addChange(change);
         } else {
+            context.skipChange(change);
             context.getSession()
                     .sendNotice(Notice.ofInformation(
                             "no partition of table \"" + table.getName() + "\" matches, skipping"));

@@ -29,6 +29,7 @@ public record ShowPartitionsCommand(Statement.ShowPartitions show) implements Co
     @Override
     public CommandResult execute(StatementContext context) {
         TableMetadata table = getTable(context);
+        context.recordRead(table, true);
         List<DataType> types = ResultColumn.getTypes(getColumns(table));
         Iterator<Batch> batches = Partition.streamPartitions(table)
                 .map(partition -> {

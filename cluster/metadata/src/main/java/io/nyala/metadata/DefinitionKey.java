@@ -1,0 +1,59 @@
+package io.nyala.metadata;
+
+/**
+ * Names one fact about the definitions in a snapshot, whose value Change.VerifyDefinition compares. The fields that an
+ * aspect does not use are 0 or empty.
+ */
+public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String name) {
+    /** Log entries store the ordinal and the value, so only append, and never change how a value is computed. */
+    public enum Aspect {
+        /** The id of the schema with name. */
+        SCHEMA_NAME,
+        /** The id of the relation with name in the schema objectId. */
+        RELATION_NAME,
+        /** The id of the column with name in the relation objectId. */
+        COLUMN_NAME,
+        /** The id of the role with name. */
+        ROLE_NAME,
+        /** The name, type and NOT NULL constraint of the column secondaryId of the relation objectId. */
+        COLUMN,
+        /** All columns of the relation objectId, and the query and comments of a view. */
+        RELATION_DEFINITION,
+        /** The privileges and the ownership that the role secondaryId has of objectId. A gained one is no conflict. */
+        RIGHTS,
+        /** Whether the role objectId is a superuser, and otherwise the roles that it inherits from. */
+        ROLE,
+        /** The default privileges of the role objectId. */
+        DEFAULT_PRIVILEGES,
+        /** The version of the last drop of the table objectId, or of any table with name. */
+        LAST_DROP
+    }
+
+    public static DefinitionKey ofObject(Aspect aspect, int objectId) {
+        return new DefinitionKey(aspect, objectId, 0, "");
+    }
+
+    public static DefinitionKey ofSchemaName(String name) {
+        return new DefinitionKey(Aspect.SCHEMA_NAME, 0, 0, name);
+    }
+
+    public static DefinitionKey ofRelationName(int schemaId, String name) {
+        return new DefinitionKey(Aspect.RELATION_NAME, schemaId, 0, name);
+    }
+
+    public static DefinitionKey ofColumnName(int relationId, String name) {
+        return new DefinitionKey(Aspect.COLUMN_NAME, relationId, 0, name);
+    }
+
+    public static DefinitionKey ofRoleName(String name) {
+        return new DefinitionKey(Aspect.ROLE_NAME, 0, 0, name);
+    }
+
+    public static DefinitionKey ofColumn(int relationId, int columnId) {
+        return new DefinitionKey(Aspect.COLUMN, relationId, columnId, "");
+    }
+
+    public static DefinitionKey ofRights(int objectId, int roleId) {
+        return new DefinitionKey(Aspect.RIGHTS, objectId, roleId, "");
+    }
+}

@@ -1,0 +1,179 @@
+package io.nyala.metadata.state;
+
+import com.google.protobuf.ByteString;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.blob.BlobId;
+import io.nyala.metadata.codec.BinaryReader;
+import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.TableHistory.DroppedTable;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.relation.ViewMetadata;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Creates and decides the changes that verify the definitions from which a transaction derived its other changes. */
+public final class DefinitionVerifier {
+    private static final String CONFLICT_PREFIX = "could not serialize access due to a concurrent change to ";
+    private static final long OWNERSHIP_BIT = 1L << 32;
+
+    private DefinitionVerifier() {}
+
+    /** Returns the change that requires key to keep the value that it has in base. */
+    public static Change.VerifyDefinition createVerification(MetadataSnapshot base, DefinitionKey key) {
+        return new Change.VerifyDefinition(key, computeValue(base, key));
+    }
+
+    /** Whether error is the serialization failure of a Change.VerifyDefinition or a Change.VerifyAppend. */
+    public static boolean isConflict(NyalaException error) {
+        return error.getSqlState() == SqlState.SERIALIZATION_FAILURE
+                && String.valueOf(error.getMessage()).startsWith(CONFLICT_PREFIX);
+    }
+
+    public static int getMigrationCount(TableMetadata table) {
+        ByteString value = table.getExtensions().getValue(Extension.TABLE_MIGRATION_COUNT);
+        return value.isEmpty() ? 0 : new BinaryReader(value).readInt();
+    }
+
+    /** Returns the change that increments the migration count of table. */
+    public static Change createMigrationRecord(TableMetadata table) {
+        return new Change.SetExtension(
+                table.getId(),
+                Extension.TABLE_MIGRATION_COUNT.getTag(),
+                new BinaryWriter().writeFields(getMigrationCount(table) + 1).toBytes(),
+                table.getExtensions().getValue(Extension.TABLE_MIGRATION_COUNT));
+    }
+
+    /** A relation or schema that has been dropped, and whose name is free, gives the error of a change of it. */
+    static void verifyDefinition(MetadataState state, Change.VerifyDefinition change) {
+        DefinitionKey key = change.key();
+        long expectedValue = change.expectedValue();
+        long value = computeValue(state, key);
+        if (key.aspect() == DefinitionKey.Aspect.RIGHTS ? (expectedValue & ~value) == 0 : expectedValue == value) {
+            return;
+        }
+        if (key.aspect() == DefinitionKey.Aspect.LAST_DROP && state.relations.containsKey(key.objectId())) {
+            return; // Change.UndropTable reports that the table has been restored.
+        } else if (value == 0 && key.aspect() == DefinitionKey.Aspect.RELATION_NAME) {
+            state.requireRelation((int) expectedValue);
+        } else if (value == 0 && key.aspect() == DefinitionKey.Aspect.SCHEMA_NAME) {
+            state.requireSchema((int) expectedValue);
+        }
+        throw createConflict(describeKey(state, key));
+    }
+
+    static void verifyAppend(MetadataState state, Change.VerifyAppend change) {
+        Optional<Relation> namedRelation = state.findRelation(change.schemaName(), change.tableName());
+        String tableDescription = "table \"" + change.tableName() + "\"";
+        if (namedRelation.filter(named -> named.getId() != change.tableId()).isPresent()) {
+            throw createConflict("the name of " + tableDescription);
+        }
+        TableMetadata table = state.requireTable(change.tableId());
+        boolean isMigrated = getMigrationCount(table) != change.migrationCount();
+        if (isMigrated && namedRelation.isEmpty()) {
+            throw createConflict("the name of " + tableDescription);
+        }
+        Map<String, Integer> columnIdsByName =
+                table.getColumns().stream().collect(Collectors.toMap(Column::name, Column::id));
+        change.columnNamesById().forEach((columnId, name) -> {
+            Integer namedId = columnIdsByName.get(name);
+            if (namedId == null ? isMigrated : !namedId.equals(columnId)) {
+                throw createConflict("column \"" + name + "\" of " + tableDescription);
+            }
+        });
+    }
+
+    /** Returns 0 if the object of key does not exist. */
+    private static long computeValue(MetadataSnapshot snapshot, DefinitionKey key) {
+        int objectId = key.objectId();
+        Optional<? extends Number> value = switch (key.aspect()) {
+            case SCHEMA_NAME -> snapshot.findSchema(key.name()).map(Schema::id);
+            case RELATION_NAME -> snapshot.findRelation(objectId, key.name()).map(Relation::getId);
+            case COLUMN_NAME ->
+                snapshot.findRelation(objectId)
+                        .flatMap(relation -> relation.findColumn(key.name()))
+                        .map(Column::id);
+            case ROLE_NAME -> snapshot.findRole(key.name()).map(Role::id);
+            case COLUMN ->
+                snapshot.findRelation(objectId)
+                        .flatMap(relation -> relation.findColumn(key.secondaryId()))
+                        .map(column -> hashFields(column));
+            case RELATION_DEFINITION ->
+                snapshot.findRelation(objectId)
+                        .map(relation -> relation instanceof ViewMetadata view
+                                ? hashFields(view.getDefinition(), view.getExtensions())
+                                : hashFields(relation.getColumns()));
+            case RIGHTS ->
+                snapshot.findRelation(objectId)
+                        .map(Relation::getOwnerId)
+                        .or(() -> snapshot.findSchema(objectId).map(Schema::ownerId))
+                        .map(ownerId -> computeRights(snapshot, key.secondaryId(), objectId, ownerId));
+            case ROLE -> snapshot.findRole(objectId).map(role -> role.superuser() ? 1 : hashGroups(snapshot, role));
+            case DEFAULT_PRIVILEGES ->
+                snapshot.findRole(objectId)
+                        .map(role -> hashFields(role.extensions().getValue(Extension.ROLE_DEFAULT_PRIVILEGES)));
+            case LAST_DROP ->
+                snapshot.getHistory().listDroppedTables().stream()
+                        .filter(table -> table.header().id() == objectId
+                                || table.header().name().equals(key.name()))
+                        .map(DroppedTable::version)
+                        .findFirst();
+        };
+        return value.map(Number::longValue).orElse(0L);
+    }
+
+    private static long computeRights(MetadataSnapshot snapshot, int roleId, int objectId, int ownerId) {
+        long rights = snapshot.hasRole(roleId, ownerId) ? OWNERSHIP_BIT : 0;
+        for (Privilege privilege : Privilege.values()) {
+            rights |= snapshot.hasPrivilege(roleId, objectId, privilege) ? 1L << privilege.ordinal() : 0;
+        }
+        return rights;
+    }
+
+    private static long hashGroups(MetadataSnapshot snapshot, Role member) {
+        return hashFields(snapshot.getRoles().stream()
+                .map(Role::id)
+                .filter(groupId -> snapshot.hasRole(member.id(), groupId))
+                .toList());
+    }
+
+    private static long hashFields(Object... fields) {
+        return BlobId.computeId(new BinaryWriter().writeFields(fields).toBytes().asReadOnlyByteBuffer())
+                .high();
+    }
+
+    private static String describeKey(MetadataState state, DefinitionKey key) {
+        String object = state.findRelation(key.objectId())
+                .map(relation -> "relation \"" + relation.getName() + "\"")
+                .or(() -> state.findSchema(key.objectId()).map(schema -> "schema \"" + schema.name() + "\""))
+                .or(() -> state.findRole(key.objectId()).map(role -> "role \"" + role.name() + "\""))
+                .orElse("the object with OID " + key.objectId());
+        return switch (key.aspect()) {
+            case SCHEMA_NAME -> "the name of schema \"" + key.name() + "\"";
+            case RELATION_NAME -> "the name of relation \"" + key.name() + "\"";
+            case COLUMN_NAME -> "column \"" + key.name() + "\" of " + object;
+            case ROLE_NAME -> "the name of role \"" + key.name() + "\"";
+            case COLUMN -> "a column of " + object;
+            case RELATION_DEFINITION -> "the definition of " + object;
+            case RIGHTS -> "the owner or the privileges of " + object;
+            case ROLE -> "the attributes or the memberships of " + object;
+            case DEFAULT_PRIVILEGES -> "the default privileges of " + object;
+            case LAST_DROP -> "the dropped table \"" + key.name() + "\"";
+        };
+    }
+
+    private static NyalaException createConflict(String subject) {
+        return new NyalaException(SqlState.SERIALIZATION_FAILURE, CONFLICT_PREFIX + subject)
+                .withHint("The transaction might succeed if retried.");
+    }
+}

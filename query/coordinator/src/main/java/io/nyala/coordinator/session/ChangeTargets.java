@@ -1,0 +1,61 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Operation;
+
+/** Finds the object that a change of a transaction applies to. */
+final class ChangeTargets {
+    private ChangeTargets() {}
+
+    /** Returns the id of a relation, schema or role, or 0 if change applies to no single object. */
+    static int getObjectId(Change change) {
+        return change instanceof Operation.SetStatistics set
+                ? set.tableId()
+                : getRequestTarget((Change.Request) change);
+    }
+
+    private static int getRequestTarget(Change.Request request) {
+        return switch (request) {
+            case Change.CreateTable change -> change.tableId();
+            case Change.UndropTable change -> change.tableId();
+            case Change.AddColumn change -> change.tableId();
+            case Change.DropColumn change -> change.tableId();
+            case Change.RenameColumn change -> change.tableId();
+            case Change.AlterColumnType change -> change.tableId();
+            case Change.DropNotNull change -> change.tableId();
+            case Change.AddFiles change -> change.tableId();
+            case Change.OverwritePartitions change -> change.tableId();
+            case Change.DropPartitions change -> change.tableId();
+            case Change.SetFileAttributes change -> change.tableId();
+            case Change.DeleteFiles change -> change.tableId();
+            case Change.LockFiles change -> change.tableId();
+            case Change.ReplaceFiles change -> change.tableId();
+            case Change.RecordLabel change -> change.tableId();
+            case Change.RecordImport change -> change.tableId();
+            case Change.CreateView change -> change.viewId();
+            case Change.DropRelation change -> change.relationId();
+            case Change.RenameRelation change -> change.relationId();
+            case Change.SetOwner change -> change.objectId();
+            case Change.SetPrivileges change -> change.objectId();
+            // The cluster holds the comment on a schema or role under the complement of its id.
+            case Change.SetExtension change
+            when change.objectId() == Change.SetExtension.CLUSTER_ID && change.tag() < 0 -> ~change.tag();
+            case Change.SetExtension change -> change.objectId();
+            case Change.CreateSchema change -> change.schemaId();
+            case Change.RenameSchema change -> change.schemaId();
+            case Change.DropSchema change -> change.schemaId();
+            case Change.CreateRole change -> change.role().id();
+            case Change.AlterRole change -> change.role().id();
+            case Change.DropRole change -> change.roleId();
+            case Change.SetMembership change -> change.memberId();
+            case Change.VerifyRows _,
+                    Change.VerifyTables _,
+                    Change.VerifyDefinition _,
+                    Change.VerifyAppend _,
+                    Change.AwaitLock _,
+                    Change.RecordTime _,
+                    Change.UpdateReplicaSet _,
+                    Change.SetWorkerLifecycle _ -> 0;
+        };
+    }
+}

@@ -1,0 +1,161 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
+import io.nyala.metadata.DefinitionKey.Aspect;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.state.DefinitionVerifier;
+import io.nyala.metadata.statistics.ColumnSketch;
+import io.nyala.metadata.statistics.WriteStatistics;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Derives, from one change, the verifications of the names, definitions and rights that its statement resolved. An object
+ * that base lacks is the transaction's own, and needs none. See journal/bug-commit-1-verified-definitions.md.
+ */
+final class DefinitionChecks {
+    private final MetadataSnapshot base;
+    private final ActingRoles roles;
+    private final List<Change> verifications = new ArrayList<>();
+
+    /** @param currentRoleId the role whose privileges apply, which SET ROLE changes */
+    record ActingRoles(int sessionRoleId, int currentRoleId) {
+        /** For appends and for changes of temporary relations, whose rights are not verified. */
+        static final ActingRoles NONE = new ActingRoles(0, 0);
+    }
+
+    private DefinitionChecks(MetadataSnapshot base, ActingRoles roles) {
+        this.base = base;
+        this.roles = roles;
+    }
+
+    /** @param base the committed snapshot on which the statement of change was analyzed */
+    static List<Change> listVerifications(Change change, MetadataSnapshot base, ActingRoles roles) {
+        DefinitionChecks checks = new DefinitionChecks(base, roles);
+        checks.addChange(change);
+        return checks.verifications;
+    }
+
+    /** A kind of change without a case verifies the name and the whole definition of its target, and the rights to it. */
+    private void addChange(Change change) {
+        int targetId = ChangeTargets.getObjectId(change);
+        if (change instanceof Change.AddFiles add) {
+            addAppend(targetId, add.files(), add.statistics());
+            return;
+        } else if (change instanceof Change.RecordImport) {
+            return;
+        }
+        addObject(targetId);
+        addKey(DefinitionKey.ofObject(Aspect.ROLE, roles.sessionRoleId()));
+        addKey(DefinitionKey.ofObject(Aspect.ROLE, roles.currentRoleId()));
+        switch (change) {
+            case Change.AddColumn _,
+                    Change.DeleteFiles _,
+                    Change.DropRelation _,
+                    Change.SetOwner _,
+                    Change.SetPrivileges _ -> {}
+            case Change.OverwritePartitions overwrite -> addAppend(targetId, overwrite.files(), overwrite.statistics());
+            case Change.DropPartitions drop ->
+                drop.conditions().forEach(condition -> addColumn(targetId, condition.columnId()));
+            case Change.DropColumn drop -> addColumn(targetId, drop.columnId());
+            case Change.RenameColumn rename -> addColumn(targetId, rename.columnId());
+            case Change.AlterColumnType alter -> addColumn(targetId, alter.columnId());
+            case Change.DropNotNull drop -> addColumn(targetId, drop.columnId());
+            case Change.RenameRelation rename -> addObject(rename.newSchemaId());
+            case Change.CreateSchema create -> addDefaultPrivileges(create.ownerId());
+            case Change.CreateTable create -> {
+                addObject(create.schemaId());
+                addDefaultPrivileges(create.ownerId());
+            }
+            case Change.CreateView create -> {
+                addObject(create.schemaId());
+                addDefaultPrivileges(create.ownerId());
+                addDefinition(targetId);
+                create.definition().dependencies().forEach(dependency -> {
+                    addObject(dependency.relationId());
+                    dependency.columnIds().forEach(columnId -> addColumn(dependency.relationId(), columnId));
+                });
+            }
+            case Change.UndropTable undrop -> {
+                addObject(undrop.schemaId());
+                base.getHistory().listDroppedTables().stream()
+                        .filter(table -> table.header().id() == targetId)
+                        .forEach(table -> addKey(new DefinitionKey(
+                                Aspect.LAST_DROP, targetId, 0, table.header().name())));
+            }
+            default -> addDefinition(targetId);
+        }
+    }
+
+    /** Verifies the name of a relation or schema and the rights to it, and for a relation those of its schema. */
+    private void addObject(int objectId) {
+        base.findRelation(objectId).ifPresent(relation -> {
+            addObject(relation.getSchemaId());
+            addKey(DefinitionKey.ofRelationName(relation.getSchemaId(), relation.getName()));
+            addKey(DefinitionKey.ofRights(objectId, roles.currentRoleId()));
+        });
+        base.findSchema(objectId).ifPresent(schema -> {
+            addKey(DefinitionKey.ofSchemaName(schema.name()));
+            addKey(DefinitionKey.ofRights(objectId, roles.currentRoleId()));
+        });
+    }
+
+    private void addDefinition(int relationId) {
+        if (base.findRelation(relationId).isPresent()) {
+            addKey(DefinitionKey.ofObject(Aspect.RELATION_DEFINITION, relationId));
+        }
+    }
+
+    private void addColumn(int relationId, int columnId) {
+        if (base.findRelation(relationId)
+                .flatMap(relation -> relation.findColumn(columnId))
+                .isPresent()) {
+            addKey(DefinitionKey.ofColumn(relationId, columnId));
+        }
+    }
+
+    private void addDefaultPrivileges(int ownerId) {
+        addKey(DefinitionKey.ofObject(Aspect.DEFAULT_PRIVILEGES, ownerId));
+    }
+
+    private void addKey(DefinitionKey key) {
+        verifications.add(DefinitionVerifier.createVerification(base, key));
+    }
+
+    private void addAppend(int tableId, List<NewFile> files, WriteStatistics statistics) {
+        base.findTable(tableId)
+                .filter(_ -> !files.isEmpty())
+                .ifPresent(table -> verifications.add(new Change.VerifyAppend(
+                        tableId,
+                        base.getSchemaName(table),
+                        table.getName(),
+                        findWrittenColumns(table, files, statistics),
+                        DefinitionVerifier.getMigrationCount(table))));
+    }
+
+    /** Omits the columns that are NULL in every row. The statistics of an import, which has no digest, are a sample. */
+    private static Map<Integer, String> findWrittenColumns(
+            TableMetadata table, List<NewFile> files, WriteStatistics statistics) {
+        Set<ColumnMapping> mappings = Collections.newSetFromMap(new IdentityHashMap<>());
+        files.forEach(file -> mappings.add(file.columnMapping()));
+        return table.getColumns().stream()
+                .filter(column -> {
+                    ColumnSketch sketch = statistics.sketchesByColumnId().get(column.id());
+                    return sketch != null && statistics.contentDigest() != 0
+                            ? sketch.nullCount() < sketch.rowCount()
+                            : table.getPartitionKey().contains(column)
+                                    || mappings.stream().anyMatch(mapping -> mapping.findName(column.id()) != null);
+                })
+                .collect(Collectors.toMap(Column::id, Column::name));
+    }
+}

@@ -1,0 +1,72 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.state.DefinitionVerifier;
+import io.nyala.parser.ast.AlterAction;
+import io.nyala.parser.ast.Statement;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Commits an implicit transaction. If it is one statement, and a concurrent change of definitions makes its commit fail,
+ * the statement is analyzed and executed again.
+ */
+final class StatementRetry {
+    private static final int MAX_ATTEMPT_COUNT = 8;
+
+    /** With these, the catalog rejects a change of an object that was dropped or created concurrently. */
+    private static final Set<SqlState> EXISTENCE_ERRORS = Set.of(
+            SqlState.UNDEFINED_TABLE,
+            SqlState.INVALID_SCHEMA_NAME,
+            SqlState.DUPLICATE_TABLE,
+            SqlState.DUPLICATE_SCHEMA,
+            SqlState.DUPLICATE_COLUMN);
+
+    private StatementRetry() {}
+
+    /** COPY has consumed its input, and an import may have moved its files. */
+    static boolean isRepeatable(Statement statement) {
+        return switch (statement) {
+            case Statement.CopyFrom _, Statement.CreateTableFromFiles _ -> false;
+            case Statement.OnCommit onCommit -> isRepeatable(onCommit.creation());
+            case Statement.Alter alter -> alter.actions().stream().noneMatch(AlterAction.ImportFiles.class::isInstance);
+            default -> true;
+        };
+    }
+
+    static void commitWithRetries(Session session) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            StatementPortal portal = session.getTransaction().findRepeatablePortal();
+            try {
+                session.commitTransaction();
+                return;
+            } catch (NyalaException e) {
+                if (portal == null
+                        || attemptCount == MAX_ATTEMPT_COUNT
+                        || !(DefinitionVerifier.isConflict(e) || EXISTENCE_ERRORS.contains(e.getSqlState()))) {
+                    throw e;
+                }
+                awaitCatalogVersion(session, e);
+                session.getTransaction().addStatements(1);
+                // The client may already have the command tag of the first execution.
+                if (!portal.executeAgain()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Makes the next snapshot include the commit that caused conflict. */
+    private static void awaitCatalogVersion(Session session, NyalaException conflict) {
+        try {
+            session.getFence()
+                    .recordVersion(session.getCatalogCalls()
+                            .commitChanges(List.of(), List.of(), false)
+                            .version());
+        } catch (NyalaException e) {
+            conflict.addSuppressed(e);
+            throw conflict;
+        }
+    }
+}

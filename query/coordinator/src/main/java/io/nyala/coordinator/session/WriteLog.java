@@ -1,0 +1,260 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.coordinator.session.WriteStatement.Kind;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.state.LoadLabels;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The statements of one transaction that write, and the load labels that follow from them. Confined to the session's
+ * thread. See journal/bug-commit-10-labels-of-all-writes.md.
+ */
+final class WriteLog {
+    private record TableName(String schemaName, String name, boolean isTemporary) {}
+
+    private final List<WriteStatement> statements = new ArrayList<>();
+
+    /** The name that each relation had when the transaction first wrote it. */
+    private final Map<Integer, TableName> namesByTableId = new HashMap<>();
+
+    private @Nullable WriteStatement currentStatement;
+
+    void beginStatement(WriteStatement statement) {
+        finishStatement();
+        currentStatement = statement;
+    }
+
+    /** Keeps one of a series of buffered INSERT statements, whose length is unbounded. */
+    void finishStatement() {
+        WriteStatement statement = currentStatement;
+        currentStatement = null;
+        if (statement == null) {
+            return;
+        }
+        statement.finish();
+        boolean isRedundant = isBufferedLoad(statement)
+                && statements.reversed().stream()
+                        .takeWhile(WriteLog::isBufferedLoad)
+                        .anyMatch(earlier ->
+                                earlier.rowTableId == statement.rowTableId && earlier.label.equals(statement.label));
+        if (!isRedundant) {
+            statements.add(statement);
+        }
+    }
+
+    /** Returns the argument with which truncate discards all later statements. */
+    int getSize() {
+        finishStatement();
+        return statements.size();
+    }
+
+    void truncate(int size) {
+        currentStatement = null;
+        statements.subList(size, statements.size()).clear();
+    }
+
+    /** Records that the current statement changes or skips an object. */
+    void recordTarget(boolean isTemporary) {
+        if (currentStatement != null) {
+            currentStatement.addTarget(isTemporary);
+        }
+    }
+
+    /** Records a change of the current statement. snapshot has its target, unless the change drops that. */
+    void recordChange(Change change, MetadataSnapshot snapshot, boolean isTemporary) {
+        snapshot.findRelation(ChangeTargets.getObjectId(change)).ifPresent(table -> recordName(table, snapshot));
+        recordTarget(isTemporary);
+        if (currentStatement != null) {
+            currentStatement.changes.add(change);
+        }
+    }
+
+    /** Records that the current statement adds or changes rows of table, even if there are none. */
+    void recordRowWrite(Relation table, MetadataSnapshot snapshot) {
+        recordName(table, snapshot);
+        recordTarget(table.isTemporary());
+        Objects.requireNonNull(currentStatement).rowTableId = table.getId();
+    }
+
+    /** Whether the commit must wait for the witnesses, also if no statement found anything to change. */
+    boolean hasPermanentWrite() {
+        return streamStatements().anyMatch(statement -> !statement.isTemporary());
+    }
+
+    /** Whether snapshot has the label of a table whose rows the transaction writes, so that it will commit nothing. */
+    boolean isRepeated(MetadataSnapshot snapshot) {
+        return streamRowWrites().anyMatch(statement -> snapshot.hasLabel(statement.rowTableId, statement.label));
+    }
+
+    /**
+     * Returns the labels to commit. The first one that exists decides whether the transaction is a repetition.
+     *
+     * @param changes all of the transaction, those of temporary tables included
+     * @param snapshot the latest committed one
+     */
+    List<Change> createLabels(List<Change> changes, MetadataSnapshot snapshot) {
+        finishStatement();
+        if (statements.stream().allMatch(statement -> statement.label.isEmpty())) {
+            return List.of();
+        }
+        Set<Integer> rewrittenIds = statements.stream()
+                .filter(statement -> statement.kind == Kind.ROW_CHANGE)
+                .map(statement -> statement.rowTableId)
+                .collect(Collectors.toSet());
+        long statementDigest = computeStatementDigest(rewrittenIds);
+        List<Change> comparedChanges = listComparedChanges(changes, rewrittenIds);
+        long digest = ContentDigest.computeDigest(
+                statementDigest,
+                comparedChanges,
+                tableId -> isTemporary(tableId) ? formatName(tableId) : Integer.toString(tableId));
+        Set<Change> labels = new LinkedHashSet<>();
+        addClusterLabels(labels, statementDigest, comparedChanges);
+        List<Change> permanentChanges = changes.stream()
+                .filter(change -> !isTemporary(ChangeTargets.getObjectId(change)))
+                .toList();
+        long rowDigest = ContentDigest.computeRowDigest(permanentChanges);
+        boolean isEmptyLoad = permanentChanges.isEmpty()
+                && statements.stream().allMatch(statement -> statement.kind == Kind.LOAD || statement.isTemporary());
+        streamRowWrites().forEach(statement -> {
+            Change.RecordLabel earlierForm = new Change.RecordLabel(statement.rowTableId, statement.label, rowDigest);
+            // A load of the rows that the table lacks finds none when it is repeated.
+            boolean matchesAny = isEmptyLoad && snapshot.hasLabel(statement.rowTableId, statement.label);
+            labels.add(
+                    LoadLabels.hasDigest(snapshot, earlierForm)
+                            ? earlierForm
+                            : new Change.RecordLabel(statement.rowTableId, statement.label, matchesAny ? 0 : digest));
+        });
+        addMarkers(labels, snapshot, digest);
+        return List.copyOf(labels);
+    }
+
+    /**
+     * A label of a table does not recognize a repetition that finds another table under the name, or that writes no rows.
+     * Other transactions get no cluster label, so that a table can be dropped, created and loaded again under its label.
+     */
+    private void addClusterLabels(Set<Change> labels, long statementDigest, List<Change> comparedChanges) {
+        Set<String> tableNames = streamRowWrites()
+                .map(statement -> formatName(statement.rowTableId))
+                .collect(Collectors.toCollection(TreeSet::new));
+        Set<String> rowLabels = streamRowWrites().map(write -> write.label).collect(Collectors.toSet());
+        long digest = ContentDigest.computeDigest(statementDigest, comparedChanges, this::formatName);
+        long transactionKey = ContentDigest.hashFields(statementDigest, tableNames);
+        for (WriteStatement statement : statements) {
+            if (isLabelled(statement)
+                    && (statement.kind == Kind.NAME_CHANGE
+                            || (statement.kind == Kind.OTHER && !rowLabels.contains(statement.label)))) {
+                labels.add(LoadLabels.createClusterLabel(statement.label, transactionKey, digest));
+            }
+        }
+    }
+
+    /** Lets has_load_label see a removal of rows, a rename or CREATE TABLE AS, without reserving the table's label. */
+    private void addMarkers(Set<Change> labels, MetadataSnapshot snapshot, long digest) {
+        for (WriteStatement statement : statements) {
+            for (Change change : statement.changes) {
+                int tableId = ChangeTargets.getObjectId(change);
+                if (isLabelled(statement)
+                        && statement.rowTableId == 0
+                        && !isTemporary(tableId)
+                        && (change instanceof Change.DropPartitions
+                                || change instanceof Change.AddFiles
+                                || change instanceof Change.RenameRelation
+                                || change instanceof Change.UndropTable)
+                        && !LoadLabels.hasLabelOrMarker(snapshot, tableId, statement.label)) {
+                    labels.add(LoadLabels.createMarker(tableId, statement.label, digest));
+                }
+            }
+        }
+    }
+
+    private long computeStatementDigest(Set<Integer> rewrittenIds) {
+        Set<String> loadedNames = statements.stream()
+                .flatMap(statement -> Stream.ofNullable(namesByTableId.get(statement.rowTableId)))
+                .map(TableName::name)
+                .collect(Collectors.toSet());
+        return ContentDigest.hashFields(statements.stream()
+                .filter(statement -> statement.isIdentifiedByText() || readsRewrittenRows(statement, rewrittenIds))
+                .filter(statement -> !loadedNames.contains(statement.createdTableName))
+                .map(this::identifyStatement)
+                .toList());
+    }
+
+    /** TRUNCATE and DROP PARTITION resolve to the same changes each time, however they are spelled. */
+    private long identifyStatement(WriteStatement statement) {
+        List<Change> changes = statement.changes;
+        return !changes.isEmpty() && changes.stream().allMatch(Change.DropPartitions.class::isInstance)
+                ? ContentDigest.computeDigest(0, changes, this::formatName)
+                : statement.textDigest;
+    }
+
+    /** Temporary rows count only as the input of a row change, whose own rows cannot be compared. */
+    private List<Change> listComparedChanges(List<Change> changes, Set<Integer> rewrittenIds) {
+        Set<Change> excludedChanges = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (WriteStatement statement : statements) {
+            if (statement.kind == Kind.ROW_CHANGE || readsRewrittenRows(statement, rewrittenIds)) {
+                excludedChanges.addAll(statement.changes);
+            } else if (statement.kind != Kind.LOAD) {
+                statement.changes.stream()
+                        .filter(Change.DropPartitions.class::isInstance)
+                        .forEach(excludedChanges::add);
+            }
+        }
+        boolean hasRowChange = rewrittenIds.stream().anyMatch(tableId -> !isTemporary(tableId));
+        return changes.stream()
+                .filter(change -> !excludedChanges.contains(change)
+                        && (hasRowChange || !isTemporary(ChangeTargets.getObjectId(change))))
+                .toList();
+    }
+
+    /** Whether the rows that statement adds may derive from rows that the transaction deletes or updates. */
+    private boolean readsRewrittenRows(WriteStatement statement, Set<Integer> rewrittenIds) {
+        return rewrittenIds.stream().anyMatch(tableId -> !isTemporary(tableId))
+                && statement.readTableIds.stream()
+                        .anyMatch(tableId -> rewrittenIds.contains(tableId) || namesByTableId.containsKey(tableId));
+    }
+
+    private void recordName(Relation table, MetadataSnapshot snapshot) {
+        namesByTableId.computeIfAbsent(
+                table.getId(), _ -> new TableName(snapshot.getSchemaName(table), table.getName(), table.isTemporary()));
+    }
+
+    private String formatName(int tableId) {
+        TableName name = namesByTableId.get(tableId);
+        return name == null ? Integer.toString(tableId) : name.schemaName() + '\0' + name.name();
+    }
+
+    private boolean isTemporary(int tableId) {
+        TableName name = namesByTableId.get(tableId);
+        return name != null && name.isTemporary();
+    }
+
+    private Stream<WriteStatement> streamRowWrites() {
+        return streamStatements().filter(statement -> isLabelled(statement) && statement.rowTableId != 0);
+    }
+
+    private Stream<WriteStatement> streamStatements() {
+        return Stream.concat(statements.stream(), Stream.ofNullable(currentStatement));
+    }
+
+    private static boolean isLabelled(WriteStatement statement) {
+        return !statement.label.isEmpty() && !statement.isTemporary();
+    }
+
+    private static boolean isBufferedLoad(WriteStatement statement) {
+        return statement.kind == Kind.LOAD && statement.textDigest == 0 && statement.changes.isEmpty();
+    }
+}

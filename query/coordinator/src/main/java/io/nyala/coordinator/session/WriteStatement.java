@@ -1,0 +1,135 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.analyzer.context.Parameters;
+import io.nyala.coordinator.security.ScramVerifier;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.parser.SourceToken;
+import io.nyala.parser.ast.AlterAction;
+import io.nyala.parser.ast.ParsedStatement;
+import io.nyala.parser.ast.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What one executed statement that writes means for load labels. Confined to the session's thread. */
+final class WriteStatement {
+    enum Kind {
+        /** INSERT, COPY and IMPORT FILES, which the rows that they add identify. */
+        LOAD,
+        /** DELETE, UPDATE and MERGE, whose repetition finds other rows. */
+        ROW_CHANGE,
+        TABLE_CREATION,
+        /** A drop, a rename or UNDROP, after which a name denotes another table or none. */
+        NAME_CHANGE,
+        OTHER
+    }
+
+    /** Empty if the session has no load label. */
+    final String label;
+
+    final Kind kind;
+
+    /** The tables that the statement's plans read. */
+    final Set<Integer> readTableIds;
+
+    /** Without the rows that the statement has buffered. */
+    final List<Change> changes = new ArrayList<>();
+
+    /** The table of a CREATE TABLE with a column list, which a repeated load finds and does not create again. */
+    final @Nullable String createdTableName;
+
+    /** Covers the tokens, the parameters and the search path. Set by finish, except for a load that reads no table. */
+    long textDigest;
+
+    /** The table that the statement adds rows to, or whose rows it changes; otherwise 0. */
+    int rowTableId;
+
+    boolean hasTemporaryTarget;
+    boolean hasPermanentTarget;
+    private final boolean isConditionalDrop;
+    private @Nullable LongSupplier textHasher;
+
+    WriteStatement(
+            ParsedStatement parsed,
+            Parameters parameters,
+            String label,
+            List<String> searchPath,
+            Set<Integer> readTableIds) {
+        Statement statement = parsed.statement();
+        this.label = label;
+        this.readTableIds = readTableIds;
+        kind = findKind(statement);
+        createdTableName = statement instanceof Statement.CreateTable create
+                ? create.name().getName()
+                : null;
+        isConditionalDrop = statement instanceof Statement.Drop drop && drop.ifExists();
+        textHasher = () -> computeTextDigest(parsed, parameters, label, searchPath);
+    }
+
+    /** Frees the statement's text. */
+    void finish() {
+        if (textHasher != null && (kind != Kind.LOAD || !readTableIds.isEmpty())) {
+            textDigest = textHasher.getAsLong();
+        }
+        textHasher = null;
+    }
+
+    /** A statement without any target counts as permanent, since it may have skipped a permanent object. */
+    boolean isTemporary() {
+        return hasTemporaryTarget && !hasPermanentTarget;
+    }
+
+    /** DROP ... IF EXISTS may find a temporary table in only one of two executions, so its text always counts. */
+    boolean isIdentifiedByText() {
+        return kind != Kind.LOAD && (!isTemporary() || isConditionalDrop || kind == Kind.ROW_CHANGE);
+    }
+
+    void addTarget(boolean isTemporary) {
+        hasTemporaryTarget |= isTemporary;
+        hasPermanentTarget |= !isTemporary;
+    }
+
+    private static Kind findKind(Statement statement) {
+        return switch (statement) {
+            case Statement.Explain explain -> findKind(explain.statement());
+            case Statement.Insert _, Statement.CopyFrom _ -> Kind.LOAD;
+            case Statement.ModifyRows _ -> Kind.ROW_CHANGE;
+            case Statement.CreateTable _,
+                    Statement.CreateTableAs _,
+                    Statement.CreateTableLike _,
+                    Statement.CreateTableFromFiles _,
+                    Statement.OnCommit _ -> Kind.TABLE_CREATION;
+            case Statement.Drop _, Statement.UndropTable _ -> Kind.NAME_CHANGE;
+            case Statement.Alter alter
+            when alter.actions().stream().allMatch(AlterAction.ImportFiles.class::isInstance) -> Kind.LOAD;
+            case Statement.Alter alter
+            when alter.actions().stream()
+                    .anyMatch(action ->
+                            action instanceof AlterAction.Rename || action instanceof AlterAction.SetSchema) ->
+                Kind.NAME_CHANGE;
+            default -> Kind.OTHER;
+        };
+    }
+
+    /** Ignores comments, white space and the case of unquoted words. */
+    private static long computeTextDigest(
+            ParsedStatement parsed, Parameters parameters, String label, List<String> searchPath) {
+        String text = parsed.text();
+        BinaryWriter writer = new BinaryWriter().writeFields(searchPath);
+        for (SourceToken token : SourceToken.listTokens(text)) {
+            writer.writeFields(
+                    token.syntax().isEmpty() ? text.substring(token.startIndex(), token.endIndex()) : token.syntax());
+        }
+        if (parameters instanceof Parameters.Bound bound) {
+            bound.values().forEach(literal -> writer.writeValue(literal.value()));
+        }
+        long digest = ContentDigest.hashBytes(writer);
+        // The metadata stores a hash of the result, which must not make guessing a password cheaper than its verifier.
+        return parsed.statement() instanceof Statement.CreateRole || parsed.statement() instanceof Statement.AlterRole
+                ? ScramVerifier.stretchDigest(digest, label)
+                : digest;
+    }
+}

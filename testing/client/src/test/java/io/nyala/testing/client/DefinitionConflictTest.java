@@ -1,0 +1,196 @@
+package io.nyala.testing.client;
+
+import static io.nyala.testing.client.WireClient.encodeMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.testing.harness.Await;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The interleavings with concurrent changes of definitions that TransactionPairTest does not produce. */
+class DefinitionConflictTest extends ClientTestBase {
+    private static final String SWAP =
+            "ALTER TABLE live RENAME TO x; ALTER TABLE staging RENAME TO live; ALTER TABLE x RENAME TO staging";
+
+    private Connection other;
+
+    @BeforeEach
+    void createTables() throws SQLException {
+        other = openConnection(1, Map.of("preferQueryMode", "simple"));
+        query(other, """
+                CREATE TABLE live (id int, w int, day int) PARTITIONED BY (day); INSERT INTO live VALUES (1, 10, 1);
+                CREATE TABLE staging (id int, w int, day int) PARTITIONED BY (day)""");
+    }
+
+    @AfterEach
+    void closeOther() throws SQLException {
+        other.close();
+    }
+
+    @Test
+    void autocommitTruncateIsExecutedAgainAfterASwap() throws IOException, SQLException {
+        assertThat(commitAfter("TRUNCATE staging", "INSERT INTO staging VALUES (2, 20, 1); " + SWAP))
+                .containsExactly("C:TRUNCATE TABLE", "Z:I");
+
+        assertThat(query("SELECT id FROM live")).containsExactly("2");
+        assertThat(query("SELECT id FROM staging")).isEmpty();
+    }
+
+    @Test
+    void autocommitInsertIsExecutedAgainAfterASwap() throws IOException, SQLException {
+        assertThat(commitAfter("INSERT INTO live VALUES (2, 20, 1)", SWAP)).containsExactly("C:INSERT 0 1", "Z:I");
+
+        assertThat(query("SELECT id FROM live")).containsExactly("2");
+        assertThat(query("SELECT id FROM staging")).containsExactly("1");
+    }
+
+    @Test
+    void autocommitStatementFailsIfItsCommandTagWouldChange() throws IOException, SQLException {
+        assertThat(commitAfter("DELETE FROM live", SWAP)).containsExactly("C:DELETE 1", "E:40001", "Z:I");
+
+        assertThat(query("SELECT id FROM staging")).containsExactly("1");
+    }
+
+    @Test
+    void autocommitDropSkipsATableThatWasRenamed() throws IOException, SQLException {
+        assertThat(commitAfter("DROP TABLE IF EXISTS live", "ALTER TABLE live RENAME TO published"))
+                .containsExactly("C:DROP TABLE", "N", "Z:I");
+
+        assertThat(query("SELECT id FROM published")).containsExactly("1");
+    }
+
+    @Test
+    void autocommitTruncateTakesEffectAfterAnAppend() throws IOException, SQLException {
+        assertThat(commitAfter("TRUNCATE live", "INSERT INTO live VALUES (2, 20, 1)"))
+                .containsExactly("C:TRUNCATE TABLE", "Z:I");
+
+        assertThat(query("SELECT id FROM live")).isEmpty();
+    }
+
+    @Test
+    void autocommitOverwriteIsNotExecutedAgainOverNewRows() throws IOException, SQLException {
+        assertThat(commitAfter("INSERT OVERWRITE live VALUES (3, 30, 1)", "INSERT INTO live VALUES (2, 20, 1)"))
+                .containsExactly("C:INSERT 0 1", "E:40001", "Z:I");
+    }
+
+    @Test
+    void repeatableReadDoesNotInsertIntoATableThatWasSwappedOut() throws SQLException {
+        execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT * FROM staging");
+        query(other, SWAP);
+        execute("INSERT INTO live VALUES (2, 20, 1)");
+
+        assertFails("COMMIT", "40001");
+    }
+
+    @Test
+    void migrationFailsAfterAnAppendBetweenItsStatements() throws SQLException {
+        execute("BEGIN", "ALTER TABLE live ADD w2 bigint", "UPDATE live SET w2 = w");
+        query(other, "INSERT INTO live VALUES (2, 20, 1)");
+        execute("ALTER TABLE live DROP w");
+
+        assertFails("COMMIT", "40001");
+    }
+
+    @Test
+    void appendWithoutValuesOfAMigratedColumnCommits() throws SQLException {
+        execute("BEGIN", "INSERT INTO live (id, day) VALUES (2, 1)");
+        query(other, "ALTER TABLE live ADD w2 int; UPDATE live SET w2 = w; ALTER TABLE live DROP w, ADD w text");
+        execute("COMMIT");
+
+        assertThat(query("SELECT id, w2 FROM live ORDER BY id")).containsExactly("1|10", "2|null");
+    }
+
+    @Test
+    void rebuildFromTheColumnsOfATableKeepsAConcurrentColumn() throws SQLException {
+        execute("BEGIN", "CREATE TABLE rebuilt (LIKE staging)");
+        query(other, "ALTER TABLE staging ADD c int");
+        execute("DROP TABLE staging");
+
+        assertFails("COMMIT", "40001");
+    }
+
+    @Test
+    void additionsOfDifferentColumnsBothCommit() throws SQLException {
+        execute("BEGIN", "ALTER TABLE live ADD a text");
+        query(other, "ALTER TABLE live ADD b text");
+        execute("COMMIT");
+
+        assertThat(query("SELECT a, b FROM live")).containsExactly("null|null");
+    }
+
+    @Test
+    void temporaryViewDoesNotGetTheColumnOfAnotherSession() throws SQLException {
+        execute("BEGIN", "ALTER TABLE live ADD a text", "CREATE TEMP VIEW v AS SELECT a FROM live");
+        query(other, "ALTER TABLE live ADD b text");
+
+        assertFails("COMMIT", "40001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT * FROM live", "SHOW PARTITIONS live"})
+    void unmatchedDropPartitionFailsIfTheTransactionHasSeenThePartition(String read) throws SQLException {
+        execute("BEGIN", read);
+        query(other, "ALTER TABLE live DROP PARTITION (day = 1)");
+
+        assertFails("ALTER TABLE live DROP PARTITION (day = 1)", "40001");
+    }
+
+    @Test
+    void skippedStatementIsVerifiedUnlessItIsRolledBack() throws SQLException {
+        execute("BEGIN", "DROP TABLE IF EXISTS report", "INSERT INTO live VALUES (2, 20, 1)");
+        query(other, "CREATE TABLE report (id int)");
+        assertFails("COMMIT", "40001");
+
+        execute("BEGIN", "INSERT INTO live VALUES (2, 20, 1)", "SAVEPOINT s", "DROP TABLE IF EXISTS summary");
+        execute("ALTER TABLE staging DROP PARTITION (day = 1)", "ROLLBACK TO s");
+        query(other, "CREATE TABLE summary (id int); INSERT INTO staging VALUES (3, 30, 1)");
+        execute("COMMIT");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE live OWNER TO ROLE_NAME", "GRANT ALL ON live TO ROLE_NAME"})
+    void pendingChangeOfAFormerOwnerGrantsNothingToLaterStatements(String change) throws SQLException {
+        String roleName = schemaName + "_owner";
+        execute(
+                "CREATE ROLE " + roleName,
+                "GRANT USAGE ON SCHEMA " + schemaName + " TO " + roleName,
+                "ALTER TABLE live OWNER TO " + roleName,
+                "BEGIN",
+                "SET LOCAL ROLE " + roleName,
+                change.replace("ROLE_NAME", roleName));
+        query(other, "ALTER TABLE live OWNER TO admin; REVOKE ALL ON live FROM " + roleName);
+
+        assertFails("SELECT * FROM live", "40001");
+    }
+
+    /**
+     * Executes sql as a transaction of one statement, commits concurrentSql, and only then sends the Sync that commits
+     * sql. Returns the messages from its command tag on.
+     */
+    private List<String> commitAfter(String sql, String concurrentSql) throws IOException, SQLException {
+        String text = sql.replaceFirst(" ", " /* " + schemaName + " */ ");
+        try (WireClient client = openWireClient()) {
+            client.sendBytes(
+                    encodeMessage('P', "", text, (short) 0),
+                    encodeMessage('B', "", "", (short) 0, (short) 0, (short) 0),
+                    encodeMessage('E', "", 0));
+            Await.waitUntil(
+                    "the statement has been executed",
+                    () -> !query("SELECT 1 FROM system.queries WHERE state = 'finished' AND text = '" + text + "'")
+                            .isEmpty());
+            query(other, concurrentSql);
+            client.sendBytes(encodeMessage('S'));
+            return client.readSummaries('Z').stream()
+                    .dropWhile(summary -> !summary.startsWith("C:"))
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.nyala.testing.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which transactions count as the same under one load label. */
+class LoadLabelTest extends ClientTestBase {
+    private Connection labelled;
+
+    @BeforeEach
+    void createTables() throws SQLException {
+        labelled = openConnection(1, Map.of("preferQueryMode", "simple"));
+        query(labelled, """
+                CREATE TABLE t (n int, part int) PARTITIONED BY (part); INSERT INTO t VALUES (1, 1), (2, 2);
+                CREATE TABLE u (n int, part int) PARTITIONED BY (part)""");
+        query(labelled, "SET load_label = 'monday'");
+    }
+
+    @AfterEach
+    void closeLabelled() throws SQLException {
+        labelled.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO t VALUES (3, 1), (4, 1); INSERT INTO u VALUES (5, 1) | INSERT INTO t VALUES (3, 1); INSERT INTO u VALUES (4, 1), (5, 1)
+            INSERT INTO t VALUES (3, 1) | DELETE FROM t WHERE n = 1; INSERT INTO t VALUES (3, 1)
+            INSERT INTO t VALUES (3, 1) | TRUNCATE t; INSERT INTO t VALUES (3, 1)
+            INSERT INTO t VALUES (3, 1) | INSERT OVERWRITE t VALUES (3, 1)
+            INSERT INTO t VALUES (3, 1) | INSERT INTO t VALUES (3, 1); CREATE TABLE v (n int)
+            DELETE FROM t WHERE n = 1 | DELETE FROM t WHERE n = 2
+            UPDATE t SET n = n + 1 | INSERT INTO t VALUES (3, 1)
+            DELETE FROM t WHERE n = 1; INSERT INTO t VALUES (3, 1) | DELETE FROM t WHERE n = 1; INSERT INTO t VALUES (4, 1)
+            CREATE TEMP TABLE s AS SELECT 1 n; DELETE FROM t USING s WHERE t.n = s.n; DROP TABLE s | CREATE TEMP TABLE s AS SELECT 2 n; DELETE FROM t USING s WHERE t.n = s.n; DROP TABLE s
+            """)
+    void otherTransactionIsAnError(String first, String second) throws SQLException {
+        query(labelled, first);
+
+        assertFails(labelled, second, "42710");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE t",
+                "ALTER TABLE t DROP PARTITION (part = 3)",
+                "DELETE FROM t WHERE part = 3",
+                "INSERT INTO u SELECT * FROM t; DELETE FROM t",
+                "INSERT INTO u VALUES (5, 1); ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u",
+                "DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 n, 1 part"
+            })
+    void repetitionSucceedsAndKeepsLaterRows(String sql) throws SQLException {
+        query(labelled, sql);
+        execute("INSERT INTO t VALUES (9, 3)");
+
+        query(labelled, "/* second attempt */ " + sql.replace("TRUNCATE t", "truncate TABLE " + schemaName + ".t"));
+
+        assertThat(query("SELECT count(*), has_load_label('t', 'monday') FROM t WHERE n = 9"))
+                .containsExactly("1|t");
+    }
+
+    @Test
+    void jobOfSeveralTransactionsIsAppliedOnce() throws SQLException {
+        for (int executionCount = 1; executionCount <= 2; executionCount++) {
+            query(labelled, "ALTER TABLE t DROP PARTITION (part = 1)");
+            query(labelled, "ALTER TABLE t DROP PARTITION (part = 2)");
+            query(labelled, "INSERT INTO t VALUES (3, 1)");
+
+            assertThat(query("SELECT n FROM t")).containsExactly("3");
+        }
+    }
+
+    @Test
+    void tableThatIsCreatedAgainCanBeLoadedAgain() throws SQLException {
+        query(labelled, "CREATE TABLE v (n int); INSERT INTO v VALUES (1)");
+        query(labelled, "INSERT INTO v VALUES (1)");
+        execute("DROP TABLE v");
+        query(labelled, "CREATE TABLE v (n int); INSERT INTO v VALUES (1)");
+
+        assertThat(query("SELECT n FROM v")).containsExactly("1");
+    }
+
+    @Test
+    void repeatedLoadOfMissingRowsSucceeds() throws SQLException {
+        query(labelled, "INSERT INTO u SELECT * FROM t EXCEPT SELECT * FROM u");
+        query(labelled, "INSERT INTO u SELECT * FROM t EXCEPT SELECT * FROM u");
+
+        assertThat(query("SELECT count(*) FROM u")).containsExactly("2");
+    }
+
+    @Test
+    void sameStatementInAnotherSchemaIsApplied() throws SQLException {
+        String otherSchema = schemaName + "_other";
+        execute("CREATE SCHEMA " + otherSchema, "CREATE TABLE " + otherSchema + ".t (n int)");
+        query(labelled, "DROP TABLE t");
+        query(labelled, "SET search_path = " + otherSchema);
+        query(labelled, "DROP TABLE t");
+
+        execute("DROP SCHEMA " + otherSchema);
+    }
+}
