@@ -12,8 +12,10 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.metadata.state.ForkHolds;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.RestoredState;
 import io.nyala.metadata.store.StateArchive;
 import io.nyala.rpc.RpcTransport;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 
 /** The entry class of the catalog service: one replica of a group of one or three. */
 public final class CatalogServer implements AutoCloseable {
@@ -38,11 +41,13 @@ public final class CatalogServer implements AutoCloseable {
     private final RatisLog log;
     private final CatalogService service;
     private final PeerFilter peerFilter;
+    private final long seedEpoch;
 
     private CatalogServer(CatalogConfig config, RpcTransport transport) throws IOException {
         this.transport = transport;
         Path seedFile = config.dataDirectory().resolve(SEED_FILE_NAME);
         MetadataState seed = FileLookups.exists(seedFile) ? StateArchive.readArchive(seedFile) : null;
+        seedEpoch = seed == null ? 0 : seed.getEpoch();
         log = new RatisLog(config, transport, store, executor);
         service = new CatalogService(
                 config, new CatalogRuntime(transport, store, log, executor, seed, new SecureRandom(), FenceRule.ALL));
@@ -65,14 +70,18 @@ public final class CatalogServer implements AutoCloseable {
 
     /** Prepares an empty directory from a backup. Workers that have later metadata still take precedence over it. */
     public static long restoreStorage(Path dataDirectory, Path backupFile) throws IOException {
+        checkRestorable(dataDirectory);
+        MetadataState state = StateArchive.readArchive(backupFile);
+        writeSeed(dataDirectory, state);
+        return state.getVersion();
+    }
+
+    public static void checkRestorable(Path dataDirectory) throws IOException {
         if (isInUse(dataDirectory)) {
             throw new NyalaException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "cannot restore into " + dataDirectory + ", which already holds a catalog");
         }
-        MetadataState state = StateArchive.readArchive(backupFile);
-        writeSeed(dataDirectory, state);
-        return state.getVersion();
     }
 
     /** Returns once the local log is loaded. The replica serves when it has been elected and verified. */
@@ -108,9 +117,23 @@ public final class CatalogServer implements AutoCloseable {
         return service.getRecoveryStatus();
     }
 
-    /** Returns what an operator should look at: logs that were set aside, and peers of another cluster. */
+    /** Returns what an operator should look at: logs that were set aside, peers of another cluster, and unresolved forks. */
     public List<String> listAlerts() {
-        return log.listAlerts();
+        return Stream.concat(
+                        log.listAlerts().stream(),
+                        ForkHolds.readFrom(store.getState()).getWorkerNames().stream()
+                                .map(name ->
+                                        "worker %s may have another history, whose files are kept until it has caught up or is removed (see Forks in docs/recovery.md)"
+                                                .formatted(name)))
+                .toList();
+    }
+
+    /** Whether the cluster has served since this replica started, and no file awaits a copy from a backup. */
+    public boolean isRestoreComplete() {
+        MetadataState state = store.getState();
+        return log.isCaughtUp()
+                && state.getEpoch() > seedEpoch
+                && state.getReplicaSets().stream().noneMatch(RestoredState::needsBackup);
     }
 
     /** Returns the metadata version that this replica has applied. */

@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
 
 /** A ViewStore in one file. */
 public final class FileViewStore implements ViewStore {
+    /** The file within a node's data directory. */
+    public static final String FILE_NAME = "membership";
+
     private static final Logger LOG = LoggerFactory.getLogger(FileViewStore.class);
     private static final int FORMAT_VERSION = 1;
 

@@ -11,6 +11,7 @@ import io.nyala.health.MembershipConfig;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.backup.RestorePin;
 import io.nyala.storage.transfer.RestoreSource;
 import io.nyala.topic.Topic;
 import java.io.IOException;
@@ -50,6 +51,7 @@ final class CatalogNode implements Node {
                 defaults.snapshotEntryCount(),
                 defaults.snapshotApplyTime());
         server = context.addResource(CatalogServer.start(config, transport));
+        context.addResource(RestorePin.startRelease(dataDirectory, server::isRestoreComplete));
     }
 
     @Override
@@ -86,7 +88,7 @@ final class CatalogNode implements Node {
         metrics.addMetadataVersion(server.getVersion());
         metrics.addGauge(
                 "nyala_catalog_alerts",
-                "Logs that were set aside, and replicas of another cluster",
+                "Logs that were set aside, replicas of another cluster, and unresolved forks",
                 server.listAlerts().size());
         metrics.addGauge("nyala_catalog_leader", "1 if this replica is the serving leader", server.isServing() ? 1 : 0);
     }

@@ -84,8 +84,8 @@ final class DaemonContext implements AutoCloseable {
     }
 
     MembershipClient startMembership(MembershipConfig config, Path dataDirectory) {
-        MembershipClient membership = addResource(
-                new MembershipClient(transport, config, new FileViewStore(dataDirectory.resolve("membership"))));
+        MembershipClient membership = addResource(new MembershipClient(
+                transport, config, new FileViewStore(dataDirectory.resolve(FileViewStore.FILE_NAME))));
         membership.start();
         return membership;
     }

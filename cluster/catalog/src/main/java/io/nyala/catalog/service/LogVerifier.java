@@ -4,9 +4,11 @@ import io.nyala.catalog.proto.AdoptionStep;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.common.NyalaException;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
+import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.BlobClient;
@@ -18,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -98,13 +101,28 @@ final class LogVerifier {
                 runtime.rules());
         MetadataState chosen = choice.chooseState().orElse(null);
         status = chosen == null ? choice.describeWait() : RecoveryStatus.getDefaultInstance();
+        Optional<RestoreRecovery> restore = chosen == null || choice.mayLackCommits(chosen)
+                ? findRestore(chosen == null ? state : chosen, reports)
+                : Optional.empty();
+        List<String> awaitedNames =
+                restore.map(RestoreRecovery::findAwaitedWorkers).orElse(List.of());
+        if (!awaitedNames.isEmpty()
+                && !status.getCatalogForked()
+                && runtime.rules().contains(FenceRule.LEADER_WAITS_FOR_EVIDENCE)) {
+            status = RecoveryMessages.createStatus(
+                    Stream.concat(status.getAwaitedNamesList().stream(), awaitedNames.stream())
+                            .distinct()
+                            .toList(),
+                    status.getForkedNamesList());
+            return;
+        }
         // Without witnesses the rule cannot tell a new cluster from one whose catalog disks were all replaced.
         awaitingFirstWorker = chosen != null && chosen.getWitnessNames().isEmpty() && reports.isEmpty();
         if (chosen == null || awaitingFirstWorker || expectsLateReports(chosen, reports)) {
             return;
         }
         if (chosen == state) {
-            startEpoch(choice.mayLackCommits(chosen));
+            startEpoch(state, choice.mayLackCommits(chosen), restore);
         } else if (Histories.supersedesState(chosen, state)) {
             LOG.error(
                     "Version {} of the catalog has commits that an earlier recovery superseded; archiving it, and recovering version {} from a worker",
@@ -118,6 +136,18 @@ final class LogVerifier {
                     chosen.getVersion());
             runStep(adoptState(state, chosen));
         }
+    }
+
+    private Optional<RestoreRecovery> findRestore(MetadataState chosen, Map<String, WorkerReport> reports) {
+        return Optional.ofNullable(runtime.seed())
+                .filter(seed -> RestoreRecovery.isRestoring(seed, runtime.log().getReplicaStates()))
+                .map(seed -> new RestoreRecovery(
+                        seed,
+                        chosen,
+                        workers.getConnectedWorkers()
+                                .filter(worker -> reports.containsKey(worker.getName()))
+                                .toList(),
+                        workers.getAbandonedNames()));
     }
 
     /** Returns whether it has started to fetch the most advanced state that none of knownStates contains. */
@@ -153,13 +183,17 @@ final class LogVerifier {
     }
 
     /** @param forced whether files that the state does not know may be of lost commits, and must be kept */
-    private void startEpoch(boolean forced) {
+    private void startEpoch(MetadataState state, boolean forced, Optional<RestoreRecovery> restore) {
         if (!workers.getAbandonedNames().isEmpty()) {
             LOG.warn("Going on without {}, by an operator's command", workers.getAbandonedNames());
         }
+        List<Change> changes =
+                new ArrayList<>(restore.map(RestoreRecovery::planClusterId).orElse(List.of()));
+        changes.add(new Operation.StartEpoch(runtime.random().nextLong(1, Long.MAX_VALUE), forced));
+        ForkHoldPlanner.planForRecovery(state, workers.getAbandonedNames()).ifPresent(changes::add);
+        restore.map(RestoreRecovery::planFileRecovery).ifPresent(changes::addAll);
         runStep(runtime.log()
-                .appendOperations(
-                        List.of(new Operation.StartEpoch(runtime.random().nextLong(1, Long.MAX_VALUE), forced)))
+                .appendOperations(changes)
                 .thenRunAsync(() -> verified.complete(null), runtime.transport().getControlLoop()));
     }
 

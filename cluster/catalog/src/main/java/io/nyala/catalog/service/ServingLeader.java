@@ -223,6 +223,8 @@ final class ServingLeader {
         if (workers.getTicksSinceReset() % EXPIRY_TICK_COUNT == 0 && runningExpiry.isDone()) {
             MetadataState state = runtime.store().getState();
             raiseFeatureLevel(state);
+            ForkHoldPlanner.planForReports(state, workers.listWorkers())
+                    .ifPresent(change -> runningExpiry = runtime.log().appendOperations(List.of(change)));
             OptionalLong purgeVersion = expiryTracker.findPurgeVersion(state, getPurgeLimit(state));
             List<Long> writeIds = expiryTracker.findAbandonedWrites(state, workers);
             if (purgeVersion.isPresent()) {

@@ -14,6 +14,10 @@ public enum Extension {
     CLUSTER_IDENTITY(6),
     TABLE_BOUND_COLUMNS(7),
     ROLE_DEFAULT_PRIVILEGES(20),
+    /** See ForkHolds. */
+    CLUSTER_FORK_HOLDS(22),
+    /** See RestoredState.isCopyWithSourceId. */
+    CLUSTER_RESTORED_WITH_OWN_ID(23),
 
     /** The number of transactions that read the table's rows and renamed it, or renamed or dropped one of its columns. */
     TABLE_MIGRATION_COUNT(21),

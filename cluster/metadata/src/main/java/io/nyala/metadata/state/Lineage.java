@@ -37,6 +37,15 @@ public record Lineage(List<Epoch> epochs) {
         return out.toBytes();
     }
 
+    /** Returns the lineage of another cluster, which shares no epoch with this one. Its first write id stays. */
+    Lineage startCluster(long clusterId) {
+        return new Lineage(epochs.stream()
+                .limit(1)
+                .map(first ->
+                        new Epoch(clusterId, first.startVersion(), first.firstUnknownWriteId(), first.firstWriteId()))
+                .toList());
+    }
+
     /** Returns the id of the first epoch, or 0 if there is none yet. */
     public long getClusterId() {
         return epochs.isEmpty() ? 0 : epochs.getFirst().id();

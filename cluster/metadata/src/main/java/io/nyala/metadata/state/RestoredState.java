@@ -1,11 +1,13 @@
 package io.nyala.metadata.state;
 
+import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.manifest.ManifestEntry;
 import io.nyala.metadata.manifest.ManifestList;
 import io.nyala.metadata.manifest.ManifestWriter;
@@ -16,9 +18,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.pcollections.TreePMap;
 
-/** Turns the state in a backup into the first state of a new cluster, whose workers may have any number and names. */
+/** Turns the state in a backup into the first state of a cluster with a new id, whose workers may have any number and names. */
 public final class RestoredState {
-    /** The only member of each replica set until workers have copied its files from the backup. It counts as removed. */
+    /** A member of each restored replica set until workers have copied or verified its files. It counts as removed. */
     public static final String BACKUP_MEMBER_NAME = "(backup)";
 
     /** Workers take whole replica sets, so the few sets of a small cluster would not spread over a larger one. */
@@ -31,10 +33,30 @@ public final class RestoredState {
         return set.workerNames().contains(BACKUP_MEMBER_NAME);
     }
 
+    /** Whether release 6b86ebf restored state as a new cluster, which kept the id of its source. */
+    public static boolean isCopyWithSourceId(MetadataState state) {
+        return state.getWorkerLifecycle(BACKUP_MEMBER_NAME) == WorkerLifecycle.REMOVED
+                && state.clusterExtensions
+                        .getValue(Extension.CLUSTER_RESTORED_WITH_OWN_ID)
+                        .isEmpty();
+    }
+
+    /** Returns the changes that let the replica sets of a cluster with an id of its own name the backup. */
+    public static List<Change> registerBackupMember() {
+        return List.of(
+                new Change.SetWorkerLifecycle(BACKUP_MEMBER_NAME, WorkerLifecycle.REMOVED),
+                new Change.SetExtension(
+                        Change.SetExtension.CLUSTER_ID,
+                        Extension.CLUSTER_RESTORED_WITH_OWN_ID,
+                        ByteString.copyFrom(new byte[] {1})));
+    }
+
     /** @param changes are applied in the same version */
     public static MetadataState createState(
             MetadataState backup, List<? extends Change> changes, RandomGenerator random) {
         MetadataState base = new MetadataState(backup);
+        base.lineage = backup.lineage.startCluster(random.nextLong(1, Long.MAX_VALUE));
+        base.clusterExtensions = backup.clusterExtensions.withValue(Extension.CLUSTER_FORK_HOLDS, ByteString.EMPTY);
         base.witnesses = WitnessSet.NONE;
         base.workerLifecycles = TreePMap.empty();
         base.retirements = TreePMap.empty();
@@ -54,7 +76,7 @@ public final class RestoredState {
         }
         MetadataEditor editor = new MetadataEditor(base);
         editor.applyChange(new Operation.StartEpoch(random.nextLong(1, Long.MAX_VALUE), true));
-        editor.applyChange(new Change.SetWorkerLifecycle(BACKUP_MEMBER_NAME, WorkerLifecycle.REMOVED));
+        registerBackupMember().forEach(editor::applyChange);
         changes.forEach(editor::applyChange);
         return editor.finish().state();
     }

@@ -8,6 +8,7 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
@@ -85,9 +86,11 @@ public final class BackupCopier {
     }
 
     public static Stream<DataFile> streamFiles(MetadataSnapshot snapshot) {
-        return snapshot.getTables()
-                .flatMap(table -> table.getManifests().stream())
-                .flatMap(manifest -> manifest.getFiles().stream());
+        return snapshot.getTables().flatMap(BackupCopier::streamFiles);
+    }
+
+    public static Stream<DataFile> streamFiles(TableMetadata table) {
+        return table.getManifests().stream().flatMap(manifest -> manifest.getFiles().stream());
     }
 
     /** Returns once every file of one result of stateSource is durable in the directory. */

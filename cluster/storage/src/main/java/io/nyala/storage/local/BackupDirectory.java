@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 /**
  * A directory of backups, which all workers reach under one path. "files" holds each data file once, however many backups
  * name it, and "metadata" one archive per backup. A backup exists once its archive does, which is written last.
+ * "restores" holds a copy of the archive for each running restore.
  */
 public record BackupDirectory(Path root) {
     private static final String FORMAT_VERSION = "1";
@@ -31,8 +32,7 @@ public record BackupDirectory(Path root) {
 
     /** Opens root, and creates it if it is absent or empty. Only its owner may enter it, as it holds password verifiers. */
     public static BackupDirectory createDirectory(Path root) throws IOException {
-        if (!FileLookups.exists(root)
-                || (FileLookups.isDirectory(root) && listChildren(root).isEmpty())) {
+        if (!FileLookups.exists(root) || (FileLookups.isDirectory(root) && isUnused(root))) {
             Files.setPosixFilePermissions(Files.createDirectories(root), PosixFilePermissions.fromString("rwx------"));
             DurableFiles.replaceFile(
                     root.resolve(VERSION_FILE_NAME), (FORMAT_VERSION + "\n").getBytes(StandardCharsets.UTF_8));
@@ -132,6 +132,30 @@ public record BackupDirectory(Path root) {
 
     public Path getArchiveDirectory() {
         return root.resolve("metadata");
+    }
+
+    /** Returns a new path for a pin of the backup. */
+    public Path createPinPath(int backupNumber) throws IOException {
+        Files.createDirectories(getPinDirectory());
+        DurableFiles.syncPath(root);
+        return getPinDirectory().resolve(backupNumber + "-" + UUID.randomUUID());
+    }
+
+    public List<Path> listPins() throws IOException {
+        return FileLookups.exists(getPinDirectory())
+                ? listChildren(getPinDirectory()).stream()
+                        .filter(path -> !path.toString().endsWith(TEMPORARY_SUFFIX))
+                        .toList()
+                : List.of();
+    }
+
+    private Path getPinDirectory() {
+        return root.resolve("restores");
+    }
+
+    /** A first backup that failed on a full disk leaves the temporary version file. */
+    private static boolean isUnused(Path root) throws IOException {
+        return listChildren(root).stream().allMatch(root.resolve(VERSION_FILE_NAME + TEMPORARY_SUFFIX)::equals);
     }
 
     private Path getFileDirectory() {

@@ -8,6 +8,7 @@ import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.state.ForkHolds;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
@@ -51,6 +53,9 @@ final class FileDeleter {
     private final MonotonicClock clock;
     private final Map<Integer, Long> dueNanosByReleasedSetId = new ConcurrentHashMap<>();
     private volatile long unknownCount;
+
+    /** The files whose deletion ForkHolds has postponed. After a restart, reclaimFiles finds them again. */
+    private final Set<Long> heldFileIds = ConcurrentHashMap.newKeySet();
 
     FileDeleter(
             ClusterServices services,
@@ -148,6 +153,21 @@ final class FileDeleter {
         });
     }
 
+    /** Deletes the postponed files once no fork is unresolved. */
+    void deleteHeldFiles() {
+        if (!heldFileIds.isEmpty() && readHolds().getWorkerNames().isEmpty()) {
+            deleteWhenDurable(
+                    services.awaitCurrentSnapshot(),
+                    List.copyOf(heldFileIds).stream()
+                            .filter(heldFileIds::remove)
+                            .mapToLong(Long::longValue));
+        }
+    }
+
+    private ForkHolds readHolds() {
+        return ForkHolds.readFrom(services.metadata().getSnapshot());
+    }
+
     /** Waits until the cluster has an id. Returns the least write id from which all local files are of this cluster. */
     private long claimDirectory() {
         while (true) {
@@ -171,7 +191,15 @@ final class FileDeleter {
         if (pendingIds.length > 0) {
             services.metadata()
                     .waitUntilDurable(snapshot)
-                    .thenRunAsync(() -> LongStream.of(pendingIds).forEach(this::deleteFile), executor);
+                    .thenRunAsync(() -> LongStream.of(pendingIds).forEach(this::deleteUnlessHeld), executor);
+        }
+    }
+
+    private void deleteUnlessHeld(long fileId) {
+        if (readHolds().holdsFile(fileId)) {
+            heldFileIds.add(fileId);
+        } else {
+            deleteFile(fileId);
         }
     }
 
@@ -193,7 +221,9 @@ final class FileDeleter {
         List<FileIdentity> files = FileLists.findFiles(snapshot, IntSet.of(setId), directory::containsFile).stream()
                 .map(FileIdentity::of)
                 .toList();
-        if (!handOverFiles(files, snapshot.getReplicaSet(setId))) {
+        ForkHolds holds = readHolds();
+        if (files.stream().anyMatch(file -> holds.holdsFile(file.fileId()))
+                || !handOverFiles(files, snapshot.getReplicaSet(setId))) {
             return false;
         }
         for (FileIdentity file : files) {

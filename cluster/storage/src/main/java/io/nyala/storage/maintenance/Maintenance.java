@@ -1,6 +1,7 @@
 package io.nyala.storage.maintenance;
 
 import io.nyala.common.MonotonicClock;
+import io.nyala.common.NyalaException;
 import io.nyala.storage.FileStore;
 import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.local.ReplicaDirectory;
@@ -95,6 +96,7 @@ public final class Maintenance {
         startPolling("repair", mover::moveReplicaSets);
         startPolling("restoration of uncommitted files", committer::restoreAnnouncedFiles);
         startPolling("deletion", deleter::deleteReleasedSets);
+        startPolling("deletion after a fork", deleter::deleteHeldFiles);
     }
 
     public void startCompaction(FileStore store, GuardedMetadataService committer, SortingWriter sortingWriter) {
@@ -146,9 +148,9 @@ public final class Maintenance {
     private void runTask(String name, Task task) throws InterruptedException {
         try {
             task.run();
-        } catch (RuntimeException | OutOfMemoryError e) {
+        } catch (RuntimeException | Error e) {
             if (!executor.isShutdown()) {
-                LOG.error("A round of storage {} failed", name, e);
+                LOG.error("A round of storage {} failed", name, NyalaException.from(e));
             }
         }
     }

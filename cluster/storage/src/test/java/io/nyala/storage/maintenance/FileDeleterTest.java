@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.Futures;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.state.ForkHolds;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.FileIdentity;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -157,6 +159,28 @@ class FileDeleterTest {
         deleter.deleteReleasedSets();
 
         assertThat(workers.findHolders(fileId)).containsExactly("a", "b");
+    }
+
+    @Test
+    void keepsTheFilesOfAnotherHistoryUntilTheForkIsResolved() {
+        long releasedId = workers.addFile("a", "b", "c");
+        long abortedWriteId = workers.beginWrite();
+        long abortedId = workers.storeFile(abortedWriteId, "c").fileId();
+        workers.commit(ForkHolds.createChange(workers.getState(), Set.of("d")).orElseThrow());
+        workers.getWorker("c").services().metadata().abortWrite(abortedWriteId);
+        workers.moveSet(0, "a", "b");
+        FileDeleter deleter = createDeleter();
+
+        applyRelease(deleter);
+        deleter.reclaimFiles();
+        deleter.deleteHeldFiles();
+        assertThat(workers.getWorker("c").directory().copyFileIds()).containsExactlyInAnyOrder(releasedId, abortedId);
+
+        workers.commit(ForkHolds.createChange(workers.getState(), Set.of()).orElseThrow());
+        workers.advanceClock(FileDeleter.RETRY_DELAY);
+        deleter.deleteReleasedSets();
+        deleter.deleteHeldFiles();
+        assertThat(workers.getWorker("c").directory().copyFileIds()).isEmpty();
     }
 
     @Test

@@ -7,7 +7,6 @@ import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.store.StateArchive;
 import io.nyala.storage.backup.BackupCopier;
 import io.nyala.storage.local.BackupDirectory;
 import java.io.IOException;
@@ -62,13 +61,18 @@ public final class BackupCommand {
     }
 
     @Command(name = "list", description = "Lists the complete backups in a directory.")
-    void listBackups(@Parameters(paramLabel = "BACKUP_DIRECTORY") Path root) throws IOException {
+    int listBackups(@Parameters(paramLabel = "BACKUP_DIRECTORY") Path root) throws IOException {
         BackupDirectory directory = BackupDirectory.openDirectory(root);
-        String format = "%-7s %-21s %-17s %-7s %-10s %s%n";
-        System.out.printf(format, "NUMBER", "COMPLETED", "METADATA VERSION", "TABLES", "FILES", "BYTES");
+        String format = "%-7s %-21s %-17s %-7s %-10s %-14s %s%n";
+        System.out.printf(format, "NUMBER", "COMPLETED", "METADATA VERSION", "TABLES", "FILES", "BYTES", "CLUSTER");
+        int exitStatus = 0;
         for (int number : directory.listBackupNumbers()) {
             Path archive = directory.getArchivePath(number);
-            MetadataState state = StateArchive.readArchive(archive);
+            MetadataState state = BackupRetention.tryReadArchive(archive).orElse(null);
+            if (state == null) {
+                exitStatus = 1;
+                continue;
+            }
             LongSummaryStatistics sizes = BackupCopier.streamFiles(state)
                     .mapToLong(DataFile::sizeBytes)
                     .summaryStatistics();
@@ -79,8 +83,10 @@ public final class BackupCommand {
                     state.getVersion(),
                     state.getTables().count(),
                     sizes.getCount(),
-                    sizes.getSum());
+                    sizes.getSum(),
+                    BackupRetention.describeCluster(state));
         }
+        return exitStatus;
     }
 
     @Command(
@@ -111,5 +117,6 @@ public final class BackupCommand {
         (isNewCluster ? backup.prepareNewCluster(null) : backup).seedCatalog(dataDirectory);
         System.out.println("Restored metadata version " + backup.state().getVersion() + " into " + dataDirectory
                 + ". Start the replicas when all are restored" + (isNewCluster ? " and all workers run." : "."));
+        backup.checkFileSizes();
     }
 }

@@ -7,10 +7,12 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.metadata.store.StateArchive;
 import io.nyala.storage.backup.BackupCopier;
+import io.nyala.storage.backup.RestorePin;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.transfer.RestoreSource;
@@ -18,23 +20,26 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One backup, from which catalog replicas are seeded. The workers then fetch the data files themselves.
  *
  * @param directory null for a backup that is a single file, which holds only metadata
+ * @param number the backup's number in directory
  */
-public record BackupReader(MetadataState state, @Nullable BackupDirectory directory) {
-    /**
-     * Throws unless the backup has all of its data files.
-     *
-     * @param number null for the newest backup
-     */
+public record BackupReader(MetadataState state, @Nullable BackupDirectory directory, int number) {
+    private static final int MAX_NAMED_FILE_COUNT = 10;
+
+    /** @param number null for the newest backup */
     public static BackupReader openBackup(Path path, @Nullable Integer number) throws IOException {
         if (Files.isRegularFile(path) && number == null) {
-            return new BackupReader(StateArchive.readArchive(path), null);
+            return new BackupReader(StateArchive.readArchive(path), null, 0);
         }
         BackupDirectory directory = BackupDirectory.openDirectory(path);
         List<Integer> numbers = directory.listBackupNumbers();
@@ -43,18 +48,55 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
                     SqlState.UNDEFINED_FILE,
                     path + " has no complete backup" + (number == null ? "" : " with number " + number));
         }
-        MetadataState state =
-                StateArchive.readArchive(directory.getArchivePath(number == null ? numbers.getLast() : number));
-        BackupCopier.streamFiles(state)
-                .map(FileIdentity::of)
-                .filter(file -> !directory.containsFile(file))
-                .findFirst()
-                .ifPresent(file -> {
-                    throw new NyalaException(
+        int chosenNumber = number == null ? numbers.getLast() : number;
+        return new BackupReader(
+                StateArchive.readArchive(directory.getArchivePath(chosenNumber)), directory, chosenNumber);
+    }
+
+    /** Throws, naming the tables, if a data file is missing or has the wrong size. */
+    public void checkFileSizes() {
+        checkFiles((backup, file) -> !backup.containsFile(file));
+    }
+
+    /** Throws, naming the tables, if one of fileIds is missing or does not match its checksum. */
+    public void checkFileContents(Set<Long> fileIds) {
+        checkFiles((backup, file) -> {
+            try {
+                return fileIds.contains(file.fileId()) && !backup.hasIntactCopy(file);
+            } catch (IOException _) {
+                return true;
+            }
+        });
+    }
+
+    private void checkFiles(BiPredicate<BackupDirectory, FileIdentity> isDamaged) {
+        if (directory == null) {
+            return;
+        }
+        Set<String> tableNames = new TreeSet<>();
+        List<Path> paths = new ArrayList<>();
+        for (TableMetadata table : state.getTables().toList()) {
+            for (FileIdentity file :
+                    BackupCopier.streamFiles(table).map(FileIdentity::of).toList()) {
+                if (isDamaged.test(directory, file)) {
+                    tableNames.add(state.getSchemaName(table) + "." + table.getName());
+                    paths.add(directory.getPath(file));
+                }
+            }
+        }
+        if (!paths.isEmpty()) {
+            throw new NyalaException(
                             SqlState.DATA_CORRUPTED,
-                            "the backup is damaged: " + directory.getPath(file) + " is missing or has the wrong size");
-                });
-        return new BackupReader(state, directory);
+                            "the backup is damaged: %d data files of the tables %s are missing or corrupt, including %s"
+                                    .formatted(
+                                            paths.size(),
+                                            tableNames,
+                                            paths.stream()
+                                                    .limit(MAX_NAMED_FILE_COUNT)
+                                                    .toList()))
+                    .withHint(
+                            "All other files are restored. Put intact copies at these paths, and the workers fetch them; or drop their partitions.");
+        }
     }
 
     /**
@@ -79,7 +121,7 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
                                         role.extensions()),
                                 role))
                         .toList();
-        return new BackupReader(RestoredState.createState(state, changes, new SecureRandom()), directory);
+        return new BackupReader(RestoredState.createState(state, changes, new SecureRandom()), directory, number);
     }
 
     public void checkHasDataFiles() {
@@ -93,15 +135,29 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
     /** @param dataDirectory of a stopped catalog replica; it must hold no catalog */
     public void seedCatalog(Path dataDirectory) throws IOException {
         FileTrees.createPrivateDirectory(dataDirectory);
+        Path catalogDirectory = dataDirectory.resolve(CatalogServer.DIRECTORY_NAME);
+        CatalogServer.checkRestorable(catalogDirectory);
+        if (directory != null) {
+            pinFiles(directory, dataDirectory);
+            RestoreSource.saveSource(dataDirectory, directory);
+        }
         Path archive = dataDirectory.resolve("restored-archive");
         try {
             StateArchive.writeArchive(archive, state);
-            CatalogServer.restoreStorage(dataDirectory.resolve(CatalogServer.DIRECTORY_NAME), archive);
+            CatalogServer.restoreStorage(catalogDirectory, archive);
         } finally {
             Files.deleteIfExists(archive);
         }
-        if (directory != null) {
-            RestoreSource.saveSource(dataDirectory, directory);
+    }
+
+    /** A backup on a read-only or full disk can still be restored. */
+    private void pinFiles(BackupDirectory backup, Path dataDirectory) {
+        try {
+            RestorePin.savePath(dataDirectory, RestorePin.createPin(backup, number, state));
+        } catch (IOException e) {
+            System.err.printf(
+                    "warning: cannot record the restore in %s, so \"backup create --keep\" must not run on it until the restore is complete: %s%n",
+                    backup.root(), e);
         }
     }
 }

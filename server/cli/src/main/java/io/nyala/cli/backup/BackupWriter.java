@@ -1,29 +1,27 @@
 package io.nyala.cli.backup;
 
 import io.nyala.catalog.CatalogBackup;
-import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NetworkConfig;
 import io.nyala.daemon.config.Settings;
+import io.nyala.health.FileViewStore;
 import io.nyala.health.MembershipClient;
 import io.nyala.health.MembershipConfig;
 import io.nyala.health.ViewStore;
 import io.nyala.health.proto.Member;
+import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.store.StateArchive;
+import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.backup.BackupCopier;
 import io.nyala.storage.local.BackupDirectory;
-import io.nyala.storage.local.FileIdentity;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +50,7 @@ record BackupWriter(Settings settings, BackupDirectory directory) {
                     result.copiedCount(),
                     result.copiedBytes());
             if (keptCount != null) {
-                deleteOldBackups(keptCount);
+                new BackupRetention(directory).deleteOldBackups(result.state(), keptCount);
             }
         }
     }
@@ -63,44 +61,30 @@ record BackupWriter(Settings settings, BackupDirectory directory) {
                 MembershipClient membership = new MembershipClient(
                         transport,
                         MembershipConfig.forObserver(settings.getValue(DaemonSetting.HEALTH_ADDRESS)),
-                        new EmptyViewStore())) {
+                        new ReadOnlyViewStore(new FileViewStore(
+                                settings.getValue(DaemonSetting.DATA_DIRECTORY).resolve(FileViewStore.FILE_NAME))))) {
             membership.start();
+            new BackupRetention(directory).checkOwner(fetchState(transport));
             AtomicLong printNanos = new AtomicLong(System.nanoTime());
             return new BackupCopier(transport, membership::getView, directory, verifiesExistingFiles)
-                    .copyFiles(
-                            () -> CatalogBackup.fetchState(
-                                    transport, settings.getValue(DaemonSetting.CATALOG_ADDRESSES)),
-                            (copiedBytes, totalBytes) -> {
-                                if (System.nanoTime() - printNanos.get() > PROGRESS_INTERVAL.toNanos()) {
-                                    printNanos.set(System.nanoTime());
-                                    System.out.printf("Copied %d of %d MiB%n", copiedBytes >> 20, totalBytes >> 20);
-                                }
-                            });
+                    .copyFiles(() -> fetchState(transport), (copiedBytes, totalBytes) -> {
+                        if (System.nanoTime() - printNanos.get() > PROGRESS_INTERVAL.toNanos()) {
+                            printNanos.set(System.nanoTime());
+                            System.out.printf("Copied %d of %d MiB%n", copiedBytes >> 20, totalBytes >> 20);
+                        }
+                    });
         }
     }
 
-    /** The archives go first, so that an interruption leaves no backup that lacks files. */
-    private void deleteOldBackups(int keptCount) throws IOException {
-        List<Integer> numbers = directory.listBackupNumbers();
-        int deletedCount = Math.max(0, numbers.size() - keptCount);
-        Set<FileIdentity> keptFiles = new HashSet<>();
-        for (int number : numbers.subList(deletedCount, numbers.size())) {
-            BackupCopier.streamFiles(StateArchive.readArchive(directory.getArchivePath(number)))
-                    .map(FileIdentity::of)
-                    .forEach(keptFiles::add);
-        }
-        for (int number : numbers.subList(0, deletedCount)) {
-            Files.delete(directory.getArchivePath(number));
-        }
-        DurableFiles.syncPath(directory.getArchiveDirectory());
-        System.out.printf(
-                "Deleted %d older backups and %d data files.%n", deletedCount, directory.retainFiles(keptFiles));
+    private MetadataState fetchState(RpcTransport transport) {
+        return CatalogBackup.fetchState(transport, settings.getValue(DaemonSetting.CATALOG_ADDRESSES));
     }
 
-    private static final class EmptyViewStore implements ViewStore {
+    /** The view of the node whose settings the command uses, which names the workers while the health service is down. */
+    private record ReadOnlyViewStore(ViewStore nodeStore) implements ViewStore {
         @Override
         public List<Member> loadMembers() {
-            return List.of();
+            return nodeStore.loadMembers();
         }
 
         @Override

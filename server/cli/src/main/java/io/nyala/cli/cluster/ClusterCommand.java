@@ -178,7 +178,11 @@ public final class ClusterCommand {
                         ClusterDirectory.DATABASE_NAME);
         try (Connection connection =
                 DriverManager.getConnection(url, ClusterDirectory.ADMIN_NAME, directory.readAdminPassword())) {
-            new FileHandover(connection, RestoredState.BACKUP_MEMBER_NAME).awaitCompletion("Restoring");
+            FileHandover handover = new FileHandover(connection, RestoredState.BACKUP_MEMBER_NAME);
+            handover.awaitOtherMembers("Restoring");
+            // A set that has members and still names the backup has a file that could not be copied.
+            backup.checkFileContents(handover.listFileIds());
+            handover.awaitCompletion("Restoring");
         }
         return spec;
     }

@@ -7,7 +7,10 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Follows the files that one member of replica sets hands over to workers: a draining worker, or a backup. */
 public record FileHandover(Connection connection, String memberName) {
@@ -22,20 +25,21 @@ public record FileHandover(Connection connection, String memberName) {
     }
 
     public long countFiles() throws SQLException {
-        try (PreparedStatement statement =
-                connection.prepareStatement("SELECT count(*) FROM system.files WHERE ? = ANY (replicas)")) {
-            statement.setString(1, memberName);
-            ResultSet result = statement.executeQuery();
-            result.next();
-            return result.getLong(1);
-        }
+        return queryNumbers("count(*)", "true").getFirst();
+    }
+
+    public Set<Long> listFileIds() throws SQLException {
+        return Set.copyOf(queryNumbers("file_id", "true"));
     }
 
     /** @param activity starts each line of progress */
     public void awaitCompletion(String activity) throws SQLException, InterruptedException {
-        awaitProgress(() -> Optional.of(countFiles())
-                .filter(fileCount -> fileCount > 0)
-                .map(fileCount -> activity + ": " + fileCount + " files left"));
+        awaitNoFile(activity, "true");
+    }
+
+    /** Returns when the member is the only replica of no file. */
+    public void awaitOtherMembers(String activity) throws SQLException, InterruptedException {
+        awaitNoFile(activity, "replica_count = 1");
     }
 
     /** Polls source until it returns empty, and prints each new line. Throws if the line stays the same for PROGRESS_TIMEOUT. */
@@ -55,6 +59,26 @@ public record FileHandover(Connection connection, String memberName) {
                         .withHint("The workers keep trying; check their logs.");
             }
             Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private void awaitNoFile(String activity, String condition) throws SQLException, InterruptedException {
+        awaitProgress(() -> Optional.of(queryNumbers("count(*)", condition).getFirst())
+                .filter(fileCount -> fileCount > 0)
+                .map(fileCount -> activity + ": " + fileCount + " files left"));
+    }
+
+    /** Evaluates expression over the member's files that satisfy condition. */
+    private List<Long> queryNumbers(String expression, String condition) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(
+                "SELECT %s FROM system.files WHERE ? = ANY (replicas) AND %s".formatted(expression, condition))) {
+            statement.setString(1, memberName);
+            ResultSet result = statement.executeQuery();
+            List<Long> numbers = new ArrayList<>();
+            while (result.next()) {
+                numbers.add(result.getLong(1));
+            }
+            return numbers;
         }
     }
 }

@@ -1,0 +1,79 @@
+package io.nyala.storage.backup;
+
+import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.store.StateArchive;
+import io.nyala.rpc.Registration;
+import io.nyala.storage.local.BackupDirectory;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A copy of a backup's archive that keeps its data files from being deleted while a cluster restores it. The catalog replica
+ * that was seeded from the backup stores the path of its pin, and deletes the pin when the restore is complete.
+ */
+public final class RestorePin {
+    private static final Logger LOG = LoggerFactory.getLogger(RestorePin.class);
+    private static final String FILE_NAME = "restore-pin";
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    private RestorePin() {}
+
+    /**
+     * Returns the new pin. A deletion removes the archive before it lists the pins, so it either sees this pin, or makes
+     * this method throw.
+     */
+    public static Path createPin(BackupDirectory directory, int backupNumber, MetadataState state) throws IOException {
+        Path pin = directory.createPinPath(backupNumber);
+        StateArchive.writeArchive(pin, state);
+        if (!FileLookups.exists(directory.getArchivePath(backupNumber))) {
+            Files.delete(pin);
+            throw new NyalaException(
+                    SqlState.UNDEFINED_FILE,
+                    "backup " + backupNumber + " has just been deleted from " + directory.root());
+        }
+        return pin;
+    }
+
+    public static void savePath(Path catalogDataDirectory, Path pin) throws IOException {
+        DurableFiles.replaceFile(
+                catalogDataDirectory.resolve(FILE_NAME), pin.toString().getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Deletes the pin that savePath stored, if any, once isComplete. It uses its own thread, since a mount may block. */
+    public static Registration startRelease(Path catalogDataDirectory, BooleanSupplier isComplete) throws IOException {
+        Path file = catalogDataDirectory.resolve(FILE_NAME);
+        if (!FileLookups.exists(file)) {
+            return () -> {};
+        }
+        Path pin = Path.of(Files.readString(file));
+        return Thread.ofPlatform().daemon().name("restore-pin").start(() -> releasePin(file, pin, isComplete))
+                ::interrupt;
+    }
+
+    private static void releasePin(Path file, Path pin, BooleanSupplier isComplete) {
+        try {
+            while (!isComplete.getAsBoolean()) {
+                Thread.sleep(POLL_INTERVAL);
+            }
+            Files.deleteIfExists(pin);
+            Files.delete(file);
+        } catch (IOException e) {
+            LOG.warn(
+                    "The restore is complete, but {} cannot be deleted; the next start tries again: {}",
+                    pin,
+                    e.toString());
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package io.nyala.cli.backup;
+
+import io.nyala.common.DurableFiles;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.state.Histories;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.RestoredState;
+import io.nyala.metadata.store.StateArchive;
+import io.nyala.rpc.ClusterIdentity;
+import io.nyala.storage.backup.BackupCopier;
+import io.nyala.storage.local.BackupDirectory;
+import io.nyala.storage.local.FileIdentity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/** Decides which backups of a directory are a cluster's own, and deletes the older ones of those. */
+record BackupRetention(BackupDirectory directory) {
+    /** Returns the state in archive, or prints a warning and returns empty if it is unreadable. */
+    static Optional<MetadataState> tryReadArchive(Path archive) {
+        try {
+            return Optional.of(StateArchive.readArchive(archive));
+        } catch (IOException | NyalaException e) {
+            System.err.println("warning: cannot read " + archive + ": " + e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    /** Throws if the newest readable backup is of another cluster than state. */
+    void checkOwner(MetadataState state) throws IOException {
+        for (int number : directory.listBackupNumbers().reversed()) {
+            MetadataState backup =
+                    tryReadArchive(directory.getArchivePath(number)).orElse(null);
+            if (backup == null) {
+                continue;
+            } else if (isSameCluster(state, backup)) {
+                return;
+            }
+            throw new NyalaException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "%s belongs to another cluster: its backup %d is of cluster %s, and this is cluster %s"
+                                    .formatted(
+                                            directory.root(), number, describeCluster(backup), describeCluster(state)))
+                    .withHint(
+                            "Use one backup directory per cluster. A cluster that was restored as a new one needs its own.");
+        }
+    }
+
+    /**
+     * Keeps the newest keptCount readable backups whose commits state has, and every backup of another history. The
+     * archives go first, so that an interruption leaves no backup that lacks files.
+     */
+    void deleteOldBackups(MetadataState state, int keptCount) throws IOException {
+        Set<FileIdentity> keptFiles = new HashSet<>();
+        boolean areKeptFilesKnown = true;
+        int ownCount = 0;
+        int deletedCount = 0;
+        for (int number : directory.listBackupNumbers().reversed()) {
+            Path archive = directory.getArchivePath(number);
+            MetadataState backup = tryReadArchive(archive).orElse(null);
+            if (backup != null && !(isSameCluster(state, backup) && Histories.containsCommits(state, backup))) {
+                System.out.printf(
+                        "Keeping backup %d, which has commits that this cluster lacks. Delete %s when you no longer need them.%n",
+                        number, archive);
+                collectFiles(backup, keptFiles);
+            } else if (ownCount >= keptCount) {
+                Files.delete(archive);
+                deletedCount++;
+            } else if (backup == null) {
+                areKeptFilesKnown = false;
+            } else {
+                ownCount++;
+                collectFiles(backup, keptFiles);
+            }
+        }
+        DurableFiles.syncPath(directory.getArchiveDirectory());
+        for (Path pin : directory.listPins()) {
+            System.out.println("Keeping the files of a running restore. If it was abandoned, delete " + pin + ".");
+            Optional<MetadataState> backup = tryReadArchive(pin);
+            backup.ifPresent(pinned -> collectFiles(pinned, keptFiles));
+            areKeptFilesKnown &= backup.isPresent();
+        }
+        if (!areKeptFilesKnown) {
+            System.err.println("warning: no data file is deleted, since an unreadable archive may need any of them");
+        }
+        System.out.printf(
+                "Deleted %d older backups and %d data files.%n",
+                deletedCount, areKeptFilesKnown ? directory.retainFiles(keptFiles) : 0);
+    }
+
+    /** A cluster that release 6b86ebf restored as a new one has its source's id, and differs in having been restored. */
+    private static boolean isSameCluster(MetadataState state, MetadataState backup) {
+        return state.getLineage().getClusterId() == backup.getLineage().getClusterId()
+                && RestoredState.isCopyWithSourceId(state) == RestoredState.isCopyWithSourceId(backup);
+    }
+
+    static String describeCluster(MetadataState state) {
+        return ClusterIdentity.formatId(state.getLineage().getClusterId())
+                + (RestoredState.isCopyWithSourceId(state) ? "-copy" : "");
+    }
+
+    private static void collectFiles(MetadataState backup, Set<FileIdentity> files) {
+        BackupCopier.streamFiles(backup).map(FileIdentity::of).forEach(files::add);
+    }
+}

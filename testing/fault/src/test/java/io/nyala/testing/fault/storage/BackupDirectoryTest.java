@@ -1,0 +1,174 @@
+package io.nyala.testing.fault.storage;
+
+import static io.nyala.testing.harness.Await.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.cli.cluster.Ports;
+import io.nyala.common.PortReservation;
+import io.nyala.testing.harness.CommandRun;
+import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups of one source cluster, and the clusters that are restored from them as new ones. */
+@Timeout(240)
+class BackupDirectoryTest {
+    private static final String CREATE_TABLE =
+            "DROP TABLE IF EXISTS orders, lines; CREATE TABLE orders AS SELECT 7 AS id";
+
+    private static StorageCluster source;
+
+    private final Path root;
+    private final Backups backups;
+
+    BackupDirectoryTest(@TempDir Path root) {
+        this.root = root;
+        backups = new Backups(root.resolve("backup"));
+    }
+
+    @BeforeAll
+    static void startSource(@TempDir Path sourceRoot) {
+        source = StorageCluster.start(sourceRoot, 1, Map.of());
+    }
+
+    @AfterAll
+    static void stopSource() {
+        source.close();
+    }
+
+    @Test
+    void aRestoredCopyIsAnotherClusterToDisksAndToTheBackupDirectory() throws Exception {
+        source.query(CREATE_TABLE);
+        backups.createBackup(source).checkSuccess();
+        backups.seedNewCluster(source, root.resolve("copy")).checkSuccess();
+        try (StorageCluster copy = StorageCluster.start(root.resolve("copy"), 1, Map.of())) {
+            waitUntil(
+                    "the copy has its file",
+                    () -> copy.query("SELECT id FROM orders").equals(List.of("7")));
+
+            assertThat(backups.createBackup(copy, "--keep", 1).errorText()).contains("belongs to another cluster");
+            assertThat(backups.listFiles("metadata"))
+                    .containsExactly(backups.directory().resolve("metadata/1"));
+            new Backups(root.resolve("own")).createBackup(copy).checkSuccess();
+
+            copy.nodes().killNodes("worker-1");
+            source.nodes().freezeNodes("worker-1");
+            copy.nodes().replaceDisk("worker-1", source.nodes().copyDisk("worker-1"));
+            source.nodes().resumeNodes("worker-1");
+            copy.nodes().startNodes("worker-1");
+            waitUntil(
+                    "the copy refuses a disk of its source",
+                    () -> copy.nodes().fetchPage("worker-1", "/health").contains("belongs to cluster"));
+        }
+    }
+
+    @Test
+    void keepSparesTheFilesOfARestoreUntilItIsComplete() throws Exception {
+        source.query(CREATE_TABLE);
+        backups.createBackup(source).checkSuccess();
+        backups.seedNewCluster(source, root.resolve("copy")).checkSuccess();
+        source.query("TRUNCATE orders");
+
+        backups.createBackup(source, "--keep", 1).checkSuccess();
+
+        assertThat(backups.listFiles("files")).hasSize(1);
+        try (StorageCluster copy = StorageCluster.start(root.resolve("copy"), 1, Map.of())) {
+            waitUntil(
+                    "the restore has released its pin",
+                    () -> backups.listFiles("restores").isEmpty());
+            backups.createBackup(source, "--keep", 1).checkSuccess();
+            assertThat(backups.listFiles("files")).isEmpty();
+            assertThat(copy.query("SELECT id FROM orders")).containsExactly("7");
+        }
+    }
+
+    @Test
+    void anUnreadableArchiveKeepsAllFilesUntilItIsOlderThanTheKeptBackups() throws Exception {
+        // A first backup on a full disk leaves this file.
+        Files.createFile(Files.createDirectory(backups.directory()).resolve("format-version.tmp"));
+        source.query(CREATE_TABLE);
+        backups.createBackup(source).checkSuccess();
+        Files.writeString(backups.listFiles("metadata").getFirst(), "damaged");
+        source.query("TRUNCATE orders");
+
+        backups.createBackup(source, "--keep", 2).checkSuccess();
+        assertThat(backups.listFiles("files")).hasSize(1);
+        assertThat(CommandRun.executeCommand("backup", "list", backups.directory())
+                        .exitStatus())
+                .isOne();
+
+        backups.createBackup(source, "--keep", 2).checkSuccess();
+        assertThat(backups.listFiles("files")).isEmpty();
+        CommandRun.executeCommand("backup", "list", backups.directory()).checkSuccess();
+    }
+
+    @Test
+    void backsUpWhileTheHealthServiceIsDown() throws Exception {
+        source.query(CREATE_TABLE);
+        waitUntil(
+                "the worker has stored its view",
+                () -> Files.exists(source.nodes().getDataDirectory("worker-1").resolve("membership")));
+        source.nodes().killNodes(LocalCluster.HEALTH);
+        try {
+            backups.createBackup(source).checkSuccess();
+            assertThat(backups.listFiles("files")).hasSize(1);
+        } finally {
+            source.nodes().startAllNodes();
+        }
+    }
+
+    /** With more than 256 files, the restore puts files of both tables into one replica set. */
+    @Test
+    void damagedFilesAreNamedAndAffectOnlyTheirTable() throws Exception {
+        source.query("DROP TABLE IF EXISTS orders, lines");
+        for (String name : List.of("orders", "lines")) {
+            source.query("CREATE TABLE " + name + " (id integer, day integer) PARTITIONED BY (day)");
+            source.query("INSERT INTO " + name + " SELECT i, i FROM generate_series(1, 256) AS i");
+        }
+        backups.createBackup(source).checkSuccess();
+        List<Path> damagedFiles = backups.listFiles("files").subList(0, 2);
+        List<byte[]> contents =
+                List.of(Files.readAllBytes(damagedFiles.get(0)), Files.readAllBytes(damagedFiles.get(1)));
+        Files.write(damagedFiles.get(0), new byte[contents.get(0).length]);
+        Files.delete(damagedFiles.get(1));
+
+        PortReservation ports = Ports.reserveNodePorts(4);
+        CommandRun restore = CommandRun.executeCommand(
+                "cluster",
+                "start",
+                "--dir=" + root.resolve("copy"),
+                "--workers=2",
+                "--catalog-replicas=1",
+                "--heap=512m",
+                "--base-port=" + ports.getBasePort(),
+                "--set=parent-pid=" + ProcessHandle.current().pid(),
+                "--set=warm-up-rounds=0",
+                "--restore=" + backups.directory());
+        try (StorageCluster copy =
+                new StorageCluster(LocalCluster.start(root.resolve("copy"), ports, 2, 1, 512L << 20, Map.of()))) {
+            assertThat(restore.errorText())
+                    .contains(
+                            "2 data files of the tables [public.orders]",
+                            damagedFiles.get(0).toString());
+            assertThat(copy.query("SELECT sum(id) FROM lines")).containsExactly("32896");
+            assertThatThrownBy(() -> copy.query("SELECT sum(id) FROM orders"))
+                    .hasFieldOrPropertyWithValue("SQLState", "XX001");
+            waitUntil(
+                    "the workers report the damage",
+                    () -> copy.nodes().readMetric("worker-1", "nyala_damaged_replicas") == 2);
+
+            Files.write(damagedFiles.get(0), contents.get(0));
+            Files.write(damagedFiles.get(1), contents.get(1));
+            copy.waitUntilEveryFileHasLiveReplicas(2);
+            assertThat(copy.query("SELECT sum(id) FROM orders")).containsExactly("32896");
+        }
+    }
+}

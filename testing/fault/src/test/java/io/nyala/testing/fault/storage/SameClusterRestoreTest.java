@@ -1,0 +1,96 @@
+package io.nyala.testing.fault.storage;
+
+import static io.nyala.testing.harness.Await.waitUntil;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.common.FileTrees;
+import io.nyala.testing.harness.CommandRun;
+import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores after the loss of the metadata, into the cluster that wrote the backup. */
+@Timeout(240)
+class SameClusterRestoreTest {
+    private final Path clusterRoot;
+    private final Backups backups;
+
+    SameClusterRestoreTest(@TempDir Path root) {
+        clusterRoot = root.resolve("cluster");
+        backups = new Backups(root.resolve("backup"));
+    }
+
+    @Test
+    void waitsForANonWitnessWhoseLaterMetadataTakesPrecedence() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(clusterRoot, 6, Map.of())) {
+            cluster.query("CREATE TABLE orders (id integer, day integer) PARTITIONED BY (day)");
+            cluster.query("INSERT INTO orders SELECT i, i FROM generate_series(1, 20) AS i");
+            backups.createBackup(cluster).checkSuccess();
+            cluster.query("INSERT INTO orders VALUES (1000, 1)");
+            String health = cluster.nodes().fetchPage("worker-1", "/health");
+            List<String> witnessNames = cluster.nodes().getWorkerNames().stream()
+                    .filter(health.substring(health.indexOf("witnesses"))::contains)
+                    .toList();
+            String lastName = cluster.nodes().getWorkerNames().stream()
+                    .filter(name -> !witnessNames.contains(name))
+                    .findFirst()
+                    .orElseThrow();
+            cluster.query(cluster.nodes().getWorkerNames().indexOf(lastName), "SELECT sum(id) FROM orders");
+            cluster.nodes().stopNodes(lastName);
+
+            backups.restoreSameCluster(cluster, witnessNames);
+            cluster.nodes().startNodes(LocalCluster.HEALTH, "catalog-1");
+            Thread witnessStart =
+                    Thread.startVirtualThread(() -> cluster.nodes().startNodes(witnessNames.toArray(String[]::new)));
+            waitUntil(
+                    "the catalog waits only for the non-witness",
+                    () -> cluster.nodes()
+                            .fetchPage("catalog-1", "/health")
+                            .contains("it waits for " + lastName + ", which"));
+            cluster.nodes().startNodes(lastName);
+            witnessStart.join();
+
+            waitUntil(
+                    "the later commit is served",
+                    () -> cluster.query("SELECT sum(id) FROM orders").equals(List.of("1210")));
+        }
+    }
+
+    @Test
+    void fetchesTheFilesOfReplacedWorkersAndStartsANewUndoHistory() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(clusterRoot, 1, Map.of("deletion-grace-period", "1h"))) {
+            cluster.query("CREATE TABLE orders AS SELECT 7 AS id; CREATE TABLE dropped AS SELECT 1 AS id");
+            cluster.query("DROP TABLE dropped");
+            backups.createBackup(cluster).checkSuccess();
+            cluster.nodes().addWorkers(1);
+            CommandRun.executeCommand("node", "remove", "--url", cluster.nodes().getSqlUrl(1), "worker-1")
+                    .checkSuccess();
+            cluster.query(1, "DROP TABLE orders");
+
+            backups.restoreSameCluster(cluster, List.of("worker-2"));
+            FileTrees.deleteTree(cluster.getFileDirectory("worker-2"));
+            cluster.nodes().startNodes(LocalCluster.HEALTH, "catalog-1");
+            Thread workerStart = Thread.startVirtualThread(() -> cluster.nodes().startNodes("worker-2"));
+            waitUntil(
+                    "the worker runs",
+                    () -> cluster.nodes().fetchPage("worker-2", "/health").contains("it waits for"));
+            Backups.recoverWithout(cluster, "worker-1");
+            workerStart.join();
+
+            waitUntil(
+                    "the table is readable",
+                    () -> cluster.query(1, "SELECT id FROM orders").equals(List.of("7")));
+            assertThatThrownBy(() -> cluster.query(1, "UNDROP TABLE dropped"))
+                    .hasFieldOrPropertyWithValue("SQLState", "42P01");
+            CommandRun.executeCommand("recover", "--config", Backups.getConfig(cluster), "--powered-off", "worker-1")
+                    .checkSuccess();
+            waitUntil(
+                    "the restore has released its pin",
+                    () -> backups.listFiles("restores").isEmpty());
+        }
+    }
+}
