@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -22,16 +24,13 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,26 +39,33 @@ import org.slf4j.LoggerFactory;
 final class CatalogStateMachine extends BaseStateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogStateMachine.class);
 
+    private static final long SNAPSHOT_RETRY_NANOS = Duration.ofSeconds(30).toNanos();
+
     private final CatalogStore store;
     private final SnapshotPolicy policy;
     private final BlobSpiller spiller;
     private final Executor backgroundExecutor;
     private final Runnable leadershipListener;
-    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final StorageWatchdog watchdog;
+    private final SnapshotStorage storage;
     private volatile CompletableFuture<Void> runningSnapshot = CompletableFuture.completedFuture(null);
     private volatile long reportedSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
-    private volatile boolean logFailed;
+    private volatile @Nullable String snapshotAlert;
+    private volatile long snapshotFailureNanos;
     private volatile @Nullable Path installationDirectory;
 
     CatalogStateMachine(
             CatalogStore store,
             SnapshotPolicy policy,
             BlobSpiller spiller,
+            StorageWatchdog watchdog,
             Executor backgroundExecutor,
             Runnable leadershipListener) {
         this.store = store;
         this.policy = policy;
         this.spiller = spiller;
+        this.watchdog = watchdog;
+        this.storage = watchdog.getDirectory().getSnapshots();
         this.backgroundExecutor = backgroundExecutor;
         this.leadershipListener = leadershipListener;
     }
@@ -75,11 +81,23 @@ final class CatalogStateMachine extends BaseStateMachine {
     /** After one failed write Ratis refuses all later ones, but keeps voting and leading until it is restarted. */
     @Override
     public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
-        logFailed = true;
+        watchdog.recordFailure("a write has failed: " + cause);
     }
 
-    boolean hasLogFailed() {
-        return logFailed;
+    /** Ratis calls this before it counts appended entries as durable. */
+    @Override
+    public CompletableFuture<Void> flush(long logIndex) {
+        try {
+            watchdog.getDirectory().syncSegmentNames();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** Is present from a failed snapshot until the next one that succeeds. */
+    Optional<String> findSnapshotAlert() {
+        return Optional.ofNullable(snapshotAlert);
     }
 
     boolean hasUnreportedSnapshot() {
@@ -97,7 +115,7 @@ final class CatalogStateMachine extends BaseStateMachine {
         getLifeCycle()
                 .startAndTransition(
                         () -> {
-                            SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+                            SingleFileSnapshotInfo snapshot = storage.registerLatestSnapshot();
                             store.resetTo(
                                     snapshot == null
                                             ? CatalogImage.EMPTY
@@ -146,7 +164,8 @@ final class CatalogStateMachine extends BaseStateMachine {
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         long elapsedNanos = System.nanoTime() - startNanos;
         policy.recordEntry(data.size() + spiller.limitHeap(store::forEachBlob), elapsedNanos);
-        if (policy.isSnapshotDue() && runningSnapshot.isDone()) {
+        boolean isRetryDue = snapshotAlert != null && System.nanoTime() - snapshotFailureNanos > SNAPSHOT_RETRY_NANOS;
+        if ((policy.isSnapshotDue() || isRetryDue) && runningSnapshot.isDone()) {
             startSnapshot(TermIndex.valueOf(entry));
         }
         return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(response.toByteArray())));
@@ -201,10 +220,12 @@ final class CatalogStateMachine extends BaseStateMachine {
                 () -> {
                     try {
                         image.writeImage(file);
-                        storage.updateLatestSnapshot(new SingleFileSnapshotInfo(
-                                new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile())), position));
+                        storage.registerWrittenSnapshot(file);
+                        snapshotAlert = null;
                         policy.recordSnapshotEnd(Files.size(file), System.nanoTime() - startNanos);
-                    } catch (IOException | RuntimeException e) {
+                    } catch (IOException | RuntimeException | Error e) {
+                        snapshotFailureNanos = System.nanoTime();
+                        snapshotAlert = "the log is not compacted, because a snapshot cannot be written: " + e;
                         LOG.error("Cannot write the catalog snapshot {}, so the log is not compacted", file, e);
                     }
                 },

@@ -59,6 +59,7 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     private final Map<RaftPeerId, NodeAddress> addresses;
     private final VotingBarrier barrier;
     private final PeerFilter peerFilter;
+    private final StorageWatchdog watchdog;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
     private volatile @Nullable LeaderState leaderState;
 
@@ -66,11 +67,13 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
             RpcTransport transport,
             Map<RaftPeerId, NodeAddress> addresses,
             VotingBarrier barrier,
-            PeerFilter peerFilter) {
+            PeerFilter peerFilter,
+            StorageWatchdog watchdog) {
         this.transport = transport;
         this.addresses = addresses;
         this.barrier = barrier;
         this.peerFilter = peerFilter;
+        this.watchdog = watchdog;
     }
 
     static void checkMayVote(VotingBarrier barrier, RequestVoteRequestProto request) throws IOException {
@@ -114,6 +117,9 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         checkMayVote(barrier, request);
+        if (!request.getPreVote()) {
+            watchdog.getDirectory().syncVote();
+        }
         // Ratis ignores a vote whose last entry shows an empty log, so two empty replicas could never elect the intact
         // one. The VotingBarrier has already made that vote safe.
         return RequestVoteReplyProto.parseFrom(
@@ -159,8 +165,15 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        return InstallSnapshotReplyProto.parseFrom(
-                sendRequest(RaftMessages.INSTALL_SNAPSHOT, request.getServerRequest(), request));
+        try {
+            return InstallSnapshotReplyProto.parseFrom(
+                    sendRequest(RaftMessages.INSTALL_SNAPSHOT, request.getServerRequest(), request));
+        } catch (IOException e) {
+            if (request.getSnapshotChunk().getDone()) {
+                watchdog.checkSnapshot();
+            }
+            throw e;
+        }
     }
 
     @Override
@@ -179,6 +192,7 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         followers.put(follower.getId(), follower);
         leaderState = state;
+        watchdog.recordAppenderStart(state);
         return LogAppender.newLogAppenderDefault(server, state, follower);
     }
 

@@ -1,5 +1,7 @@
 package io.nyala.catalog.raft;
 
+import static io.nyala.catalog.raft.RaftDirectory.GROUP_ID;
+
 import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -12,15 +14,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -37,7 +36,6 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
-import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
@@ -60,8 +58,7 @@ import org.slf4j.LoggerFactory;
 final class RaftReplica implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
     private static final long STEP_DOWN_TIMEOUT_MILLIS = 10_000;
-    private static final RaftGroupId GROUP_ID =
-            RaftGroupId.valueOf(UUID.nameUUIDFromBytes("nyala-catalog".getBytes(StandardCharsets.UTF_8)));
+
     private static final long ELECTION_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
     private static final long SNAPSHOT_REQUEST_TIMEOUT_MILLIS = 10_000;
 
@@ -69,6 +66,7 @@ final class RaftReplica implements Closeable {
     private final RaftLink link;
     private final ClusterIdentity clusterIdentity;
     private final CatalogStateMachine stateMachine;
+    private final StorageWatchdog watchdog;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
@@ -86,7 +84,7 @@ final class RaftReplica implements Closeable {
 
     /** Ratis formats a missing directory. That is safe, since the barrier treats an empty disk as a very old one. */
     RaftReplica(
-            Path directory,
+            StorageWatchdog watchdog,
             List<NodeAddress> replicaAddresses,
             RpcTransport transport,
             CatalogStateMachine stateMachine,
@@ -94,6 +92,7 @@ final class RaftReplica implements Closeable {
             PeerFilter peerFilter)
             throws IOException {
         this.stateMachine = stateMachine;
+        this.watchdog = watchdog;
         this.clusterIdentity = transport.getClusterIdentity();
         Map<RaftPeerId, NodeAddress> addresses = new LinkedHashMap<>();
         replicaAddresses.forEach(address -> addresses.put(getPeerId(addresses.size()), address));
@@ -101,7 +100,7 @@ final class RaftReplica implements Closeable {
                 replicaAddresses.stream().map(NodeAddress::toString).toList(),
                 transport.getLocalAddress().toString(),
                 localState);
-        link = new RaftLink(transport, addresses, barrier, peerFilter);
+        link = new RaftLink(transport, addresses, barrier, peerFilter, watchdog);
         Parameters parameters = new Parameters();
         parameters.put(TransportRpcType.FACTORY_PARAMETER, link, ServerFactory.class);
         server = RaftServer.newBuilder()
@@ -111,7 +110,8 @@ final class RaftReplica implements Closeable {
                         addresses.keySet().stream()
                                 .map(id -> RaftPeer.newBuilder().setId(id).build())
                                 .toList()))
-                .setProperties(RaftSettings.createProperties(directory, addresses.size()))
+                .setProperties(
+                        RaftSettings.createProperties(watchdog.getDirectory().getRoot(), addresses.size()))
                 .setParameters(parameters)
                 .setStateMachine(stateMachine)
                 .setOption(RaftStorage.StartupOption.RECOVER)
@@ -119,6 +119,7 @@ final class RaftReplica implements Closeable {
         try {
             server.start();
             division = server.getDivision(GROUP_ID);
+            watchdog.getDirectory().syncDirectories();
         } catch (IOException | RuntimeException e) {
             // A server that has failed to start keeps the lock of its directory, which would fail every later start.
             server.close();
@@ -130,8 +131,15 @@ final class RaftReplica implements Closeable {
         return barrier;
     }
 
-    boolean isAlive() {
-        return division.getInfo().isAlive() && !stateMachine.hasLogFailed();
+    /** Returns why this server must be restarted. Call repeatedly. */
+    Optional<String> findFailure() throws IOException {
+        watchdog.checkTerm(division.getInfo().getCurrentTerm());
+        return watchdog.findFailure()
+                .or(() -> division.getInfo().isAlive() ? Optional.empty() : Optional.of("Ratis has closed it"));
+    }
+
+    Optional<String> findSnapshotAlert() {
+        return stateMachine.findSnapshotAlert();
     }
 
     long getLeaderTerm() {
@@ -253,7 +261,11 @@ final class RaftReplica implements Closeable {
         if (messageType == RaftMessages.REQUEST_VOTE) {
             RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(payload);
             RaftLink.checkMayVote(barrier, request);
-            return server.requestVote(request);
+            MessageLite reply = server.requestVote(request);
+            if (!request.getPreVote()) {
+                watchdog.getDirectory().syncVote();
+            }
+            return reply;
         } else if (messageType == RaftMessages.APPEND_ENTRIES) {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
             checkMayFollow(request.getLeaderTerm());
@@ -269,7 +281,11 @@ final class RaftReplica implements Closeable {
             // Each installation gets a new directory, and Ratis never deletes those of interrupted ones.
             FileUtils.deleteFully(stateMachine.getInstallationDirectory());
         }
-        return server.installSnapshot(request);
+        MessageLite reply = server.installSnapshot(request);
+        if (request.getSnapshotChunk().getDone()) {
+            watchdog.getDirectory().syncDirectories();
+        }
+        return reply;
     }
 
     @Override

@@ -44,13 +44,10 @@ final class RaftSettings {
         RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
         // A record of the commit index would cost a second write and fsync per commit; the leader resends the index.
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
-        // A power loss may tear the last entry. Dropping it leaves an older log, which the VotingBarrier makes safe.
-        RaftServerConfigKeys.Log.setCorruptionPolicy(
-                properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
         RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
         RaftServerConfigKeys.Snapshot.setCreationGap(properties, 1);
-        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
     }
 
     private static TimeDuration ofMillis(long millis) {

@@ -7,8 +7,10 @@ import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.catalog.service.CatalogService;
 import io.nyala.catalog.service.ReplicatedLog;
+import io.nyala.catalog.state.CatalogImage;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.common.DurableFiles;
+import io.nyala.common.FatalErrors;
 import io.nyala.common.FileLookups;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -50,14 +52,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The catalog's log on Apache Ratis. A supervisor thread compares logs with the other replicas for the VotingBarrier,
- * purges the log, restarts a server that a disk error has closed, and sets aside a log that has diverged from the leader's.
+ * purges the log, restarts a server after a disk error, and sets aside a log that is corrupt or has diverged from the leader's.
  */
 public final class RatisLog implements ReplicatedLog, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
     private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
     private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-    private static final String SET_ASIDE_PREFIX = "raft-diverged";
+    private static final String DIVERGED_PREFIX = "raft-diverged-";
+    private static final String CORRUPT_PREFIX = "raft-corrupt-";
 
     /** Exists from a start on an empty disk until the replica has caught up, so that a further restart hides nothing. */
     private static final String INCOMPLETE_FILE_NAME = "incomplete";
@@ -75,6 +78,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private final CountDownLatch closed = new CountDownLatch(1);
     private volatile @Nullable RaftReplica replica;
     private volatile boolean diverged;
+    private volatile @Nullable String failureAlert;
     private volatile List<String> setAsideAlerts = List.of();
     private final Map<NodeAddress, String> clusterMismatches = new ConcurrentHashMap<>();
     private @Nullable Future<?> supervisor;
@@ -105,10 +109,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 executor.execute(() -> handleRequest(messageType, message, payload, peerFilter));
             });
         }
-        supervisor = executor.submit(() -> {
-            superviseReplica(service, peerFilter);
-            return null;
-        });
+        supervisor = executor.submit(FatalErrors.wrapEssential(() -> superviseReplica(service, peerFilter)));
     }
 
     @Override
@@ -174,7 +175,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                     try {
                         StateArchive.writeArchive(
                                 config.dataDirectory()
-                                        .resolve(SET_ASIDE_PREFIX + "-" + System.currentTimeMillis() + ".backup"),
+                                        .resolve(DIVERGED_PREFIX + System.currentTimeMillis() + ".backup"),
                                 state);
                         updateSetAsideAlerts();
                     } catch (IOException e) {
@@ -186,7 +187,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     /** Thread-safe. */
     public List<String> listAlerts() {
-        return Stream.concat(setAsideAlerts.stream(), clusterMismatches.values().stream())
+        return Stream.of(
+                        setAsideAlerts.stream(),
+                        clusterMismatches.values().stream(),
+                        Stream.ofNullable(failureAlert),
+                        Stream.ofNullable(replica).flatMap(current -> current.findSnapshotAlert().stream()))
+                .flatMap(Function.identity())
                 .toList();
     }
 
@@ -223,26 +229,45 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     private void startReplica(CatalogService service, PeerFilter peerFilter) throws IOException {
         Path incompleteFile = config.dataDirectory().resolve(INCOMPLETE_FILE_NAME);
-        if (!FileLookups.exists(directory)) {
+        RaftDirectory files = new RaftDirectory(directory);
+        if (!repairOrSetAside(files)) {
             DurableFiles.replaceFile(incompleteFile, new byte[0]);
         }
+        StorageWatchdog watchdog = new StorageWatchdog(files);
         updateSetAsideAlerts();
         RecoveryState localState = RecoveryState.fromAnswer(false, FileLookups.exists(incompleteFile));
         CatalogStateMachine stateMachine = new CatalogStateMachine(
                 store,
                 new SnapshotPolicy(config.snapshotEntryCount(), config.snapshotApplyTime()),
                 new BlobSpiller(config.dataDirectory()),
+                watchdog,
                 executor,
                 service::checkLeadership);
-        replica =
-                new RaftReplica(directory, config.replicaAddresses(), transport, stateMachine, localState, peerFilter);
+        replica = new RaftReplica(watchdog, config.replicaAddresses(), transport, stateMachine, localState, peerFilter);
+    }
+
+    /** Returns whether the replica has any entry afterwards. Otherwise it counts as an empty disk. */
+    private boolean repairOrSetAside(RaftDirectory files) throws IOException {
+        try {
+            return files.repairFiles();
+        } catch (CorruptLogException e) {
+            LOG.error("Setting this replica's log aside, and recovering from the other nodes: {}", e.getMessage());
+            setLogAside(CORRUPT_PREFIX);
+            return false;
+        }
+    }
+
+    private void setLogAside(String namePrefix) throws IOException {
+        Files.move(directory, config.dataDirectory().resolve(namePrefix + System.currentTimeMillis()));
     }
 
     private void updateSetAsideAlerts() throws IOException {
         try (Stream<Path> paths = Files.list(config.dataDirectory())) {
-            setAsideAlerts = paths.filter(
-                            path -> String.valueOf(path.getFileName()).startsWith(SET_ASIDE_PREFIX))
-                    .map(path -> "a log that the leader contradicted is kept in " + path.getFileName())
+            setAsideAlerts = paths.map(path -> String.valueOf(path.getFileName()))
+                    .filter(name -> name.startsWith(DIVERGED_PREFIX) || name.startsWith(CORRUPT_PREFIX))
+                    .map(name ->
+                            (name.startsWith(CORRUPT_PREFIX) ? "a corrupt log" : "a log that the leader contradicted")
+                                    + " is kept in " + name)
                     .toList();
         }
     }
@@ -255,13 +280,13 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         }
     }
 
-    private void superviseReplica(CatalogService service, PeerFilter peerFilter) throws InterruptedException {
+    private void superviseReplica(CatalogService service, PeerFilter peerFilter) {
         long startNanos = System.nanoTime();
         Duration delay = Duration.ZERO;
-        while (!closed.await(delay.toNanos(), TimeUnit.NANOSECONDS)) {
+        while (!awaitClose(delay)) {
             RaftReplica current = replica;
             try {
-                if (current == null || diverged || !current.isAlive()) {
+                if (current == null || diverged || hasFailed(current)) {
                     restartReplica(service, peerFilter);
                     startNanos = System.nanoTime();
                     continue;
@@ -273,21 +298,44 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                         peerFilter.filterStatuses(current.getStatus(false), readPeerStatuses(peerFilter));
                 current.compareLogs(statuses, states -> waitedForPeers && service.hasElectionEvidence(states));
                 if (current.getBarrier().isCaughtUp()) {
+                    failureAlert = null;
                     Files.deleteIfExists(config.dataDirectory().resolve(INCOMPLETE_FILE_NAME));
                 }
                 witnessFile.saveNames(store.getState().getWitnessNames());
                 delay = current.getBarrier().isCaughtUp() ? POLL_INTERVAL : RECOVERY_POLL_INTERVAL;
             } catch (IOException | RuntimeException e) {
-                LOG.error("The catalog log in {} has failed: {}", directory, e.toString());
+                recordFailure(e.toString());
                 delay = RESTART_DELAY;
             }
         }
     }
 
+    private boolean awaitClose(Duration timeout) {
+        try {
+            return closed.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("the supervisor of the catalog log was interrupted", e);
+        }
+    }
+
+    private boolean hasFailed(RaftReplica current) throws IOException {
+        Optional<String> failure =
+                store.hasBlobInCorruptFile() ? Optional.of("a mapped file is corrupt") : current.findFailure();
+        failure.ifPresent(this::recordFailure);
+        return failure.isPresent();
+    }
+
+    /** The alert stays until the replica has caught up again. */
+    private void recordFailure(String cause) {
+        failureAlert = "the catalog log in " + directory + " has failed: " + cause;
+        LOG.error("The catalog log in {} has failed: {}", directory, cause);
+    }
+
     private void restartReplica(CatalogService service, PeerFilter peerFilter) throws IOException {
         stopReplica();
+        store.resetTo(CatalogImage.EMPTY);
         if (diverged) {
-            Files.move(directory, config.dataDirectory().resolve(SET_ASIDE_PREFIX + "-" + System.currentTimeMillis()));
+            setLogAside(DIVERGED_PREFIX);
             diverged = false;
         }
         startReplica(service, peerFilter);
