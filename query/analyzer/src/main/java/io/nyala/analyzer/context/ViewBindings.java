@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * bindings instead of the current catalog and session, so neither a rename nor a reader's setting changes its meaning.
  *
  * @param literalValues the value of each string literal whose input function reads the session
+ * @param dialect stored last, since release 6b86ebf ends before it
  */
-public record ViewBindings(List<BoundRelation> relations, Map<TypedText, Object> literalValues) {
+public record ViewBindings(List<BoundRelation> relations, Map<TypedText, Object> literalValues, ViewDialect dialect) {
     private static final int FORMAT_VERSION = 1;
 
     /** A table or view, and those of its columns that the text uses, under the names that the text knows. */
@@ -51,14 +52,15 @@ public record ViewBindings(List<BoundRelation> relations, Map<TypedText, Object>
             relations.add(new BoundRelation(
                     relation.getId(), snapshot.getSchemaName(relation), relation.getName(), columnNames));
         }
-        return new ViewBindings(relations, literalValues);
+        return new ViewBindings(relations, literalValues, ViewDialect.CURRENT);
     }
 
     /** A view stored without bindings blocks the renaming of its dependencies, so their current names are its own. */
     public static ViewBindings readBindings(MetadataSnapshot snapshot, ViewMetadata view) {
         ViewDefinition definition = view.getDefinition();
         if (!view.hasBindings()) {
-            return create(snapshot, definition.dependencies(), Map.of());
+            return new ViewBindings(
+                    create(snapshot, definition.dependencies(), Map.of()).relations, Map.of(), ViewDialect.INITIAL);
         }
         BinaryReader reader = new BinaryReader(view.getExtensions().getValue(Extension.VIEW_RESOLVED_QUERY));
         int version = reader.readInt();
@@ -76,7 +78,8 @@ public record ViewBindings(List<BoundRelation> relations, Map<TypedText, Object>
                         reader.readMap(reader::readInt, reader::readString))),
                 reader.readMap(
                         () -> new TypedText(reader.readString(), reader.readInt()),
-                        () -> requireNonNull(reader.readValue())));
+                        () -> requireNonNull(reader.readValue())),
+                reader.isAtEnd() ? ViewDialect.FIRST_BOUND : new ViewDialect(reader.readInt()));
     }
 
     public ByteString toBytes() {
@@ -87,7 +90,7 @@ public record ViewBindings(List<BoundRelation> relations, Map<TypedText, Object>
         writer.writeFields(literalValues.size());
         literalValues.forEach((literal, value) ->
                 writer.writeFields(literal.text, literal.typeOid).writeValue(value));
-        return writer.toBytes();
+        return writer.writeFields(dialect.version()).toBytes();
     }
 
     public @Nullable BoundRelation findRelation(String schemaName, String name) {

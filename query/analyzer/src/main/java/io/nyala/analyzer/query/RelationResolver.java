@@ -111,7 +111,7 @@ public final class RelationResolver {
         List<String> schemaNames = name.getQualifier() != null ? List.of(name.getQualifier()) : getSearchPath();
         for (String schemaName : schemaNames) {
             VirtualTable virtualTable = context.virtualTables().findTable(schemaName, name.getName());
-            if (virtualTable != null) {
+            if (virtualTable != null && (view == null || view.knowsSystemTable(schemaName, name.getName()))) {
                 return planVirtualTable(virtualTable, schemaName, name.getName());
             }
             BoundRelation bound = view == null ? null : view.getBindings().findRelation(schemaName, name.getName());
@@ -186,13 +186,14 @@ public final class RelationResolver {
         }
         PlanNode scan = new VirtualScan(
                 table, columns, IntStream.range(0, columns.size()).boxed().toList(), Literal.TRUE);
-        List<Field> fields = QueryPlan.ofColumns(scan, columns).getFields().stream()
+        List<Field> currentFields = QueryPlan.ofColumns(scan, columns).getFields().stream()
                 .map(field -> new Field(
                         field.name(),
                         field.value(),
                         field.origin(),
                         field.name().equals(VirtualTable.TABLE_OID_COLUMN)))
                 .toList();
+        List<Field> fields = view == null ? currentFields : view.bindSystemFields(schemaName, name, currentFields);
         return new FromItem(scan, Namespace.ofItem(name, schemaName, fields, Namespace.removeHidden(fields)));
     }
 
@@ -279,7 +280,7 @@ public final class RelationResolver {
         Scope viewScope = Scope.createRoot(scope.state(), views);
         try {
             QueryPlan plan = QueryAnalyzer.analyzeQuery(
-                    viewScope, SqlParser.parseQuery(nestedView.getDefinition().sqlText()));
+                    viewScope, SqlParser.parseQuery(views.getLast().getQueryText()));
             List<DataType> types = new ArrayList<>();
             for (var column : nestedView.getColumns()) {
                 // The type of a table's whole row follows the table.

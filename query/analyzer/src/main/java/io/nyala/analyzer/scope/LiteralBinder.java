@@ -6,6 +6,9 @@ import static java.util.Objects.requireNonNullElseGet;
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.ViewBindings;
 import io.nyala.analyzer.context.ViewBindings.TypedText;
+import io.nyala.analyzer.context.ViewDialect;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
 import io.nyala.function.evaluator.ConstantFolder;
@@ -61,7 +64,10 @@ public final class LiteralBinder {
                 : ConstantFolder.evaluateConstant(cast, preparationContext));
     }
 
-    /** Uses the values in bindings. A view that was stored without them is read in UTC and under its search path. */
+    /**
+     * Uses the values in bindings. A view that was stored without them is read under its search path. Its release used the
+     * reader's time zone, and the next one UTC, so a literal on which the two disagree is refused.
+     */
     static LiteralBinder createForView(ViewMetadata view, ViewBindings bindings, AnalysisContext context) {
         EvaluationContext reader = context.evaluationContext();
         SessionFunctions functions = (name, arguments) -> reader.sessionFunctions()
@@ -72,8 +78,24 @@ public final class LiteralBinder {
                                 : arguments);
         EvaluationContext neutralContext = new EvaluationContext(
                 ZoneOffset.UTC, reader.transactionStartMicros(), reader.statementStartMicros(), functions);
-        return new LiteralBinder(cast -> requireNonNullElseGet(
-                bindings.literalValues().get(getTypedText(cast)), () -> evaluateCast(cast, neutralContext)));
+        EvaluationContext zonedContext = new EvaluationContext(
+                reader.zone(), reader.transactionStartMicros(), reader.statementStartMicros(), functions);
+        return new LiteralBinder(cast ->
+                requireNonNullElseGet(bindings.literalValues().get(getTypedText(cast)), () -> {
+                    Object value = evaluateCast(cast, neutralContext);
+                    if (bindings.dialect().equals(ViewDialect.INITIAL)
+                            && !value.equals(evaluateCast(cast, zonedContext))) {
+                        throw new NyalaException(
+                                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                        "view \"%s\" was created by a release that did not record the time zone of its literal '%s'"
+                                                .formatted(
+                                                        view.getName(),
+                                                        getTypedText(cast).text()))
+                                .withHint(
+                                        "Its owner can run CREATE OR REPLACE VIEW in the intended time zone. Until then it can be read only in UTC.");
+                    }
+                    return value;
+                }));
     }
 
     /** Returns expression as a cast of a string literal, or null if it is not one. */

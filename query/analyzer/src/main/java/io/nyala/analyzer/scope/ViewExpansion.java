@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.ViewBindings;
+import io.nyala.analyzer.context.ViewDialect;
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.metadata.relation.ViewMetadata;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** One reference to a view, while its text is being analyzed. */
 public final class ViewExpansion {
@@ -36,6 +38,30 @@ public final class ViewExpansion {
 
     public ViewBindings getBindings() {
         return bindings;
+    }
+
+    /** Returns the view's query in the current grammar. */
+    public String getQueryText() {
+        return bindings.dialect().translateQuery(view.getDefinition().sqlText());
+    }
+
+    /** Whether the system table existed when the view was defined. */
+    public boolean knowsSystemTable(String schemaName, String name) {
+        return bindings.dialect().equals(ViewDialect.CURRENT)
+                || bindings.dialect().findSystemColumns(schemaName, name).isPresent();
+    }
+
+    /** Returns those of a system table's currentFields that it had when the view was defined, in their order at that time. */
+    public List<Field> bindSystemFields(String schemaName, String name, List<Field> currentFields) {
+        if (bindings.dialect().equals(ViewDialect.CURRENT)) {
+            return currentFields;
+        }
+        return Stream.concat(
+                        bindings.dialect().findSystemColumns(schemaName, name).orElseThrow().stream()
+                                .flatMap(columnName -> currentFields.stream()
+                                        .filter(field -> field.name().equals(columnName))),
+                        currentFields.stream().filter(Field::isHidden))
+                .toList();
     }
 
     public LiteralBinder getLiteralBinder() {

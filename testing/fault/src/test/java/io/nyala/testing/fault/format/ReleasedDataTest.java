@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,7 +52,9 @@ class ReleasedDataTest {
         ALL_NODES,
         WORKERS,
         CATALOG,
-        BACKUP
+        BACKUP,
+        /** The backup, restored after the upgraded cluster has served. */
+        BACKUP_AFTER_UPGRADE
     }
 
     static Stream<Arguments> listCases() throws IOException {
@@ -67,7 +70,10 @@ class ReleasedDataTest {
     void answersAsTheReleaseDidAndAcceptsWrites(Path archive, MetadataSource source, @TempDir Path root)
             throws IOException, SQLException {
         extractArchive(archive, root);
-        deleteOtherMetadata(root, source);
+        if (source == MetadataSource.BACKUP_AFTER_UPGRADE) {
+            startOnFreePorts(root).close();
+        }
+        deleteOtherMetadata(root, source == MetadataSource.BACKUP_AFTER_UPGRADE ? MetadataSource.BACKUP : source);
         boolean hasLinkedReplicas = source == MetadataSource.ALL_NODES;
         List<Path> linkedReplicas = hasLinkedReplicas ? linkReplicas(root) : List.of();
         try (LocalCluster cluster = startOnFreePorts(root)) {
@@ -96,6 +102,29 @@ class ReleasedDataTest {
             assertThat(cluster.readLog("catalog-1").contains("recovering from that worker"))
                     .as("whether the catalog needed the workers, as it would if its log had replayed differently")
                     .isEqualTo(source == MetadataSource.WORKERS);
+        }
+    }
+
+    @Test
+    void viewsKeepTheGrammarAndTheSystemTablesOfTheirRelease(@TempDir Path root) throws IOException, SQLException {
+        extractArchive(RELEASES.resolveSibling("views/dbed90a.zip"), root);
+        String answers = Files.readString(root.resolve("answers.txt"));
+        try (LocalCluster cluster = startOnFreePorts(root);
+                Connection connection = cluster.openConnection(0)) {
+            LocalCluster.executeSql(connection, "SET TIME ZONE 'UTC'");
+            checkAnswers(connection, answers);
+
+            // A rename stores bindings with the views.
+            LocalCluster.executeSql(
+                    connection, "ALTER TABLE trips RENAME TO journeys; ALTER TABLE journeys RENAME TO trips");
+            LocalCluster.executeSql(connection, "ALTER TABLE trucks RENAME TO vehicles");
+            checkAnswers(connection, answers);
+
+            LocalCluster.executeSql(connection, "SET TIME ZONE 'Asia/Tokyo'");
+            assertThat(formatRows(connection, "SELECT count(*) FROM zoned_trips"))
+                    .isEqualTo("2\n");
+            assertThatThrownBy(() -> formatRows(connection, "SELECT count(*) FROM recent_trips"))
+                    .hasMessageContaining("did not record the time zone");
         }
     }
 

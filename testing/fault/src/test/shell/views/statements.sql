@@ -1,0 +1,20 @@
+-- Views whose words became keywords, or whose system tables gained columns, after release dbed90a.
+CREATE TABLE trucks (truck_id integer, plate text, slowness integer);
+CREATE TABLE trips (truck_id integer, at timestamptz);
+CREATE TABLE pg_transform (name text);
+INSERT INTO trucks VALUES (1, 'A', 10), (2, 'B', 20), (3, 'C', 30);
+INSERT INTO trips VALUES (1, '2026-01-01 02:00+00'), (1, '2026-01-01 12:00+00'), (2, '2025-12-31 20:00+00');
+INSERT INTO pg_transform VALUES ('own table');
+CREATE VIEW trip_counts AS SELECT plate, count(*) AS trip_count FROM trucks semi JOIN trips USING (truck_id) GROUP BY plate;
+CREATE VIEW used_trucks AS SELECT DISTINCT plate FROM trucks ANTI JOIN trips USING (truck_id);
+CREATE VIEW outer_trips AS SELECT asof.plate, at FROM trucks asof LEFT JOIN trips positional ON positional.truck_id = asof.truck_id;
+CREATE VIEW paired_trucks AS SELECT positional.plate FROM trucks positional JOIN trips USING (truck_id);
+CREATE VIEW qualified AS SELECT qualify.id FROM (SELECT truck_id FROM trucks) qualify (id);
+CREATE VIEW all_nodes AS SELECT * FROM system.nodes;
+CREATE VIEW all_queries AS SELECT * FROM system.queries;
+CREATE VIEW all_sessions AS SELECT * FROM pg_stat_activity;
+CREATE VIEW all_classes AS SELECT * FROM pg_class;
+CREATE VIEW truck_nodes AS SELECT name, slowness FROM trucks, system.nodes;
+CREATE VIEW transforms AS SELECT * FROM pg_transform;
+CREATE VIEW recent_trips AS SELECT truck_id FROM trips WHERE at >= '2026-01-01';
+CREATE VIEW zoned_trips AS SELECT truck_id FROM trips WHERE at >= '2026-01-01 00:00+00';
