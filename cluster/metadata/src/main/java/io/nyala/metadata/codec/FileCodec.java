@@ -6,6 +6,7 @@ import com.google.protobuf.CodedOutputStream;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.statistics.ColumnSketch;
 import io.nyala.metadata.statistics.WriteStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -104,14 +105,18 @@ public final class FileCodec {
     }
 
     public static ByteString encodeStatistics(WriteStatistics statistics) {
-        return new BinaryWriter()
-                .writeFields(statistics.sketchesByColumnId(), statistics.contentDigest())
-                .toBytes();
+        BinaryWriter writer =
+                new BinaryWriter().writeFields(statistics.sketchesByColumnId(), statistics.contentDigest());
+        if (statistics.valueDigest() != statistics.contentDigest()) {
+            writer.writeFields(statistics.valueDigest());
+        }
+        return writer.toBytes();
     }
 
     public static WriteStatistics decodeStatistics(ByteString bytes) {
         BinaryReader reader = new BinaryReader(bytes);
-        return new WriteStatistics(
-                reader.readMap(reader::readInt, reader::readColumnSketch), reader.isAtEnd() ? 0 : reader.readLong());
+        Map<Integer, ColumnSketch> sketches = reader.readMap(reader::readInt, reader::readColumnSketch);
+        long contentDigest = reader.isAtEnd() ? 0 : reader.readLong();
+        return new WriteStatistics(sketches, contentDigest, reader.isAtEnd() ? contentDigest : reader.readLong());
     }
 }

@@ -29,6 +29,7 @@ public final class StatisticsCollector {
 
     private final List<ColumnCollector> collectors;
     private long contentDigest;
+    private long valueDigest;
 
     /** The catalog derives the statistics of partition key columns itself, so columns need not include them. */
     public StatisticsCollector(List<Column> columns) {
@@ -40,17 +41,27 @@ public final class StatisticsCollector {
         collectors.get(columnIndex).addVector(vector.toFlat(), new long[vector.size()]);
     }
 
-    /** Adds every row of batch to the columns and to the content digest. A NULL does not affect the digest, nor does ADD COLUMN. */
+    /** Adds every row of batch to the columns and to both digests. A NULL affects neither, nor does ADD COLUMN. */
     public void addRows(Batch batch, List<Object> partitionValues) {
         long[] rowHashes = new long[batch.rowCount()];
+        long[] sketchHashes = new long[batch.rowCount()];
+        long[] valueHashes = new long[batch.rowCount()];
         for (int index = 0; index < collectors.size(); index++) {
-            collectors.get(index).addVector(batch.getColumn(index).toFlat(), rowHashes);
+            ColumnCollector collector = collectors.get(index);
+            FlatVector vector = batch.getColumn(index).toFlat();
+            if (ValueHashes.isNeeded(collector.column.type())) {
+                collector.addVector(vector, sketchHashes);
+                collector.addValueHashes(vector, valueHashes);
+            } else {
+                collector.addVector(vector, rowHashes);
+            }
         }
         long partitionHash = BlobId.computeId(
                         ValueCodec.encodeValue(partitionValues).asReadOnlyByteBuffer())
                 .high();
-        for (long rowHash : rowHashes) {
-            contentDigest += HashCommon.murmurHash3(rowHash + partitionHash);
+        for (int row = 0; row < rowHashes.length; row++) {
+            contentDigest += HashCommon.murmurHash3(rowHashes[row] + sketchHashes[row] + partitionHash);
+            valueDigest += HashCommon.murmurHash3(rowHashes[row] + valueHashes[row] + partitionHash);
         }
     }
 
@@ -59,7 +70,8 @@ public final class StatisticsCollector {
                 collectors.stream()
                         .filter(collector -> collector.rowCount > 0)
                         .collect(Collectors.toMap(collector -> collector.column.id(), ColumnCollector::buildSketch)),
-                contentDigest);
+                contentDigest,
+                valueDigest);
     }
 
     private static final class ColumnCollector {
@@ -87,6 +99,15 @@ public final class StatisticsCollector {
                 addLongs(longs, rowHashes);
             } else {
                 addValues(vector, rowHashes);
+            }
+        }
+
+        void addValueHashes(FlatVector vector, long[] rowHashes) {
+            for (int row = 0; row < vector.size(); row++) {
+                if (!vector.isNull(row)) {
+                    rowHashes[row] +=
+                            HashCommon.murmurHash3(ValueHashes.hashRow(column.type(), vector, row) + hashSeed);
+                }
             }
         }
 

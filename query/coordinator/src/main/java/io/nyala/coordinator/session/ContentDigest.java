@@ -5,7 +5,6 @@ import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.relation.KeyCondition;
-import io.nyala.metadata.statistics.WriteStatistics;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +25,10 @@ final class ContentDigest {
         Map<String, Long> digestsByTable = new TreeMap<>();
         for (Change change : changes) {
             long digest = switch (change) {
-                case Change.AddFiles add -> hashRows(add.files(), add.statistics());
-                case Change.OverwritePartitions overwrite -> hashRows(overwrite.files(), overwrite.statistics()) + 1;
+                case Change.AddFiles add ->
+                    hashRows(add.files(), add.statistics().valueDigest());
+                case Change.OverwritePartitions overwrite ->
+                    hashRows(overwrite.files(), overwrite.statistics().valueDigest()) + 1;
                 case Change.DropPartitions drop ->
                     hashFields(drop.conditions().stream()
                             .sorted(Comparator.comparing(KeyCondition::columnId))
@@ -46,8 +47,10 @@ final class ContentDigest {
         long digest = 0;
         for (Change change : changes) {
             digest += switch (change) {
-                case Change.AddFiles add -> hashRows(add.files(), add.statistics());
-                case Change.OverwritePartitions overwrite -> hashRows(overwrite.files(), overwrite.statistics());
+                case Change.AddFiles add ->
+                    hashRows(add.files(), add.statistics().contentDigest());
+                case Change.OverwritePartitions overwrite ->
+                    hashRows(overwrite.files(), overwrite.statistics().contentDigest());
                 default -> 0;
             };
         }
@@ -63,9 +66,9 @@ final class ContentDigest {
     }
 
     /** The rows of imported files are not hashed, so these count by their checksum, size and partition. */
-    private static long hashRows(List<NewFile> files, WriteStatistics statistics) {
-        return statistics.contentDigest() != 0
-                ? statistics.contentDigest()
+    private static long hashRows(List<NewFile> files, long rowDigest) {
+        return rowDigest != 0
+                ? rowDigest
                 : files.stream()
                         .mapToLong(file -> hashBytes(new BinaryWriter()
                                 .writeFields(file.checksum(), file.sizeBytes())

@@ -25,6 +25,15 @@ final class InsertBuffer {
         types = table.getColumns().stream().map(Column::type).toList();
     }
 
+    /** Returns a buffer with the same rows, which later additions to this one do not affect. */
+    InsertBuffer copyBuffer() {
+        InsertBuffer copy = new InsertBuffer(table, committedSnapshot);
+        copy.batches.addAll(batches);
+        copy.openRows.addAll(openRows);
+        copy.byteCount = byteCount;
+        return copy;
+    }
+
     TableMetadata getTable() {
         return table;
     }

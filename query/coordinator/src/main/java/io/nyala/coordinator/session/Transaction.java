@@ -47,6 +47,7 @@ public final class Transaction {
             int statementLogSize,
             int verificationCount,
             int removalCount,
+            List<InsertBuffer> buffers,
             SessionSettings.State settings) {}
 
     private final MetadataService metadata;
@@ -142,7 +143,7 @@ public final class Transaction {
         return writeLog.isRepeated(snapshot) ? 0 : writtenRowCount;
     }
 
-    /** The caller must have flushed the row buffers. */
+    /** The savepoint retains the rows that are still buffered, so the caller should have tried to flush them. */
     public void addSavepoint(String name) {
         savepoints.add(new Savepoint(
                 name,
@@ -152,6 +153,7 @@ public final class Transaction {
                 writeLog.getSize(),
                 definitionChecks.size(),
                 removalChecks.getChangeCount(),
+                insertBuffers.values().stream().map(InsertBuffer::copyBuffer).toList(),
                 settings.getState()));
     }
 
@@ -165,6 +167,9 @@ public final class Transaction {
         savepoints.subList(index + 1, savepoints.size()).clear();
         discardWork(savepoint.changeCount(), savepoint.writeCount());
         removalChecks.discardChecks(savepoint.removalCount());
+        savepoint
+                .buffers()
+                .forEach(buffer -> insertBuffers.put(buffer.getTable().getId(), buffer.copyBuffer()));
         portals.closePortalsFrom(savepoint.portalSequence());
         writeLog.truncate(savepoint.statementLogSize());
         while (definitionChecks.size() > savepoint.verificationCount()) {
@@ -335,13 +340,13 @@ public final class Transaction {
         Set<Long> temporaryWriteIds =
                 writeIds.stream().filter(relations.getWriteIds()::contains).collect(Collectors.toSet());
         writeIds.removeAll(temporaryWriteIds);
-        boolean isApplied = false;
+        boolean isCommitted = false;
         try {
             Optional<CommitResult> result = commitToCatalog(catalogCalls, reversal, labels, hasOnlyNewColumns);
-            isApplied = result.filter(CommitResult::duplicateLabel).isEmpty();
+            isCommitted = true;
             return result;
         } finally {
-            if (isApplied) {
+            if (isCommitted) {
                 temporarySchema.replaceRelations(relations);
             } else {
                 temporaryWriteIds.forEach(metadata::abortWrite);
@@ -394,13 +399,14 @@ public final class Transaction {
         return !isBlock && statementCount == 1;
     }
 
-    private Stream<Change> streamVerifications(boolean isSingleStatement) {
-        return Stream.concat(definitionChecks.stream(), removalChecks.listVerifications(isSingleStatement).stream());
+    private Stream<Change> streamVerifications(boolean isSingleRemoval) {
+        return Stream.concat(definitionChecks.stream(), removalChecks.listVerifications(isSingleRemoval).stream());
     }
 
     /** While a catalog replica may lack the verifications of definitions, decides those on this worker's snapshot. */
     private List<Change> listCatalogVerifications() {
-        List<Change> verifications = streamVerifications(isSingleStatement()).toList();
+        List<Change> verifications = streamVerifications(isSingleStatement() && !writeLog.hasRowWrite())
+                .toList();
         MetadataSnapshot snapshot = metadata.getSnapshot();
         if (snapshot.getFeatureLevel() >= FeatureLevel.VERIFIED_COMMITS) {
             return verifications;

@@ -95,6 +95,11 @@ final class WriteLog {
         return streamStatements().anyMatch(statement -> !statement.isTemporary());
     }
 
+    /** Whether a statement is one that adds or changes rows, even if it has found none. */
+    boolean hasRowWrite() {
+        return streamStatements().anyMatch(statement -> statement.rowTableId != 0);
+    }
+
     /** Whether snapshot has the label of a table whose rows the transaction writes, so that it will commit nothing. */
     boolean isRepeated(MetadataSnapshot snapshot) {
         return streamRowWrites().anyMatch(statement -> snapshot.hasLabel(statement.rowTableId, statement.label));

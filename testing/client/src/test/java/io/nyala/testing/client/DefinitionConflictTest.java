@@ -75,10 +75,13 @@ class DefinitionConflictTest extends ClientTestBase {
         assertThat(query("SELECT id FROM live")).isEmpty();
     }
 
-    @Test
-    void autocommitOverwriteIsNotExecutedAgainOverNewRows() throws IOException, SQLException {
-        assertThat(commitAfter("INSERT OVERWRITE live VALUES (3, 30, 1)", "INSERT INTO live VALUES (2, 20, 1)"))
-                .containsExactly("C:INSERT 0 1", "E:40001", "Z:I");
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void autocommitOverwriteDoesNotEraseNewRows(int rowCount) throws IOException, SQLException {
+        String sql = "INSERT OVERWRITE live PARTITION (day = 1) SELECT 3, 30 LIMIT " + rowCount;
+
+        assertThat(commitAfter(sql, "INSERT INTO live VALUES (2, 20, 1)"))
+                .containsExactly("C:INSERT 0 " + rowCount, "E:40001", "Z:I");
     }
 
     @Test
@@ -141,6 +144,19 @@ class DefinitionConflictTest extends ClientTestBase {
         query(other, "ALTER TABLE live DROP PARTITION (day = 1)");
 
         assertFails("ALTER TABLE live DROP PARTITION (day = 1)", "40001");
+    }
+
+    @Test
+    void savepointKeepsTheRowsThatItCannotWriteYet() throws SQLException {
+        execute("BEGIN", "SAVEPOINT s", "INSERT INTO live VALUES (2, 20, 1)");
+        query(other, "ALTER TABLE live ADD c int; DROP TABLE live");
+        execute("SAVEPOINT s");
+        assertFails("TABLE live", "42P01");
+        query(other, "UNDROP TABLE live");
+        execute("ROLLBACK TO s", "INSERT INTO staging VALUES (3, 30, 1)", "ROLLBACK TO s", "COMMIT");
+
+        assertThat(query("SELECT id FROM live UNION ALL SELECT id FROM staging ORDER BY 1"))
+                .containsExactly("1", "2");
     }
 
     @Test

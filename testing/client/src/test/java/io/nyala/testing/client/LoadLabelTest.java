@@ -68,6 +68,52 @@ class LoadLabelTest extends ClientTestBase {
                 .containsExactly("1|t");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            interval | '1 mon' | '30 days'
+            numeric(30,2) | 4294967296 | 31
+            bytea | '\\x01' | '\\x0001'
+            interval[] | '{1 mon}' | '{30 days}'
+            """)
+    void otherValueIsAnError(String type, String first, String second) throws SQLException {
+        execute("CREATE TABLE v (x " + type + ")");
+        query(labelled, "INSERT INTO v VALUES (" + first + ")");
+
+        assertFails(labelled, "INSERT INTO v VALUES (" + second + ")", "42710");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            int | numeric(12,2) | 700
+            int | double precision | -7
+            bigint | numeric(30,2) | 9000000000000000000
+            numeric(6,2) | numeric(38,10) | 1.50
+            numeric(30,2) | numeric(38,4) | 1234567890123456789012345.60
+            real | double precision | 1.5
+            int[] | numeric(12,2)[] | '{1,NULL,20}'
+            struct(a int) | struct(a bigint, b text) | '{"a": 1}'
+            """)
+    void sameValueAfterAWideningIsARepetition(String type, String widerType, String value) throws SQLException {
+        execute("CREATE TABLE v (x " + type + ")");
+        query(labelled, "INSERT INTO v VALUES (" + value + ")");
+        execute("ALTER TABLE v ALTER x TYPE " + widerType);
+        query(labelled, "INSERT INTO v VALUES (" + value + ")");
+
+        assertThat(query("SELECT count(*) FROM v")).containsExactly("1");
+    }
+
+    @Test
+    void repetitionStillChangesTemporaryTables() throws SQLException {
+        query(labelled, "CREATE TEMP TABLE s (n int, part int)");
+        for (int executionCount = 1; executionCount <= 2; executionCount++) {
+            query(labelled, "INSERT INTO s VALUES (3, 1)");
+            query(labelled, "INSERT INTO u SELECT * FROM s; TRUNCATE s");
+
+            assertThat(query(labelled, "SELECT (SELECT count(*) FROM s), count(*) FROM u"))
+                    .containsExactly("0|1");
+        }
+    }
+
     @Test
     void jobOfSeveralTransactionsIsAppliedOnce() throws SQLException {
         for (int executionCount = 1; executionCount <= 2; executionCount++) {

@@ -9,9 +9,13 @@ import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.Transaction;
 import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.setting.Setting;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** BEGIN, COMMIT, ROLLBACK, SET TRANSACTION and the savepoint statements. */
 public final class TransactionStatements {
+    private static final Logger LOG = LoggerFactory.getLogger(TransactionStatements.class);
+
     private TransactionStatements() {}
 
     public static CommandResult beginBlock(Statement.Begin begin, StatementContext context) {
@@ -55,7 +59,13 @@ public final class TransactionStatements {
 
     public static CommandResult addSavepoint(String name, StatementContext context) {
         Transaction transaction = getBlock(context, "SAVEPOINT");
-        context.flushRows();
+        try {
+            context.flushRows();
+        } catch (NyalaException e) {
+            // After a failed SAVEPOINT a client would roll back to an earlier one, and lose rows whose INSERT
+            // succeeded.
+            LOG.debug("The rows stay buffered until the next statement that writes them, or the commit", e);
+        }
         transaction.addSavepoint(name);
         return CommandResult.ofTag("SAVEPOINT");
     }
