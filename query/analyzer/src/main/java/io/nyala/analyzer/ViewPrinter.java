@@ -1,5 +1,6 @@
 package io.nyala.analyzer;
 
+import io.nyala.parser.PortableText;
 import static io.nyala.function.text.SqlQuoting.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -86,7 +87,7 @@ public final class ViewPrinter {
      */
     public static String formatQuery(
             AnalysisContext context, Predicate<Relation> isVisible, ViewMetadata view, boolean namesColumns) {
-        return new ViewPrinter(context, isVisible, view).formatQuery(namesColumns);
+        return PortableText.normalizeText(new ViewPrinter(context, isVisible, view).formatQuery(namesColumns), SqlQuoting::quoteLiteral);
     }
 
     private String formatQuery(boolean namesColumns) {

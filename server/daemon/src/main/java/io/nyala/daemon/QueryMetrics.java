@@ -24,7 +24,8 @@ final class QueryMetrics {
         latencyHistory.recordStatement(query.getElapsedNanos(), query.getState().equals("failed"));
         durations.labelValues(query.getState()).observe(query.getElapsedNanos() / 1e9);
         retryCount.add(Math.max(0, query.getAttemptCount() - 1));
-        scannedRowCount.add(query.getScannedRowCount());
+        // The metrics need no login, and a security barrier's count depends on the rows that it excludes.
+        scannedRowCount.add(query.getBarrierViewCount() > 0 ? 0 : query.getScannedRowCount());
     }
 
     void addTo(Metrics metrics) {
@@ -35,7 +36,7 @@ final class QueryMetrics {
                 retryCount.doubleValue());
         metrics.addCounter(
                 "nyala_query_scanned_rows",
-                "Rows scanned on all nodes for this worker's statements",
+                "Rows scanned on all nodes for this worker's statements, except those that read a security barrier",
                 scannedRowCount.doubleValue());
     }
 }

@@ -15,6 +15,13 @@ final class FrontendMessage {
         this.body = ByteBuffer.wrap(body);
     }
 
+    /** Returns a message with the same body, and a read position of its own. */
+    FrontendMessage duplicateMessage() {
+        FrontendMessage copy = new FrontendMessage(type, body.array());
+        copy.body.position(body.position());
+        return copy;
+    }
+
     char getType() {
         return type;
     }

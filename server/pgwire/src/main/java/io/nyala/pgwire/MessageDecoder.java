@@ -1,5 +1,6 @@
 package io.nyala.pgwire;
 
+import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -27,8 +28,13 @@ final class MessageDecoder {
         return new FrontendMessage('\0', readBody(readBodyLength(MAX_STARTUP_MESSAGE_BYTES)));
     }
 
-    FrontendMessage readMessage(int maxByteCount) throws IOException {
-        return readMessage(maxByteCount, _ -> {});
+    /** Reads no body of any other message. */
+    FrontendMessage readSaslResponse() throws IOException {
+        int type = input.readUnsignedByte();
+        if (type != 'p') {
+            throw new NyalaException(SqlState.PROTOCOL_VIOLATION, "expected SASL response, got message type " + type);
+        }
+        return new FrontendMessage('p', readBody(readBodyLength(MAX_STARTUP_MESSAGE_BYTES)));
     }
 
     /** @param lengthListener called before a body other than CopyData is read */

@@ -35,6 +35,7 @@ final class StartupHandler {
     private static final int CANCEL_REQUEST = 80877102;
     private static final int SSL_REQUEST = 80877103;
     private static final int GSS_ENCRYPTION_REQUEST = 80877104;
+    private static final String PROTOCOL_OPTION_PREFIX = "_pq_.";
     private static final int AUTHENTICATION_OK = 0;
     private static final int AUTHENTICATION_SASL = 10;
     private static final int AUTHENTICATION_SASL_CONTINUE = 11;
@@ -93,28 +94,43 @@ final class StartupHandler {
                             SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this server accepts TLS connections only")
                     .withHint("Connect with sslmode=verify-full.");
         }
+        // The parsed parameters take 30 times the memory of the message, so a pending login keeps only the message.
+        Role role = runScramExchange(negotiateProtocol(request, writer), request.socket(), writer);
+        Map<String, String> parameters = readParameters(message);
+        parameters.keySet().removeIf(name -> name.startsWith(PROTOCOL_OPTION_PREFIX) || name.equals("replication") || name.equals("user"));
+        return Optional.of(new Login(role, parameters));
+    }
+
+    /** Does not change the read position of startupMessage. */
+    private static Map<String, String> readParameters(FrontendMessage startupMessage) {
+        FrontendMessage message = startupMessage.duplicateMessage();
         Map<String, String> parameters = new LinkedHashMap<>();
         for (String name = message.readString(); !name.isEmpty(); name = message.readString()) {
             parameters.put(name, message.readString());
         }
+        message.checkEnd();
+        return parameters;
+    }
+
+    /** Returns the user name. */
+    private static String negotiateProtocol(StartupRequest request, MessageWriter writer) {
+        Map<String, String> parameters = readParameters(request.message());
         List<String> protocolOptions = parameters.keySet().stream()
-                .filter(name -> name.startsWith("_pq_."))
+                .filter(name -> name.startsWith(PROTOCOL_OPTION_PREFIX))
                 .toList();
         if (request.code() != PROTOCOL_VERSION || !protocolOptions.isEmpty()) {
             writer.writeNegotiateProtocolVersion(protocolOptions);
-            protocolOptions.forEach(parameters::remove);
         }
-        message.checkEnd();
-        String replication = parameters.remove("replication");
+        String replication = parameters.get("replication");
         if (replication != null && !replication.matches("(?i)false|off|no|0")) {
             throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "replication connections are not supported");
         }
-        String userName = parameters.remove("user");
+        String userName = parameters.get("user");
         if (userName == null || userName.isEmpty()) {
             throw new NyalaException(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
         }
-        return Optional.of(new Login(runScramExchange(userName, request.socket(), writer), parameters));
+        return userName;
     }
 
     private Role runScramExchange(String userName, Socket socket, MessageWriter writer) throws IOException {
@@ -126,7 +142,7 @@ final class StartupHandler {
         writer.writeAuthentication(AUTHENTICATION_SASL, String.join("\0", mechanismNames) + "\0\0");
         writer.flush();
         ScramVerifier verifier = authenticator.getVerifier(userName);
-        FrontendMessage initialResponse = readSaslResponse(decoder);
+        FrontendMessage initialResponse = decoder.readSaslResponse();
         String mechanismName = initialResponse.readString();
         if (!mechanismNames.contains(mechanismName)) {
             throw new NyalaException(
@@ -170,15 +186,6 @@ final class StartupHandler {
             throws IOException {
         writer.writeAuthentication(AUTHENTICATION_SASL_CONTINUE, challenge);
         writer.flush();
-        return UTF_8.decode(readSaslResponse(decoder).readRemainingBytes()).toString();
-    }
-
-    private static FrontendMessage readSaslResponse(MessageDecoder decoder) throws IOException {
-        FrontendMessage message = decoder.readMessage(MessageDecoder.MAX_STARTUP_MESSAGE_BYTES);
-        if (message.getType() != 'p') {
-            throw new NyalaException(
-                    SqlState.PROTOCOL_VIOLATION, "expected SASL response, got message type " + (int) message.getType());
-        }
-        return message;
+        return UTF_8.decode(decoder.readSaslResponse().readRemainingBytes()).toString();
     }
 }

@@ -23,8 +23,14 @@ final class AcceptorHandshake extends Handshake {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        deadline = transport.getControlLoop().schedule(transport.getSilenceTimeout(), context::close);
-        sendMessage(context.channel(), createMessage().build());
+        Channel channel = context.channel();
+        Registration timer = transport.getControlLoop().schedule(transport.getSilenceTimeout(), context::close);
+        transport.unverifiedChannels.addChannel(channel);
+        deadline = () -> {
+            timer.close();
+            transport.unverifiedChannels.removeChannel(channel);
+        };
+        sendMessage(channel, createMessage().build());
     }
 
     @Override
@@ -35,7 +41,7 @@ final class AcceptorHandshake extends Handshake {
         }
         answered = true;
         if (findProtocolVersion(message).isEmpty() || !verifyProof(INITIATOR_ROLE, message)) {
-            LOG.warn("Refused a connection from {}: it did not prove the cluster secret", channel.remoteAddress());
+            transport.unverifiedChannels.logRefusal(channel);
             sendMessage(
                             channel,
                             createMessage()
@@ -45,6 +51,7 @@ final class AcceptorHandshake extends Handshake {
             return;
         }
         deadline.close();
+        deadline = () -> {};
         Lane lane = Lane.values()[message.getLane()];
         ConnectionLoop loop = transport.selectLoop(lane);
         if (loop.eventLoop == channel.eventLoop()) {

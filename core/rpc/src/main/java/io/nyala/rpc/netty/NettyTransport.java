@@ -50,6 +50,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NettyTransport.class);
 
     final ProtocolRange protocolRange;
+    final UnverifiedChannels unverifiedChannels = new UnverifiedChannels();
     private final ClusterIdentity clusterIdentity = new ClusterIdentity();
     private final Set<String> loggedRefusals = ConcurrentHashMap.newKeySet();
     private final TransportConfig config;
@@ -69,7 +70,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
             1,
             10,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
+            new LinkedBlockingQueue<>(2 * UnverifiedChannels.MAX_CHANNEL_COUNT),
             Thread.ofPlatform().daemon().name("tls-handshake").factory());
 
     private volatile boolean isClosing;

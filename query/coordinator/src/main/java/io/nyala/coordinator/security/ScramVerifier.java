@@ -1,5 +1,7 @@
 package io.nyala.coordinator.security;
 
+import io.nyala.common.SqlState;
+import io.nyala.common.NyalaException;
 import com.google.protobuf.ByteString;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
@@ -18,6 +20,12 @@ import javax.crypto.spec.PBEKeySpec;
 public record ScramVerifier(int iterationCount, ByteString salt, ByteString storedKey, ByteString serverKey) {
     private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
     private static final int ITERATION_COUNT = 4096;
+    /** Each pending login holds a copy of the salt. */
+    private static final int MAX_TEXT_LENGTH = 4096;
+    /** A login to the web page computes these iterations on the server. */
+    private static final int MAX_ITERATION_COUNT = 1_000_000;
+
+    private static final Pattern EXCESSIVE_ITERATIONS = Pattern.compile("SCRAM-SHA-256\\$[1-9]\\d{7}");
     private static final int SALT_LENGTH = 16;
     private static final String KEY = "([A-Za-z0-9+/]{43}=)";
     private static final Pattern TEXT_FORM = Pattern.compile(
@@ -42,16 +50,30 @@ public record ScramVerifier(int iterationCount, ByteString salt, ByteString stor
                 .getLong();
     }
 
+    /** Returns the verifier of a new password. One that has the form of a verifier is taken as such: psql sends that. */
+    public static ScramVerifier fromPasswordOrText(String text) {
+        if (text.length() > MAX_TEXT_LENGTH) {
+            throw new NyalaException(SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a password or verifier of %d characters exceeds the limit of %d".formatted(text.length(), MAX_TEXT_LENGTH));
+        }
+        ScramVerifier verifier = parseText(text).orElseGet(() -> fromPassword(text));
+        if (verifier.iterationCount > MAX_ITERATION_COUNT || EXCESSIVE_ITERATIONS.matcher(text).lookingAt()) {
+            throw new NyalaException(SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the iteration count of the verifier exceeds the limit of " + MAX_ITERATION_COUNT);
+        }
+        return verifier;
+    }
+
     /** Returns a verifier that no password matches. Its salt is a prefix of digest, which has 32 bytes. */
     public static ScramVerifier createUnmatchable(byte[] digest) {
         ByteString key = ByteString.copyFrom(new byte[digest.length]);
         return new ScramVerifier(ITERATION_COUNT, ByteString.copyFrom(digest, 0, SALT_LENGTH), key, key);
     }
 
-    /** Returns nothing if text is not in the form that toString produces. */
+    /** Returns nothing if text is not in the form that toString produces, or is longer than MAX_TEXT_LENGTH. */
     public static Optional<ScramVerifier> parseText(String text) {
         Matcher matcher = TEXT_FORM.matcher(text);
-        if (!matcher.matches()) {
+        if (text.length() > MAX_TEXT_LENGTH || !matcher.matches()) {
             return Optional.empty();
         }
         return Optional.of(new ScramVerifier(
@@ -59,6 +81,11 @@ public record ScramVerifier(int iterationCount, ByteString salt, ByteString stor
                 decodeBase64(matcher.group(2)),
                 decodeBase64(matcher.group(3)),
                 decodeBase64(matcher.group(4))));
+    }
+
+    /** Whether matchesPassword takes longer than it does for a verifier from fromPassword. */
+    public boolean isExpensive() {
+        return iterationCount > ITERATION_COUNT;
     }
 
     public boolean matchesPassword(String password) {

@@ -1,5 +1,6 @@
 package io.nyala.optimizer.planner;
 
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.PlanNode;
@@ -23,7 +24,7 @@ public final class SecurityBarriers {
                 selection = project.input();
             }
             if (PlanTraversal.containsNode(
-                    selection, node -> NodeExpressions.containsExpression(node, Predicates::needsGuard))) {
+                    selection, node -> node instanceof PlanNode.Unnest || NodeExpressions.containsExpression(node, FunctionRegistry::canFail))) {
                 return true;
             }
         }

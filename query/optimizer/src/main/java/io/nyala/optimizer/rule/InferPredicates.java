@@ -1,5 +1,6 @@
 package io.nyala.optimizer.rule;
 
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
@@ -28,10 +29,11 @@ import java.util.Set;
 /**
  * Adds to scans the filters that conditions elsewhere imply: a condition on one join key holds for the other, and an
  * OR over several tables restricts each of them. The original conditions stay, so an implied filter that does not reach
- * a scan is dropped.
+ * a scan is dropped. Below a security barrier, only LeakproofConditions are added.
  */
 public final class InferPredicates implements OptimizerRule {
     private final ExpressionSimplifier simplifier;
+    private int barrierDepth;
 
     public InferPredicates(EvaluationContext context) {
         simplifier = new ExpressionSimplifier(context);
@@ -45,7 +47,13 @@ public final class InferPredicates implements OptimizerRule {
     /** @param implied conditions on the outputs of node; a row that fails one cannot affect the result */
     private PlanNode rewriteNode(PlanNode node, List<Expression> implied) {
         return switch (node) {
-            case TableScan scan -> addToScan(scan, implied);
+            case TableScan scan -> addToScan(scan, barrierDepth == 0 ? implied : Plans.filterList(implied, LeakproofConditions::isLeakproof));
+            case SecurityBarrier barrier -> {
+                barrierDepth++;
+                PlanNode input = rewriteNode(barrier.input(), implied);
+                barrierDepth--;
+                yield PlanTraversal.replaceInput(barrier, input);
+            }
             case Unary unary -> {
                 List<Expression> inputImplied = new ArrayList<>();
                 if (!implied.isEmpty()) {

@@ -58,7 +58,7 @@ public final class PushPredicates implements OptimizerRule {
         return switch (node) {
             case Filter filter ->
                 pushMovable(filter.input(), concatenate(splitConjuncts(filter.condition()), conjuncts));
-            // InferPredicates copies the conjuncts that cannot fail to the scans below.
+            // InferPredicates copies the leakproof conjuncts to the scans below.
             case SecurityBarrier barrier ->
                 Plans.addFilter(PlanTraversal.replaceInput(barrier, rewritePlan(barrier.input())), conjuncts);
             case Unary unary -> pushThroughUnary(unary, conjuncts);

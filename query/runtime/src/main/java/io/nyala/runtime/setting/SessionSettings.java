@@ -173,6 +173,13 @@ public final class SessionSettings {
         putValue(name.toLowerCase(Locale.ROOT), value, isLocal);
     }
 
+    /** As in PostgreSQL, RESET ALL keeps the role, so that a pooled session does not regain its login role. */
+    public synchronized void resetAllExceptRole() {
+        Map<String, String> sessionValues = new HashMap<>(customResetValues);
+        sessionValues.compute(Setting.ROLE.getSqlName(), (name, _) -> state.sessionValues().get(name));
+        state = new State(Map.copyOf(sessionValues), state.localValues());
+    }
+
     public synchronized void resetAll() {
         state = new State(customResetValues, state.localValues());
     }

@@ -12,10 +12,18 @@ import java.util.regex.Pattern;
  * @param remainder the unfinished statement at the end, or an empty string
  */
 record SqlScript(List<String> statements, String remainder) {
-    /** A quoted token without its closing quote extends to the end of the text. */
+    private static final String LINE_COMMENT = "--[^\\n\\r]*+";
+    private static final String WORD_START = "[A-Za-z_\\P{ASCII}]";
+    private static final String WORD_PART = "[\\w\\P{ASCII}]";
+    /** After a line break, a further quoted part continues the string, and has backslash escapes too. */
+    private static final String ESCAPE_STRING =
+            "[eE]'(?:[^'\\\\]++|\\\\.|''|'[ \\t\\f]*+(?:%1$s)?[\\n\\r](?:[ \\t\\f\\n\\r]++|%1$s)*+')*+'?".formatted(LINE_COMMENT);
+
+    /** The server's tokens. A quoted one without its closing quote extends to the end of the text. */
     private static final Pattern TOKEN = Pattern.compile(
-            "(?<skipped>\\s++|--[^\\n]*+)|[eE]'(?:[^'\\\\]++|\\\\.|'')*+'?|'[^']*+'?|\"[^\"]*+\"?"
-                    + "|(?<tag>\\$(?:\\p{L}\\w*+|_\\w*+)?\\$).*?(?:\\k<tag>|\\z)|/\\*|[\\p{L}_][\\p{L}\\w$]*+|.",
+            "(?<skipped>\\s++|" + LINE_COMMENT + ")|" + ESCAPE_STRING + "|'[^']*+'?|\"[^\"]*+\"?"
+                    + "|(?<tag>\\$(?:" + WORD_START + WORD_PART + "*+)?\\$).*?(?:\\k<tag>|\\z)|/\\*|"
+                    + WORD_START + "(?:" + WORD_PART + "++|\\$)*+|.",
             Pattern.DOTALL);
 
     private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");

@@ -26,6 +26,15 @@ class SqlScriptTest {
         assertThat(SqlScript.splitText(text)).isEqualTo(new SqlScript(List.of(), text));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "SELECT E'a'\n'\\'; b'", "SELECT E'a' -- '\r '\\'; b'", "SELECT 1 -- a\r, '\n; b'", "SELECT $€$ ; $€$", "SELECT $é1é$ ; $é1é$",
+        "SELECT €e'\\'", "SELECT a€$b$", "SELECT E'a' '\\'"
+    })
+    void endsAStatementWhereTheServerDoes(String statement) {
+        assertThat(SqlScript.splitText(statement + "; SELECT 2")).isEqualTo(new SqlScript(List.of(statement), "SELECT 2"));
+    }
+
     @Test
     void ignoresTrailingComments() {
         assertThat(SqlScript.splitText("SELECT 1; /* a */ -- b")).isEqualTo(new SqlScript(List.of("SELECT 1"), ""));

@@ -1,5 +1,7 @@
 package io.nyala.daemon.http;
 
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.buffer.ByteBuf;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -39,6 +41,11 @@ import org.slf4j.LoggerFactory;
 public final class HttpServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
     private static final int MAX_BODY_BYTES = 16 << 10;
+    /**
+     * Covers one request and a TLS handshake. Netty answers some further requests itself, and would queue those responses
+     * for a client that does not read them.
+     */
+    private static final int MAX_CONNECTION_BYTES = 64 << 10;
     /** The connections share file descriptors and event loops with the node's peers, and need no login. */
     static final int MAX_CONNECTION_COUNT = 256;
     /** From accept to close, however slowly the client sends. It exceeds the timeout of every handler. */
@@ -68,6 +75,7 @@ public final class HttpServer implements AutoCloseable {
                     timeout.cancel(false);
                     connectionPermits.release();
                 });
+                channel.pipeline().addLast(new InputLimiter());
                 if (tls != null) {
                     channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                 }
@@ -91,9 +99,25 @@ public final class HttpServer implements AutoCloseable {
         Function<HttpRequest, HttpResponse> handler = handlers.get(method + " " + request.path());
         try {
             return handler == null ? HttpResponse.createText(404, "not found") : handler.apply(request);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | OutOfMemoryError e) {
             LOG.error("{} {} failed", method, request.path(), e);
             return HttpResponse.createText(500, "internal error; see the node's log");
+        }
+    }
+
+    private static final class InputLimiter extends ChannelInboundHandlerAdapter {
+        private long byteCount;
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            ByteBuf bytes = (ByteBuf) message;
+            byteCount += bytes.readableBytes();
+            if (byteCount > MAX_CONNECTION_BYTES) {
+                bytes.release();
+                context.close();
+            } else {
+                context.fireChannelRead(bytes);
+            }
         }
     }
 

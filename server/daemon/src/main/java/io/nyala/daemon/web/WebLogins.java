@@ -36,6 +36,8 @@ final class WebLogins {
     private final SecureRandom random = new SecureRandom();
     /** Bounds the processor time that clients without a login can take. */
     private final Semaphore hashPermits = new Semaphore(2);
+    /** A role chooses the iteration count of its verifier, which must not delay the logins of roles with the default. */
+    private final Semaphore expensiveHashPermits = new Semaphore(1);
     /** Oldest first. */
     @GuardedBy("this")
     private final SequencedMap<WebUser, Login> logins = new LinkedHashMap<>();
@@ -94,11 +96,12 @@ final class WebLogins {
     }
 
     private boolean matchesPassword(ScramVerifier verifier, String password) {
-        hashPermits.acquireUninterruptibly();
+        Semaphore permits = verifier.isExpensive() ? expensiveHashPermits : hashPermits;
+        permits.acquireUninterruptibly();
         try {
             return password.length() <= MAX_PASSWORD_LENGTH && verifier.matchesPassword(password);
         } finally {
-            hashPermits.release();
+            permits.release();
         }
     }
 }

@@ -1,5 +1,8 @@
 package io.nyala.daemon.http;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +25,7 @@ class HttpServerTest {
     private final NettyTransport transport = NettyTransport.start(TransportConfig.forLoopback("node"));
     private final HttpServer server = new HttpServer();
     private final List<Socket> sockets = new ArrayList<>();
+    private final CompletableFuture<HttpResponse> blockedResponse = new CompletableFuture<>();
     private int port;
 
     @BeforeEach
@@ -39,6 +43,7 @@ class HttpServerTest {
         for (Socket socket : sockets) {
             socket.close();
         }
+        blockedResponse.complete(HttpResponse.createText(200, ""));
         server.close();
         transport.close();
     }
@@ -64,6 +69,21 @@ class HttpServerTest {
         assertThat(excessSocket.getInputStream().read()).isEqualTo(-1);
         assertThat(sendRequest(sockets.getFirst(), "GET /echo HTTP/1.1")).contains("200 OK");
         assertThat(sendRequest(openSocket(), "GET /echo HTTP/1.1")).contains("200 OK");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Expect: nothing", "Expect: 100-continue", "Expect: 100-continue\r\nContent-Length: 99999"})
+    void closesAConnectionThatSendsRequestsAndReadsNoResponse(String headers) throws IOException {
+        server.addRoute("GET", "/blocked", _ -> blockedResponse.join());
+        byte[] requests = ("GET /blocked HTTP/1.1\r\n" + headers + "\r\n\r\n").repeat(1000).getBytes(UTF_8);
+        Socket socket = openSocket();
+        // The limit exceeds the kernel's socket buffers.
+        assertThatThrownBy(() -> {
+                    for (long byteCount = 0; byteCount < 32 << 20; byteCount += requests.length) {
+                        socket.getOutputStream().write(requests);
+                    }
+                })
+                .isInstanceOf(IOException.class);
     }
 
     private Socket openSocket() throws IOException {

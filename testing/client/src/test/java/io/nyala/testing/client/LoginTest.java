@@ -56,6 +56,24 @@ class LoginTest extends ClientTestBase {
     }
 
     @Test
+    void refusesAnOversizedVerifier() throws SQLException {
+        String key = "A".repeat(43) + "=";
+        String statement = "CREATE USER " + schemaName + " PASSWORD 'SCRAM-SHA-256$%d:%s$" + key + ":" + key + "'";
+        assertFails(statement.formatted(4096, "c2Fs".repeat(2000)), "54000").hasMessageNotContaining("c2Fs");
+        assertFails(statement.formatted(1_000_001, "c2Fs"), "54000");
+        assertFails(statement.formatted(1_000_000_000, "c2Fs"), "54000");
+        execute(statement.formatted(600_000, "c2Fs".repeat(32)));
+    }
+
+    @Test
+    void resetAllKeepsTheRole() throws SQLException {
+        execute("CREATE ROLE " + schemaName, "SET ROLE " + schemaName, "RESET ALL");
+        assertThat(query("SELECT current_user")).containsExactly(schemaName);
+        execute("DISCARD ALL");
+        assertThat(query("SELECT current_user")).containsExactly("admin");
+    }
+
+    @Test
     void workersSendOneSaltForAnUnknownUser() throws IOException {
         assertThat(readSalt(0, "absent"))
                 .isEqualTo(readSalt(1, "absent"))

@@ -101,7 +101,7 @@ public final class RoleStatements {
                 role.name(),
                 Objects.requireNonNullElse(options.isSuperuser(), role.superuser()),
                 Objects.requireNonNullElse(options.canLogin(), role.canLogin()),
-                options.password() == null ? role.scramVerifier() : createVerifier(options.password()),
+                options.password() == null ? findUsableVerifier(role) : createVerifier(options.password()),
                 role.memberOfIds(),
                 role.extensions());
         Integer limit = options.connectionLimit();
@@ -110,7 +110,11 @@ public final class RoleStatements {
                 : RoleLimit.CONNECTIONS.applyValue(newRole, limit == -1 ? null : limit.toString());
     }
 
-    /** A password that already has the form of a verifier is stored as it is: psql's \password sends that. */
+    /** Returns null for an oversized verifier of an earlier release, which permits no login. */
+    private static @Nullable String findUsableVerifier(Role role) {
+        return Optional.ofNullable(role.scramVerifier()).filter(text -> ScramVerifier.parseText(text).isPresent()).orElse(null);
+    }
+
     private static @Nullable String createVerifier(String password) {
         if (password.matches("md5[0-9a-f]{32}")) {
             throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "MD5 password hashes are not supported")
@@ -118,8 +122,7 @@ public final class RoleStatements {
         }
         return password.isEmpty()
                 ? null
-                : ScramVerifier.parseText(password)
-                        .orElseGet(() -> ScramVerifier.fromPassword(password))
+                : ScramVerifier.fromPasswordOrText(password)
                         .toString();
     }
 }

@@ -39,7 +39,7 @@ public final class SettingStatements {
 
     public static CommandResult resetVariable(Statement.ResetVariable reset, StatementContext context) {
         if (reset.name() == null) {
-            context.getSession().getSettings().resetAll();
+            context.getSession().getSettings().resetAllExceptRole();
         } else if (SessionSettings.isCustomName(reset.name())) {
             context.getSession().getSettings().setCustomValue(reset.name(), null, false);
         } else {

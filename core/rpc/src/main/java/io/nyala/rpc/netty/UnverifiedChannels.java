@@ -1,0 +1,37 @@
+package io.nyala.rpc.netty;
+
+import io.netty.channel.Channel;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Bounds the memory and the log lines of accepted connections that have not proved the secret. Confined to the control loop. */
+final class UnverifiedChannels {
+    static final int MAX_CHANNEL_COUNT = 1024;
+    private static final Logger LOG = LoggerFactory.getLogger(UnverifiedChannels.class);
+    private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final SequencedSet<Channel> channels = new LinkedHashSet<>();
+    private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
+
+    /** Closes the oldest channel at the limit. Refusing the newest would let silent connections exclude every peer. */
+    void addChannel(Channel channel) {
+        channels.add(channel);
+        if (channels.size() > MAX_CHANNEL_COUNT) {
+            channels.removeFirst().close();
+        }
+    }
+
+    void removeChannel(Channel channel) {
+        channels.remove(channel);
+    }
+
+    void logRefusal(Channel channel) {
+        if (System.nanoTime() - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
+            lastWarningNanos = System.nanoTime();
+            LOG.warn("Refused a connection from {}: it did not prove the cluster secret", channel.remoteAddress());
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.nyala.testing.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** A dump restores generated views with the same rows, and no part of their text runs as a statement or a command. */
+class ViewDumpTest extends ClientTestBase {
+    private static final int VIEW_COUNT = 150;
+    private static final List<String> TEXT_PARTS = List.of(
+            "'", "\\", "\"", ";", "--", "/*", "*/", "\n", "\r", "$$", "$é$", ":ROW_COUNT", ":'DBNAME'", "\n\\.\n", "é", " ",
+            "; CREATE TABLE injected (n int); --", "\n\\echo injected\n");
+    private static final List<String> SEPARATORS =
+            List.of(" ", "\n", "\r", "\r\n", "\f", " -- it's \\ ; \r", " -- \" $$ \n", "/* ' /* ; */ \\q \n */", "/*/ -- */");
+
+    private final Random random = new Random(1);
+
+    @Test
+    void restoresGeneratedViewsAndRunsNothingElse() throws Exception {
+        execute("CREATE TABLE t AS SELECT ARRAY[1, 2, 3] AS a, 2 AS row_count, 2 AS \"DBNAME\"");
+        try (WireClient client = openWireClient()) {
+            for (int index = 0; index < VIEW_COUNT; index++) {
+                String sql = "CREATE VIEW v%d AS SELECT%s%s AS c,%s%s AS d FROM t%s"
+                        .formatted(index, choose(SEPARATORS), generateLiteral(), choose(SEPARATORS), generateItem(), choose(SEPARATORS));
+                client.sendBytes(WireClient.encodeMessage('Q', sql));
+                assertThat(client.readSummaries('Z')).as(sql).containsExactly("C:CREATE VIEW", "Z:I");
+            }
+        }
+        List<String> expectedRows = readViews();
+        ProcessResult dump = runClient("", "pg_dump", "--schema=" + schemaName);
+        assertThat(dump.exitStatus()).as(dump.output()).isZero();
+        StringBuilder definitions = new StringBuilder();
+        for (int index = 0; index < VIEW_COUNT; index++) {
+            definitions.append(query("SHOW CREATE VIEW v" + index).getFirst()).append(";\n");
+        }
+
+        execute("DROP SCHEMA " + schemaName + " CASCADE");
+        restoreWithPsql(dump.output(), expectedRows);
+        execute("ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT * FROM old; DROP TABLE old CASCADE");
+        restoreWithPsql(definitions.toString(), expectedRows);
+    }
+
+    private void restoreWithPsql(String script, List<String> expectedRows) throws Exception {
+        ProcessResult restore = runClient(script, "psql", "--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=on");
+        assertThat(restore.exitStatus()).as(restore.output()).isZero();
+        assertThat(restore.output()).doesNotContain("injected");
+        assertThat(query("SHOW TABLES")).hasSize(VIEW_COUNT + 1);
+        assertThat(readViews()).isEqualTo(expectedRows);
+    }
+
+    private List<String> readViews() throws Exception {
+        List<String> rows = new ArrayList<>();
+        for (int index = 0; index < VIEW_COUNT; index++) {
+            rows.addAll(query("SELECT c, d::text FROM v" + index));
+        }
+        return rows;
+    }
+
+    private String generateItem() {
+        return switch (random.nextInt(6)) {
+            case 0 -> choose(List.of("a[1:ROW_COUNT]", "a[:ROW_COUNT]", "a[1:\"DBNAME\"]", "a[1:'2']", "a[1:2]"));
+            case 1 -> "(SELECT 1 AS \"x" + generateText().replace("\"", "\"\"") + "\")";
+            case 2 -> "text'" + generateText().replace("'", "''") + "'";
+            default -> generateLiteral();
+        };
+    }
+
+    private String generateLiteral() {
+        String plainText = generateText().replace("'", "''");
+        String escapedText = generateText().replace("\\", "\\\\").replace("'", "\\'");
+        String continuation = choose(List.of("\n", "\r", " -- ' \n "));
+        return switch (random.nextInt(7)) {
+            case 0 -> "'" + plainText + "'";
+            case 1 -> "E'" + escapedText + "'";
+            case 2 -> "E'a'" + continuation + "'" + escapedText + "'";
+            case 3 -> "'a'" + continuation + "'" + plainText + "'";
+            case 4 -> "$ü€$" + generateText() + "$ü€$";
+            case 5 -> "U&'\\0027" + plainText.replace("\\", "\\\\") + "'";
+            default -> "N'" + plainText + "'";
+        };
+    }
+
+    private String generateText() {
+        StringBuilder text = new StringBuilder();
+        for (int count = random.nextInt(5); count >= 0; count--) {
+            text.append(choose(TEXT_PARTS));
+        }
+        return text.toString();
+    }
+
+    private String choose(List<String> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
