@@ -1,6 +1,5 @@
 package io.nyala.analyzer;
 
-import io.nyala.parser.PortableText;
 import static io.nyala.function.text.SqlQuoting.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +21,7 @@ import io.nyala.function.text.SqlQuoting;
 import io.nyala.function.text.ValueText;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.parser.PortableText;
 import io.nyala.parser.SourceToken;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.QualifiedName;
@@ -87,7 +87,8 @@ public final class ViewPrinter {
      */
     public static String formatQuery(
             AnalysisContext context, Predicate<Relation> isVisible, ViewMetadata view, boolean namesColumns) {
-        return PortableText.normalizeText(new ViewPrinter(context, isVisible, view).formatQuery(namesColumns), SqlQuoting::quoteLiteral);
+        return PortableText.normalizeText(
+                new ViewPrinter(context, isVisible, view).formatQuery(namesColumns), SqlQuoting::quoteLiteral);
     }
 
     private String formatQuery(boolean namesColumns) {

@@ -29,7 +29,10 @@ public final class PortableText {
             if (next.kind() != Kind.END) {
                 String gap = text.substring(token.endIndex(), next.startIndex());
                 // psql takes :name, :'name' and :"name" for its variables.
-                boolean isVariable = source.equals(":") && gap.isEmpty() && next.kind() != Kind.NUMBER && next.kind() != Kind.PUNCTUATION;
+                boolean isVariable = source.equals(":")
+                        && gap.isEmpty()
+                        && next.kind() != Kind.NUMBER
+                        && next.kind() != Kind.PUNCTUATION;
                 result.append(isVariable ? " " : gap);
             }
             token = next;

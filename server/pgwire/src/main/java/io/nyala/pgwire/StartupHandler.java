@@ -97,7 +97,10 @@ final class StartupHandler {
         // The parsed parameters take 30 times the memory of the message, so a pending login keeps only the message.
         Role role = runScramExchange(negotiateProtocol(request, writer), request.socket(), writer);
         Map<String, String> parameters = readParameters(message);
-        parameters.keySet().removeIf(name -> name.startsWith(PROTOCOL_OPTION_PREFIX) || name.equals("replication") || name.equals("user"));
+        parameters
+                .keySet()
+                .removeIf(name ->
+                        name.startsWith(PROTOCOL_OPTION_PREFIX) || name.equals("replication") || name.equals("user"));
         return Optional.of(new Login(role, parameters));
     }
 

@@ -23,17 +23,23 @@ class PendingHandshakeTest {
     @Test
     void closesTheOldestSilentConnectionAndStillAcceptsPeers() throws IOException {
         List<Socket> sockets = new ArrayList<>();
-        try (NettyTransport server = NettyTransport.start(TransportConfig.forLoopback("server").withSilenceTimeout(Duration.ofMinutes(5)));
+        try (NettyTransport server = NettyTransport.start(
+                        TransportConfig.forLoopback("server").withSilenceTimeout(Duration.ofMinutes(5)));
                 NettyTransport client = NettyTransport.start(TransportConfig.forLoopback("client"))) {
             server.registerHandler(MESSAGE_TYPE, message -> message.respond(Unpooled.copyInt(7)));
             while (sockets.size() < SOCKET_COUNT) {
-                sockets.add(new Socket(InetAddress.getLoopbackAddress(), server.getLocalAddress().port()));
+                sockets.add(new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        server.getLocalAddress().port()));
                 assertThat(sockets.getLast().getInputStream().read()).isNotNegative();
             }
             sockets.getFirst().setSoTimeout(20_000);
-            assertThat(sockets.getFirst().getInputStream().readAllBytes()).as("the nonce, and then the end").isNotEmpty();
+            assertThat(sockets.getFirst().getInputStream().readAllBytes())
+                    .as("the nonce, and then the end")
+                    .isNotEmpty();
             int response = Futures.awaitResult(client.getConnection(server.getLocalAddress(), Lane.CONTROL)
-                    .request(MESSAGE_TYPE, Unpooled.EMPTY_BUFFER, payload -> payload.readInt(), Duration.ofSeconds(20)));
+                    .request(
+                            MESSAGE_TYPE, Unpooled.EMPTY_BUFFER, payload -> payload.readInt(), Duration.ofSeconds(20)));
             assertThat(response).isEqualTo(7);
         } finally {
             for (Socket socket : sockets) {

@@ -1,10 +1,10 @@
 package io.nyala.coordinator.security;
 
-import io.nyala.common.SqlState;
-import io.nyala.common.NyalaException;
 import com.google.protobuf.ByteString;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -53,12 +53,16 @@ public record ScramVerifier(int iterationCount, ByteString salt, ByteString stor
     /** Returns the verifier of a new password. One that has the form of a verifier is taken as such: psql sends that. */
     public static ScramVerifier fromPasswordOrText(String text) {
         if (text.length() > MAX_TEXT_LENGTH) {
-            throw new NyalaException(SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "a password or verifier of %d characters exceeds the limit of %d".formatted(text.length(), MAX_TEXT_LENGTH));
+            throw new NyalaException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a password or verifier of %d characters exceeds the limit of %d"
+                            .formatted(text.length(), MAX_TEXT_LENGTH));
         }
         ScramVerifier verifier = parseText(text).orElseGet(() -> fromPassword(text));
-        if (verifier.iterationCount > MAX_ITERATION_COUNT || EXCESSIVE_ITERATIONS.matcher(text).lookingAt()) {
-            throw new NyalaException(SqlState.PROGRAM_LIMIT_EXCEEDED,
+        if (verifier.iterationCount > MAX_ITERATION_COUNT
+                || EXCESSIVE_ITERATIONS.matcher(text).lookingAt()) {
+            throw new NyalaException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "the iteration count of the verifier exceeds the limit of " + MAX_ITERATION_COUNT);
         }
         return verifier;

@@ -1,6 +1,7 @@
 package io.nyala.coordinator.session;
 
 import io.nyala.analyzer.context.Parameters;
+import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
@@ -195,9 +196,8 @@ public final class Session implements ClientSession {
 
     @Override
     public PgValueFormat getValueFormat() {
-
-        SessionFunctions functions = (name, arguments) ->
-                createCatalogView(services.metadata().getSnapshot()).invokeFunction(name, arguments);
+        SessionFunctions functions =
+                (name, arguments) -> createCatalogView(awaitSnapshot()).invokeFunction(name, arguments);
         return new PgValueFormat(new EvaluationContext(
                 settings.getZone(), getTransaction().getStartMicros(), statementMicros, functions));
     }
@@ -369,6 +369,18 @@ public final class Session implements ClientSession {
 
     SessionFence getFence() {
         return fence;
+    }
+
+    /** Returns the snapshot that a statement of the current request would read. */
+    private MetadataSnapshot awaitSnapshot() {
+        MetadataSnapshot snapshot = getTransaction().getPinnedSnapshot();
+        if (snapshot == null) {
+            snapshot =
+                    Futures.awaitResult(getFence().requestSnapshot(getChannel().getRequestNanos()));
+            getFence().recordVersion(snapshot.getVersion());
+            getTransaction().recordSnapshot(snapshot);
+        }
+        return snapshot;
     }
 
     CatalogView createCatalogView(MetadataSnapshot committedSnapshot) {

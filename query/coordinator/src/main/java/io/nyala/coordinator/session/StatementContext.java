@@ -37,7 +37,6 @@ import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -133,6 +132,7 @@ public final class StatementContext {
                 session.getFence().requestSnapshot(session.getChannel().getRequestNanos());
         MetadataSnapshot pinnedSnapshot = getTransaction().getPinnedSnapshot();
         if (pinnedSnapshot != null) {
+            checkMinVersion(pinnedSnapshot);
             MetadataSnapshot currentSnapshot = session.getCancellation().awaitResult(fence);
             session.checkPrivilegesUnchanged(pinnedSnapshot, currentSnapshot);
             revocationCheck =
@@ -159,6 +159,17 @@ public final class StatementContext {
         return outcome.get();
     }
 
+    private void checkMinVersion(MetadataSnapshot pinnedSnapshot) {
+        long minVersion = session.getSettings().getInteger(Setting.MIN_METADATA_VERSION);
+        if (pinnedSnapshot.getVersion() < minVersion) {
+            throw new NyalaException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "the transaction's snapshot has metadata version %d, but min_metadata_version is %d"
+                                    .formatted(pinnedSnapshot.getVersion(), minVersion))
+                    .withHint("Set min_metadata_version before the first query of a REPEATABLE READ transaction.");
+        }
+    }
+
     /** Makes the next planFenced take a new snapshot. Throws under REPEATABLE READ, which has only one. */
     public void discardScope() {
         if (getTransaction().getPinnedSnapshot() != null) {
@@ -170,8 +181,16 @@ public final class StatementContext {
         scope = null;
     }
 
-    /** Applies planner to the local snapshot, for a statement whose result does not depend on the metadata. */
+    /**
+     * Applies planner to the local snapshot, for a statement whose result does not depend on the metadata. The first one of
+     * a REPEATABLE READ block is fenced all the same, since it takes the snapshot.
+     */
     public <T> T planUnfenced(Function<SnapshotScope, T> planner) {
+        if (getTransaction().isBlock()
+                && getTransaction().getPinnedSnapshot() == null
+                && session.getSettings().getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read")) {
+            return planWithoutFlush(planner);
+        }
         return tryPlanning(session.getServices().metadata().getSnapshot(), planner)
                 .get();
     }
@@ -262,7 +281,7 @@ public final class StatementContext {
             if (e.getSqlState() == SqlState.DATA_CORRUPTED) {
                 checkVersionsAreRetained(plan);
             }
-            throw redactError(e, plan);
+            throw BarrierErrors.redactError(e, plan.analyzedRoot());
         }
     }
 
@@ -277,19 +296,6 @@ public final class StatementContext {
 
     private static boolean isDataException(NyalaException error) {
         return error.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS);
-    }
-
-    /** Removes the message of a data exception that may quote a row which a view hides from the user. */
-    private static NyalaException redactError(NyalaException error, Plan plan) {
-        SqlState sqlState = error.getSqlState();
-        if (!isDataException(error)
-                || sqlState == SqlState.DIVISION_BY_ZERO
-                || !SecurityBarriers.canQuoteExcludedRows(plan.analyzedRoot())) {
-            return error;
-        }
-        return new NyalaException(
-                        sqlState, sqlState.name().toLowerCase(Locale.ROOT).replace('_', ' '))
-                .withHint("The value is not shown, because it may belong to a row that a view excludes.");
     }
 
     /** Waits for future, and cancels it if the statement is cancelled. */

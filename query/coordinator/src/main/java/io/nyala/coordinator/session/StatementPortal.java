@@ -65,10 +65,15 @@ public final class StatementPortal implements Portal {
         }
         CommandResult currentResult = getResult();
         long rowCount = 0;
-        for (Batch batch : currentResult.rows().readRows(maxRowCount)) {
-            session.getCancellation().checkNotCancelled();
-            rowConsumer.accept(batch);
-            rowCount += batch.rowCount();
+        try {
+            for (Batch batch : currentResult.rows().readRows(maxRowCount)) {
+                session.getCancellation().checkNotCancelled();
+                rowConsumer.accept(batch);
+                rowCount += batch.rowCount();
+            }
+        } catch (RuntimeException | OutOfMemoryError e) {
+            currentResult.rows().markFailed();
+            throw e;
         }
         session.getCancellation().finishStatement();
         if (rowCount == maxRowCount) {

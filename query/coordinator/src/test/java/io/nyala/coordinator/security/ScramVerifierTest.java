@@ -9,7 +9,8 @@ class ScramVerifierTest {
 
     @Test
     void ignoresAStoredVerifierWithAnOversizedSalt() {
-        assertThat(ScramVerifier.parseText("SCRAM-SHA-256$4096:" + "c2Fs".repeat(1 << 20) + KEYS)).isEmpty();
+        assertThat(ScramVerifier.parseText("SCRAM-SHA-256$4096:" + "c2Fs".repeat(1 << 20) + KEYS))
+                .isEmpty();
     }
 
     @Test

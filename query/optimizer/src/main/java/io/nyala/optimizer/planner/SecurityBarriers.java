@@ -2,7 +2,6 @@ package io.nyala.optimizer.planner;
 
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.tree.NodeExpressions;
-import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.SecurityBarrier;
@@ -24,7 +23,9 @@ public final class SecurityBarriers {
                 selection = project.input();
             }
             if (PlanTraversal.containsNode(
-                    selection, node -> node instanceof PlanNode.Unnest || NodeExpressions.containsExpression(node, FunctionRegistry::canFail))) {
+                    selection,
+                    node -> node instanceof PlanNode.Unnest
+                            || NodeExpressions.containsExpression(node, FunctionRegistry::canFail))) {
                 return true;
             }
         }

@@ -1,6 +1,5 @@
 package io.nyala.optimizer.rule;
 
-import io.nyala.plan.PlanNode.SecurityBarrier;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
@@ -16,6 +15,7 @@ import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.UnionAll;
@@ -47,7 +47,10 @@ public final class InferPredicates implements OptimizerRule {
     /** @param implied conditions on the outputs of node; a row that fails one cannot affect the result */
     private PlanNode rewriteNode(PlanNode node, List<Expression> implied) {
         return switch (node) {
-            case TableScan scan -> addToScan(scan, barrierDepth == 0 ? implied : Plans.filterList(implied, LeakproofConditions::isLeakproof));
+            case TableScan scan ->
+                addToScan(
+                        scan,
+                        barrierDepth == 0 ? implied : Plans.filterList(implied, LeakproofConditions::isLeakproof));
             case SecurityBarrier barrier -> {
                 barrierDepth++;
                 PlanNode input = rewriteNode(barrier.input(), implied);

@@ -32,7 +32,9 @@ final class LeakproofConditions {
     }
 
     private static boolean isShort(Literal literal) {
-        int length = literal.value() instanceof ByteString bytes ? bytes.size() : String.valueOf(literal.value()).length();
+        int length = literal.value() instanceof ByteString bytes
+                ? bytes.size()
+                : String.valueOf(literal.value()).length();
         return literal.type().children().isEmpty() && length < EvaluationBudget.LONG_VALUE_BYTES;
     }
 }

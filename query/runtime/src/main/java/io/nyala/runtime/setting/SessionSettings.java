@@ -176,7 +176,8 @@ public final class SessionSettings {
     /** As in PostgreSQL, RESET ALL keeps the role, so that a pooled session does not regain its login role. */
     public synchronized void resetAllExceptRole() {
         Map<String, String> sessionValues = new HashMap<>(customResetValues);
-        sessionValues.compute(Setting.ROLE.getSqlName(), (name, _) -> state.sessionValues().get(name));
+        sessionValues.compute(
+                Setting.ROLE.getSqlName(), (name, _) -> state.sessionValues().get(name));
         state = new State(Map.copyOf(sessionValues), state.localValues());
     }
 

@@ -17,7 +17,8 @@ record SqlScript(List<String> statements, String remainder) {
     private static final String WORD_PART = "[\\w\\P{ASCII}]";
     /** After a line break, a further quoted part continues the string, and has backslash escapes too. */
     private static final String ESCAPE_STRING =
-            "[eE]'(?:[^'\\\\]++|\\\\.|''|'[ \\t\\f]*+(?:%1$s)?[\\n\\r](?:[ \\t\\f\\n\\r]++|%1$s)*+')*+'?".formatted(LINE_COMMENT);
+            "[eE]'(?:[^'\\\\]++|\\\\.|''|'[ \\t\\f]*+(?:%1$s)?[\\n\\r](?:[ \\t\\f\\n\\r]++|%1$s)*+')*+'?"
+                    .formatted(LINE_COMMENT);
 
     /** The server's tokens. A quoted one without its closing quote extends to the end of the text. */
     private static final Pattern TOKEN = Pattern.compile(

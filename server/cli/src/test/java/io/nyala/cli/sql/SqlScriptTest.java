@@ -27,12 +27,20 @@ class SqlScriptTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SELECT E'a'\n'\\'; b'", "SELECT E'a' -- '\r '\\'; b'", "SELECT 1 -- a\r, '\n; b'", "SELECT $€$ ; $€$", "SELECT $é1é$ ; $é1é$",
-        "SELECT €e'\\'", "SELECT a€$b$", "SELECT E'a' '\\'"
-    })
+    @ValueSource(
+            strings = {
+                "SELECT E'a'\n'\\'; b'",
+                "SELECT E'a' -- '\r '\\'; b'",
+                "SELECT 1 -- a\r, '\n; b'",
+                "SELECT $€$ ; $€$",
+                "SELECT $é1é$ ; $é1é$",
+                "SELECT €e'\\'",
+                "SELECT a€$b$",
+                "SELECT E'a' '\\'"
+            })
     void endsAStatementWhereTheServerDoes(String statement) {
-        assertThat(SqlScript.splitText(statement + "; SELECT 2")).isEqualTo(new SqlScript(List.of(statement), "SELECT 2"));
+        assertThat(SqlScript.splitText(statement + "; SELECT 2"))
+                .isEqualTo(new SqlScript(List.of(statement), "SELECT 2"));
     }
 
     @Test

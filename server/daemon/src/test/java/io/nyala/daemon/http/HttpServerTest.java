@@ -1,10 +1,8 @@
 package io.nyala.daemon.http;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
@@ -13,12 +11,14 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class HttpServerTest {
@@ -75,7 +75,9 @@ class HttpServerTest {
     @ValueSource(strings = {"Expect: nothing", "Expect: 100-continue", "Expect: 100-continue\r\nContent-Length: 99999"})
     void closesAConnectionThatSendsRequestsAndReadsNoResponse(String headers) throws IOException {
         server.addRoute("GET", "/blocked", _ -> blockedResponse.join());
-        byte[] requests = ("GET /blocked HTTP/1.1\r\n" + headers + "\r\n\r\n").repeat(1000).getBytes(UTF_8);
+        byte[] requests = ("GET /blocked HTTP/1.1\r\n" + headers + "\r\n\r\n")
+                .repeat(1000)
+                .getBytes(UTF_8);
         Socket socket = openSocket();
         // The limit exceeds the kernel's socket buffers.
         assertThatThrownBy(() -> {

@@ -37,7 +37,9 @@ class PendingLoginTest {
             assertThat(cluster.readLog("worker-1")).doesNotContain("OutOfMemoryError");
 
             clients.getLast().sendBytes(new byte[] {'d'}, WireClient.encodeFields(60_000));
-            assertThat(clients.getLast().readMessage().type()).as("the answer to the header of CopyData").isEqualTo('E');
+            assertThat(clients.getLast().readMessage().type())
+                    .as("the answer to the header of CopyData")
+                    .isEqualTo('E');
         } finally {
             for (WireClient client : clients) {
                 client.close();

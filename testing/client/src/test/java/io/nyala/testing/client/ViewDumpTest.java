@@ -2,7 +2,6 @@ package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -12,10 +11,26 @@ import org.junit.jupiter.api.Test;
 class ViewDumpTest extends ClientTestBase {
     private static final int VIEW_COUNT = 150;
     private static final List<String> TEXT_PARTS = List.of(
-            "'", "\\", "\"", ";", "--", "/*", "*/", "\n", "\r", "$$", "$é$", ":ROW_COUNT", ":'DBNAME'", "\n\\.\n", "é", " ",
-            "; CREATE TABLE injected (n int); --", "\n\\echo injected\n");
-    private static final List<String> SEPARATORS =
-            List.of(" ", "\n", "\r", "\r\n", "\f", " -- it's \\ ; \r", " -- \" $$ \n", "/* ' /* ; */ \\q \n */", "/*/ -- */");
+            "'",
+            "\\",
+            "\"",
+            ";",
+            "--",
+            "/*",
+            "*/",
+            "\n",
+            "\r",
+            "$$",
+            "$é$",
+            ":ROW_COUNT",
+            ":'DBNAME'",
+            "\n\\.\n",
+            "é",
+            " ",
+            "; CREATE TABLE injected (n int); --",
+            "\n\\echo injected\n");
+    private static final List<String> SEPARATORS = List.of(
+            " ", "\n", "\r", "\r\n", "\f", " -- it's \\ ; \r", " -- \" $$ \n", "/* ' /* ; */ \\q \n */", "/*/ -- */");
 
     private final Random random = new Random(1);
 
@@ -25,7 +40,13 @@ class ViewDumpTest extends ClientTestBase {
         try (WireClient client = openWireClient()) {
             for (int index = 0; index < VIEW_COUNT; index++) {
                 String sql = "CREATE VIEW v%d AS SELECT%s%s AS c,%s%s AS d FROM t%s"
-                        .formatted(index, choose(SEPARATORS), generateLiteral(), choose(SEPARATORS), generateItem(), choose(SEPARATORS));
+                        .formatted(
+                                index,
+                                choose(SEPARATORS),
+                                generateLiteral(),
+                                choose(SEPARATORS),
+                                generateItem(),
+                                choose(SEPARATORS));
                 client.sendBytes(WireClient.encodeMessage('Q', sql));
                 assertThat(client.readSummaries('Z')).as(sql).containsExactly("C:CREATE VIEW", "Z:I");
             }

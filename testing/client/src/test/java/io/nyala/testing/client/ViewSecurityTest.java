@@ -1,14 +1,12 @@
 package io.nyala.testing.client;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.URI;
-import java.io.InputStream;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -16,6 +14,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a role learns from a view whose tables it cannot read. Only the excluded rows have codes that are not numbers. */
 class ViewSecurityTest extends ClientTestBase {
@@ -84,12 +84,13 @@ class ViewSecurityTest extends ClientTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "WHERE ARRAY[code]::int[] <> '{7}'",
-        ", unnest(ARRAY[code]::int[]) AS number WHERE number < 7",
-        "WHERE ROW(code)::struct(number int) IS NOT NULL",
-        "WHERE tenant = 0 OR pg_has_role(code, 'member')"
-    })
+    @ValueSource(
+            strings = {
+                "WHERE ARRAY[code]::int[] <> '{7}'",
+                ", unnest(ARRAY[code]::int[]) AS number WHERE number < 7",
+                "WHERE ROW(code)::struct(number int) IS NOT NULL",
+                "WHERE tenant = 0 OR pg_has_role(code, 'member')"
+            })
     void noKindOfErrorOfTheViewQuotesAValue(String clause) throws SQLException {
         execute("CREATE VIEW failing AS SELECT id FROM t " + clause, "GRANT SELECT ON failing TO " + readerName);
         assertThatThrownBy(() -> query("SELECT * FROM failing")).hasMessageContaining("secret");
@@ -99,8 +100,9 @@ class ViewSecurityTest extends ClientTestBase {
     /** A function that raises no error of its own can still exceed the memory limit, for the rows that a condition selects. */
     @Test
     void onlyComparisonsReachExcludedRows() throws SQLException {
-        String sql = "EXPLAIN SELECT * FROM joined WHERE part IN (1, 2) AND (id < 5 OR code IS NULL) AND (ARRAY[code, 'long'])[id] = ''"
-                + " AND greatest(code, 'long') <> '' AND code <> '" + "long".repeat(2000) + "'";
+        String sql =
+                "EXPLAIN SELECT * FROM joined WHERE part IN (1, 2) AND (id < 5 OR code IS NULL) AND (ARRAY[code, 'long'])[id] = ''"
+                        + " AND greatest(code, 'long') <> '' AND code <> '" + "long".repeat(2000) + "'";
         assertThat(query(reader, sql))
                 .filteredOn(line -> line.contains("Scan t "))
                 .singleElement()
@@ -112,7 +114,8 @@ class ViewSecurityTest extends ClientTestBase {
     @Test
     void metricsCountNoRowThatTheViewScans() throws Exception {
         String expectedCount = readScannedRowMetric();
-        assertThat(query(reader, "SELECT count(*) FROM joined WHERE code = 'secret'")).containsExactly("0");
+        assertThat(query(reader, "SELECT count(*) FROM joined WHERE code = 'secret'"))
+                .containsExactly("0");
         assertThat(query(reader, "SELECT 1")).containsExactly("1");
         assertThat(readScannedRowMetric()).isEqualTo(expectedCount);
     }
@@ -120,7 +123,8 @@ class ViewSecurityTest extends ClientTestBase {
     private static String readScannedRowMetric() throws IOException {
         URI url = URI.create("http://127.0.0.1:" + cluster.getNode("worker-2").getHttpPort() + "/metrics");
         try (InputStream metrics = url.toURL().openStream()) {
-            return new String(metrics.readAllBytes(), UTF_8).lines()
+            return new String(metrics.readAllBytes(), UTF_8)
+                    .lines()
                     .filter(line -> line.startsWith("nyala_query_scanned_rows_total"))
                     .findFirst()
                     .orElseThrow();

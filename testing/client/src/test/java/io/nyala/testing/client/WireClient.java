@@ -22,10 +22,12 @@ import java.util.List;
 final class WireClient implements AutoCloseable {
     static final int PROTOCOL_VERSION = 3 << 16;
 
+    private static final int CANCEL_REQUEST = 80877102;
     private static final String CLIENT_FIRST = "n=,r=nonce";
 
     private final Socket socket;
     private final DataInputStream input;
+    private byte[] backendKey = new byte[0];
 
     record Message(char type, byte[] body) {
         /** Returns the type, followed by the SQLSTATE of an error or the status of ReadyForQuery. */
@@ -119,7 +121,17 @@ final class WireClient implements AutoCloseable {
     }
 
     Message readMessage() throws IOException {
-        return new Message((char) input.readUnsignedByte(), input.readNBytes(input.readInt() - 4));
+        Message message = new Message((char) input.readUnsignedByte(), input.readNBytes(input.readInt() - 4));
+        backendKey = message.type() == 'K' ? message.body() : backendKey;
+        return message;
+    }
+
+    /** Returns once the server has processed the request, and closed its connection. */
+    void cancelStatement() throws IOException {
+        try (Socket cancelSocket = new Socket(socket.getInetAddress(), socket.getPort())) {
+            cancelSocket.getOutputStream().write(encodeStartup(CANCEL_REQUEST, backendKey));
+            cancelSocket.getInputStream().readAllBytes();
+        }
     }
 
     /** Reads through the first message of lastType, or until the server closes the connection. */

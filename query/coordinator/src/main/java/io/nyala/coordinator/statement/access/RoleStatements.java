@@ -112,7 +112,9 @@ public final class RoleStatements {
 
     /** Returns null for an oversized verifier of an earlier release, which permits no login. */
     private static @Nullable String findUsableVerifier(Role role) {
-        return Optional.ofNullable(role.scramVerifier()).filter(text -> ScramVerifier.parseText(text).isPresent()).orElse(null);
+        return Optional.ofNullable(role.scramVerifier())
+                .filter(text -> ScramVerifier.parseText(text).isPresent())
+                .orElse(null);
     }
 
     private static @Nullable String createVerifier(String password) {
@@ -122,7 +124,6 @@ public final class RoleStatements {
         }
         return password.isEmpty()
                 ? null
-                : ScramVerifier.fromPasswordOrText(password)
-                        .toString();
+                : ScramVerifier.fromPasswordOrText(password).toString();
     }
 }

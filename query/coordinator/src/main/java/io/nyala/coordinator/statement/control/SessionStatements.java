@@ -7,6 +7,7 @@ import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.PreparedStatement;
 import io.nyala.coordinator.session.Session;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.function.cast.CommonTypes;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
@@ -30,7 +31,10 @@ public final class SessionStatements {
 
         PreparedStatement statement = new PreparedStatement(
                 prepare.statement(),
-                prepare.parameterTypes().stream().map(Analyzer::resolveType).toList());
+                prepare.parameterTypes().stream()
+                        .map(Analyzer::resolveType)
+                        .map(CommonTypes::removeModifiers)
+                        .toList());
         statement.getDescription(session);
         session.addStatement(prepare.name(), statement);
         return CommandResult.ofTag("PREPARE");

@@ -37,8 +37,7 @@ public record FetchCommand(Statement.Fetch fetch) implements Command {
         }
         return fetch.isMove()
                 ? CommandResult.ofTag("MOVE " + rows.skipRows(rowCount))
-                : new CommandResult(
-                        "FETCH", true, new RowSource(rows.readRows(rowCount).iterator(), () -> {}));
+                : new CommandResult("FETCH", true, rows.takeRows(rowCount));
     }
 
     private StatementPortal getCursor(StatementContext context) {

@@ -13,7 +13,6 @@ import io.nyala.parser.ast.Statement;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Gatherers;
@@ -31,7 +30,7 @@ public record ShowPartitionsCommand(Statement.ShowPartitions show) implements Co
         TableMetadata table = getTable(context);
         context.recordRead(table, true);
         List<DataType> types = ResultColumn.getTypes(getColumns(table));
-        Iterator<Batch> batches = Partition.streamPartitions(table)
+        Iterable<Batch> batches = () -> Partition.streamPartitions(table)
                 .map(partition -> {
                     List<Object> row = new ArrayList<>(partition.values());
                     row.addAll(List.of(partition.fileCount(), partition.rowCount(), partition.sizeBytes()));

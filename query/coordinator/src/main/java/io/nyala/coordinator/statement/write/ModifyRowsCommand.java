@@ -56,7 +56,7 @@ public final class ModifyRowsCommand implements Explainable {
         Modification applied = applyChanges(context, false);
         if (!statement.returning().isEmpty()) {
             return new CommandResult(
-                    statement.command(), true, new RowSource(applied.readReturnedRows(), applied::close));
+                    statement.command(), true, new RowSource(applied::readReturnedRows, applied::close));
         }
         applied.close();
         return CommandResult.ofTag(statement.command() + " " + applied.getReportedRowCount());
