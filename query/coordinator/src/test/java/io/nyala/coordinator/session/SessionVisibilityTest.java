@@ -24,6 +24,7 @@ import io.nyala.runtime.admission.WorkerMemory;
 import io.nyala.runtime.history.QueryHistory;
 import io.nyala.vector.type.DataType;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks a session's use of the fence and of commits against a metadata service whose answers the test chooses. */
 class SessionVisibilityTest {
@@ -117,6 +120,32 @@ class SessionVisibilityTest {
         assertThat(session.getTransactionStatus()).isEqualTo(ClientSession.TransactionStatus.IDLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP TABLE IF EXISTS u", "CREATE TABLE IF NOT EXISTS t (a int)"})
+    void writeThatChangesNothingIsAcknowledgedOnlyByTheCatalog(String sql) {
+        localSnapshot = createSnapshot(2, CREATE_TABLE);
+        fenceResult = CompletableFuture.completedFuture(localSnapshot);
+        commitOutcome = () -> {
+            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "the witnesses are unreachable");
+        };
+
+        assertThatThrownBy(() -> runScript(sql)).hasMessage("the witnesses are unreachable");
+        assertThat(runScript("DROP TABLE IF EXISTS pg_temp.u; DESCRIBE t")).containsExactly("a");
+    }
+
+    @Test
+    void verifiesDefinitionsItselfBelowTheirFeatureLevel() {
+        localSnapshot = createSnapshot(2, CREATE_TABLE);
+        fenceResult = CompletableFuture.completedFuture(localSnapshot);
+        runScript("DROP TABLE t");
+        assertThat((List<?>) commits.getFirst()).noneMatch(Change.VerifyDefinition.class::isInstance);
+
+        runScript("BEGIN; DROP TABLE t");
+        localSnapshot = createSnapshot(10, CREATE_TABLE, new Change.RenameRelation(TABLE_ID, Schema.PUBLIC_ID, "u"));
+        assertThatThrownBy(() -> runScript("COMMIT"))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.SERIALIZATION_FAILURE);
+    }
+
     /** Returns the first column of all results. */
     private List<Object> runScript(String sql) {
         requestNanos = System.nanoTime();
@@ -182,10 +211,13 @@ class SessionVisibilityTest {
 
     private static MetadataSnapshot createSnapshot(long version, Change... changes) {
         MetadataSnapshot content = Snapshots.createEmpty().withUncommitted(List.of(changes));
-        return createFake(
-                MetadataSnapshot.class,
-                (_, method, arguments) ->
-                        method.getName().equals("getVersion") ? version : method.invoke(content, arguments));
+        return createFake(MetadataSnapshot.class, (_, method, arguments) -> {
+            try {
+                return method.getName().equals("getVersion") ? version : method.invoke(content, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
     }
 
     private static <T> T createFake(Class<T> type, InvocationHandler handler) {

@@ -91,6 +91,11 @@ class ReleasedDataTest {
                         .hasMessageContaining("permission denied");
                 LocalCluster.executeSql(kim, "INSERT INTO freight.renamed VALUES (5, 'five', '2026-02-01', 50)");
             }
+            // The release has committed these rows under this label.
+            cluster.executeSql(1, """
+                    BEGIN; SET LOCAL load_label = 'monday';
+                    INSERT INTO freight.renamed
+                    VALUES (1, 'one', '2026-02-01'), (2, 'two', '2026-02-02'), (3, 'three', '2026-02-03'); COMMIT""");
             assertThat(cluster.executeSql(2, "SELECT sum(id), sum(amount) FROM freight.renamed"))
                     .containsExactly(List.of("12", "50"));
             cluster.executeSql(1, "ALTER TABLE freight.shipments RENAME weight_kg TO mass");

@@ -1,0 +1,22 @@
+# commit-11: a reused label skipped a different transaction
+
+**Found by** model testers of writes and of clients. A label hid a transaction whose rows had only changed tables, any transaction
+before or after a `DELETE` or `UPDATE`, `30 days` for `1 mon`, and `31` for `4294967296` in `numeric(30,2)`. After a widening the same rows
+failed with 42710.
+
+**Cause.** The digest was the sum of the hashes of all added rows, or unknown after a rewrite. Those hashes came from the statistics:
+equal for values that compare as equal, 32 bits for some types, and dependent on the physical type.
+
+**Fix.** The digest covers each table's rows separately, whether they overwrite, and the tokens and parameters of all other write
+statements. `DELETE`, `UPDATE` and `MERGE` count by their text, together with the rows that the transaction puts into temporary tables.
+`ValueHashes` hashes numbers, `bytea`, intervals and nested values exactly, and alike before and after a widening. A write returns the
+old sum too. If a stored label has that sum, an earlier release wrote it, and the worker compares as that release did.
+
+**What stays.** The same `MERGE` under the same label is a repetition, even if its source table has changed since: the rows that a
+repetition finds cannot tell the two apart.
+
+**Tests.** `LoadLabelTest`; all nine cases of `otherTransactionIsAnError` failed before the fix. `ReleasedDataTest` repeats a load that
+each earlier release labelled. `small_write_path_defects.py` passes.
+
+**Cost.** A write hashes values of those types twice; not timed. During a rolling upgrade, a repetition fails with 42710 if a worker of the
+earlier release coordinates it, or has written some of its files and they have such types.
