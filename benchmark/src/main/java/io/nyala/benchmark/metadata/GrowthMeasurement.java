@@ -200,7 +200,7 @@ final class GrowthMeasurement {
         MembershipClient membership = new MembershipClient(
                 transport,
                 MembershipConfig.forWorker(transport.getLocalAddress(), "rack"),
-                new FileViewStore(directory.resolve("membership")));
+                new FileViewStore(directory.resolve("membership"), ""));
         WorkerMetadataService worker = WorkerMetadataService.start(
                 new MetadataConfig(
                         directory.resolve("worker"),

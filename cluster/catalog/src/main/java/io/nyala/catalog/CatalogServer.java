@@ -47,6 +47,14 @@ public final class CatalogServer implements AutoCloseable {
         this.transport = transport;
         Path seedFile = config.dataDirectory().resolve(SEED_FILE_NAME);
         MetadataState seed = FileLookups.exists(seedFile) ? StateArchive.readArchive(seedFile) : null;
+        // Each replica of a restored copy has a seed with its own cluster id, and only that of the first leader counts.
+        if (seed != null
+                && transport
+                                .getClusterIdentity()
+                                .checkPeer(SEED_FILE_NAME, seed.getLineage().getClusterId())
+                        != null) {
+            seed = null;
+        }
         seedEpoch = seed == null ? 0 : seed.getEpoch();
         log = new RatisLog(config, transport, store, executor);
         service = new CatalogService(
@@ -111,6 +119,11 @@ public final class CatalogServer implements AutoCloseable {
     /** Whether this replica leads a cluster without witnesses, such as a new one, to which no worker has connected. */
     public boolean isAwaitingFirstWorker() {
         return service.isAwaitingFirstWorker();
+    }
+
+    /** Whether this replica has received all that a serving leader had after its start. */
+    public boolean isFollowing() {
+        return getVersion() > 0 && log.isCaughtUp();
     }
 
     public RecoveryStatus getRecoveryStatus() {

@@ -25,10 +25,13 @@ public final class FileViewStore implements ViewStore {
     private static final int FORMAT_VERSION = 1;
 
     private final Path file;
+    private final String nodeAddress;
     private final AtomicReference<@Nullable List<Member>> unsavedMembers = new AtomicReference<>();
 
-    public FileViewStore(Path file) {
+    /** @param nodeAddress this node's address, or an empty string to read the view of another node */
+    public FileViewStore(Path file, String nodeAddress) {
         this.file = file;
+        this.nodeAddress = nodeAddress;
     }
 
     /** A damaged file is ignored, because the health service and the peers have the same records. */
@@ -41,6 +44,13 @@ public final class FileViewStore implements ViewStore {
                         SqlState.DATA_CORRUPTED,
                         "%s has format version %d, and this release reads version %d"
                                 .formatted(file, view.getFormatVersion(), FORMAT_VERSION));
+            }
+            if (!nodeAddress.isEmpty()
+                    && !view.getNodeAddress().isEmpty()
+                    && !view.getNodeAddress().equals(nodeAddress)) {
+                // The directory may be a copy, whose view names the workers of the original cluster.
+                LOG.info("Ignoring the membership view {}, which was stored at {}", file, view.getNodeAddress());
+                return List.of();
             }
             return view.getFormatVersion() == FORMAT_VERSION ? view.getMembersList() : List.of();
         } catch (NoSuchFileException _) {
@@ -61,6 +71,7 @@ public final class FileViewStore implements ViewStore {
     private synchronized void writeFile() {
         StoredView view = StoredView.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
+                .setNodeAddress(nodeAddress)
                 .addAllMembers(Objects.requireNonNull(unsavedMembers.getAndSet(null)))
                 .build();
         try {

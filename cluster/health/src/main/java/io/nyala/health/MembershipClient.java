@@ -2,6 +2,7 @@ package io.nyala.health;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.Unpooled;
+import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.proto.Heartbeat;
@@ -29,7 +30,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -46,6 +49,7 @@ import org.slf4j.LoggerFactory;
 public final class MembershipClient implements MembershipService, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipClient.class);
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration FIRST_SNAPSHOT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration SAVE_DELAY = Duration.ofMillis(500);
     /** Changes from peers within this delay share one new view. */
     private static final Duration PEER_CHANGE_DELAY = Duration.ofMillis(5);
@@ -58,6 +62,8 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private final TopicSubscriber subscriber;
     private final PeerMonitor peerMonitor;
     private final SilenceReporter silenceReporter;
+    private final NameGuard nameGuard;
+    private final CompletableFuture<Boolean> firstSnapshot = new CompletableFuture<>();
     private final List<Consumer<MembershipView>> listeners = new CopyOnWriteArrayList<>();
     /** The records of all workers other than the local one. */
     private final SortedMap<String, Member> members = new TreeMap<>();
@@ -83,6 +89,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         this.transport = transport;
         this.silenceReporter =
                 new SilenceReporter(transport, name -> sendReport(HealthMessageTypes.SILENCE_REPORT, name));
+        this.nameGuard = new NameGuard(transport);
         this.controlLoop = transport.getControlLoop();
         this.config = config;
         this.store = store;
@@ -107,6 +114,24 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         subscriber.start();
         controlLoop.execute(
                 () -> heartbeatTimer = controlLoop.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeat));
+    }
+
+    /** Blocks briefly, and throws if the health service knows of another running process with this worker's name. */
+    public void checkNameIsFree() {
+        transport
+                .getConnection(config.serviceAddress(), Lane.CONTROL)
+                .addCloseListener(_ -> firstSnapshot.complete(false));
+        Futures.awaitResult(firstSnapshot
+                .completeOnTimeout(false, FIRST_SNAPSHOT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .thenComposeAsync(_ -> nameGuard.checkRecord(publishedMembers.get(localName)), controlLoop));
+        if (nameGuard.conflict.isDone()) {
+            throw new NyalaException(SqlState.CONFIG_FILE_ERROR, nameGuard.conflict.join());
+        }
+    }
+
+    /** Completes with the reason if a later process has taken this worker's name. This one must then halt. */
+    public CompletableFuture<String> getNameConflict() {
+        return nameGuard.conflict;
     }
 
     /** Announces the local worker to the service and to the known peers. Call when it is ready to run fragments. */
@@ -288,14 +313,23 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         }
     }
 
-    private void rejoinIfDead(Member ownRecord) {
+    private boolean isSupersededBy(Member ownRecord) {
         long incarnation = transport.getLocalIdentity().incarnation();
-        if (ownRecord.getIncarnation() > incarnation
-                || (ownRecord.getIncarnation() == incarnation && Members.isDead(ownRecord))) {
+        return ownRecord.getIncarnation() > incarnation
+                || (ownRecord.getIncarnation() == incarnation && Members.isDead(ownRecord));
+    }
+
+    private void rejoinIfDead(Member ownRecord) {
+        if (isSupersededBy(ownRecord)) {
+            nameGuard.checkRecord(ownRecord).thenRun(() -> rejoinUnlessDuplicate(ownRecord));
+        }
+    }
+
+    private void rejoinUnlessDuplicate(Member ownRecord) {
+        if (isSupersededBy(ownRecord) && !nameGuard.conflict.isDone()) {
             LOG.warn(
-                    "Worker {}#{} was declared dead or another worker has its name; rejoining as incarnation {}",
-                    localName,
-                    incarnation,
+                    "Worker {} was declared dead or superseded; rejoining as incarnation {}",
+                    transport.getLocalIdentity(),
                     ownRecord.getIncarnation() + 1);
             transport.setIncarnation(ownRecord.getIncarnation() + 1);
             announceLocalMember();
@@ -432,6 +466,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
             publishedMembers.clear();
             seedNeeded = true;
             applyMemberList(snapshot.payload());
+            firstSnapshot.complete(true);
             updateView();
             sendHeartbeat();
         }

@@ -56,7 +56,7 @@ final class CatalogNode implements Node {
 
     @Override
     public boolean isServing() {
-        return server.isLeader() ? server.isServing() || server.isAwaitingFirstWorker() : server.getVersion() > 0;
+        return server.isLeader() ? server.isServing() || server.isAwaitingFirstWorker() : server.isFollowing();
     }
 
     @Override

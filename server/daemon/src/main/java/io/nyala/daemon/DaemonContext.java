@@ -85,7 +85,11 @@ final class DaemonContext implements AutoCloseable {
 
     MembershipClient startMembership(MembershipConfig config, Path dataDirectory) {
         MembershipClient membership = addResource(new MembershipClient(
-                transport, config, new FileViewStore(dataDirectory.resolve(FileViewStore.FILE_NAME))));
+                transport,
+                config,
+                new FileViewStore(
+                        dataDirectory.resolve(FileViewStore.FILE_NAME),
+                        transport.getLocalAddress().toString())));
         membership.start();
         return membership;
     }

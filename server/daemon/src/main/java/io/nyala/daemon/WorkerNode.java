@@ -24,6 +24,7 @@ import io.nyala.health.MembershipConfig;
 import io.nyala.health.MembershipView;
 import io.nyala.health.ProcessorMeter;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.worker.MetadataConfig;
 import io.nyala.metadata.worker.WorkerMetadataService;
@@ -82,12 +83,14 @@ final class WorkerNode implements Node {
                 .orElse(transport.getLocalAddress().host());
         membership = context.startMembership(
                 MembershipConfig.forWorker(settings.getValue(DaemonSetting.HEALTH_ADDRESS), rack), dataDirectory);
+        membership.checkNameIsFree();
         membership.setCalibrationSupplier(new ProcessorMeter()::measureMicros);
         metadata = context.addResource(WorkerMetadataService.start(
                 new MetadataConfig(
                         dataDirectory.resolve("metadata"), settings.getValue(DaemonSetting.CATALOG_ADDRESSES)),
                 transport,
                 membership));
+        membership.getNameConflict().thenAccept(metadata.getHaltReason()::complete);
         storage = context.addResource(StorageService.start(
                 createStorageConfig(settings, dataDirectory),
                 transport,
@@ -195,6 +198,12 @@ final class WorkerNode implements Node {
         fields.put("metadata_applied_at", metadataAppliedAt);
         fields.put("witnesses", metadata.getSnapshot().getWitnessNames());
         fields.put("witness_count", metadata.getSnapshot().getWitnessNames().size());
+        fields.put(
+                "active_workers",
+                membership.getView().getWorkers().stream()
+                        .filter(worker ->
+                                metadata.getSnapshot().getWorkerLifecycle(worker.name()) == WorkerLifecycle.ACTIVE)
+                        .count());
         fields.put("health_service_reachable", membership.isServiceConnected());
         fields.put("catalog_service_reachable", metadata.isCatalogReachable() && metadata.isCaughtUp());
     }

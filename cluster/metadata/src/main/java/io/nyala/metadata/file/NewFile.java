@@ -31,6 +31,10 @@ public record NewFile(
         this(fileId, sizeBytes, rowCount, checksum, workerNames, columnMapping, partitionValues, FileAttributes.EMPTY);
     }
 
+    public NewFile withWorkerNames(List<String> newNames) {
+        return new NewFile(fileId, sizeBytes, rowCount, checksum, newNames, columnMapping, partitionValues, attributes);
+    }
+
     public NewFile withAttributes(FileAttributes newAttributes) {
         return new NewFile(
                 fileId, sizeBytes, rowCount, checksum, workerNames, columnMapping, partitionValues, newAttributes);

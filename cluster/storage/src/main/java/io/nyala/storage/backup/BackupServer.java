@@ -2,6 +2,7 @@ package io.nyala.storage.backup;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.common.ThreadPools;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.local.BackupDirectory;
@@ -21,8 +22,11 @@ import java.util.concurrent.Executor;
 
 /** Copies this worker's replicas into a backup directory. */
 public record BackupServer(ReplicaDirectory directory, SuspectReplicas suspects) {
-    /** @param executor runs tasks that block */
-    public void registerHandler(RpcTransport transport, Executor executor) {
+    private static final int THREAD_COUNT = 4;
+
+    /** Copies on threads of its own, since a blocked mount would hold the carriers of all virtual threads. */
+    public void registerHandler(RpcTransport transport) {
+        Executor executor = ThreadPools.createOnDemandPool("storage-backup", THREAD_COUNT);
         transport.registerHandler(ClusterServices.BACKUP_MESSAGE, message -> {
             BackupRequest request = message.parsePayload(BackupRequest.parser());
             message.respondWhenComplete(

@@ -9,18 +9,24 @@ import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.storage.transfer.CopyMode;
 import io.nyala.storage.transfer.ReplicaCopier;
+import io.nyala.storage.transfer.ReplicaPlacement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +40,39 @@ final class CommitGuard {
     CommitGuard(ClusterServices services, ReplicaCopier copier) {
         this.services = services;
         this.copier = copier;
+    }
+
+    /**
+     * Copies the files that were written with too few holders, of which one is stopping or down, to a worker that has returned.
+     * Returns the function that adds that holder to a file. A failed copy is left to checkNewFiles.
+     */
+    UnaryOperator<NewFile> addHolders(List<NewFile> files, Duration timeout) {
+        MembershipView view = services.membership().getView();
+        Map<HolderGroup, CompletableFuture<List<String>>> namesByGroup = new HashMap<>();
+        groupFiles(files).forEach((group, groupFiles) -> {
+            if (group.names.size() < ReplicaPlacement.REPLICA_COUNT
+                    && !group.names.stream()
+                            .map(view::findWorker)
+                            .allMatch(holder -> holder != null && holder.isAvailable())) {
+                List<String> targetNames =
+                        services.createPlacement().chooseWorkers(group.writeId, group.names, Set.of());
+                if (!targetNames.isEmpty()) {
+                    String name = targetNames.getFirst();
+                    namesByGroup.put(
+                            group,
+                            copier.requestCopies(name, groupFiles, group.names, CopyMode.WRITE)
+                                    .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                                    .handle((_, error) -> error == null
+                                            ? Stream.concat(group.names.stream(), Stream.of(name))
+                                                    .toList()
+                                            : group.names));
+                }
+            }
+        });
+        return file -> Optional.ofNullable(
+                        namesByGroup.get(new HolderGroup(FileIds.getWriteId(file.fileId()), file.workerNames())))
+                .map(names -> file.withWorkerNames(Futures.awaitResult(names)))
+                .orElse(file);
     }
 
     /**

@@ -21,10 +21,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** The metadata service for everything that commits data files or removes workers: commits pass the guards first. */
 public final class GuardedMetadataService implements MetadataService {
-    /** The confirmations may take this fraction of a commit's timeout. */
+    /** The copies and the confirmations may each take this fraction of a commit's timeout. */
     private static final int CONFIRMATION_TIMEOUT_DIVISOR = 3;
 
     private final ClusterServices services;
@@ -59,8 +60,7 @@ public final class GuardedMetadataService implements MetadataService {
 
     @Override
     public void announceChanges(List<? extends Change> changes) {
-        changes.stream()
-                .flatMap(change -> listNewFiles(change).stream())
+        listAllNewFiles(changes)
                 .forEach(file -> announcedFilesByWriteId
                         .computeIfAbsent(FileIds.getWriteId(file.fileId()), _ -> new ConcurrentLinkedQueue<>())
                         .add(file));
@@ -87,13 +87,14 @@ public final class GuardedMetadataService implements MetadataService {
             List<? extends Change> changes, List<Long> writeIds, boolean sync, Duration timeout) {
         long startNanos = System.nanoTime();
         Duration remainingTimeout;
+        List<Change> guardedChanges;
         try {
-            guard.checkNewFiles(
-                    changes.stream()
-                            .flatMap(change -> listNewFiles(change).stream())
-                            .toList(),
-                    initialViewsByWriteId,
-                    timeout.dividedBy(CONFIRMATION_TIMEOUT_DIVISOR));
+            Duration stepTimeout = timeout.dividedBy(CONFIRMATION_TIMEOUT_DIVISOR);
+            UnaryOperator<NewFile> addHolder = guard.addHolders(listAllNewFiles(changes), stepTimeout);
+            guardedChanges = changes.stream()
+                    .map(change -> mapNewFiles(change, addHolder))
+                    .toList();
+            guard.checkNewFiles(listAllNewFiles(guardedChanges), initialViewsByWriteId, stepTimeout);
             remainingTimeout = timeout.minusMillis((System.nanoTime() - startNanos) / 1_000_000);
             List<String> removedNames = listRemovedWorkers(changes);
             if (!removedNames.isEmpty()) {
@@ -104,7 +105,7 @@ public final class GuardedMetadataService implements MetadataService {
             throw e;
         }
         writeIds.forEach(initialViewsByWriteId::remove);
-        return delegate.commitChanges(changes, writeIds, sync, remainingTimeout);
+        return delegate.commitChanges(guardedChanges, writeIds, sync, remainingTimeout);
     }
 
     @Override
@@ -141,6 +142,22 @@ public final class GuardedMetadataService implements MetadataService {
     @Override
     public int allocateObjectId(Duration timeout) {
         return delegate.allocateObjectId(timeout);
+    }
+
+    private static List<NewFile> listAllNewFiles(List<? extends Change> changes) {
+        return changes.stream().flatMap(change -> listNewFiles(change).stream()).toList();
+    }
+
+    private static Change mapNewFiles(Change change, UnaryOperator<NewFile> mapper) {
+        List<NewFile> files = listNewFiles(change).stream().map(mapper).toList();
+        return switch (change) {
+            case Change.AddFiles add -> new Change.AddFiles(add.tableId(), files, add.statistics());
+            case Change.OverwritePartitions overwrite ->
+                new Change.OverwritePartitions(overwrite.tableId(), files, overwrite.statistics());
+            case Change.ReplaceFiles replace ->
+                new Change.ReplaceFiles(replace.tableId(), replace.removedFileIds(), files);
+            default -> change;
+        };
     }
 
     private static List<NewFile> listNewFiles(Change change) {

@@ -88,7 +88,7 @@ final class RepairPlanner {
     }
 
     /**
-     * Returns at most one move toward an underfilled worker, such as a new one. Only the first worker plans these,
+     * Returns at most one move into a further rack, or toward an underfilled worker. Only the first worker plans these,
      * once per repair delay, and only while every worker is running.
      */
     Optional<Move> planBalancing(
@@ -102,8 +102,12 @@ final class RepairPlanner {
         boolean mayBalance = !workers.isEmpty()
                 && workers.getFirst().name().equals(localName)
                 && workers.stream().allMatch(WorkerInfo::isAvailable);
-        Optional<Move> move =
-                mayBalance ? findBalancingMove(snapshot, view, workers, setSizes.get()) : Optional.empty();
+        Optional<Move> move = Optional.empty();
+        if (mayBalance) {
+            Int2LongMap bytesBySetId = setSizes.get();
+            move = findRackMove(snapshot, view, bytesBySetId)
+                    .or(() -> findBalancingMove(snapshot, view, workers, bytesBySetId));
+        }
         nextBalanceNanos = move.isPresent() ? nowNanos : nowNanos + repairDelayNanos;
         return move;
     }
@@ -143,6 +147,29 @@ final class RepairPlanner {
             }
         }
         return workerNames.stream().sorted().toList();
+    }
+
+    /** A set that was formed while a rack was down has several members in one rack. */
+    private static Optional<Move> findRackMove(
+            MetadataSnapshot snapshot, MembershipView view, Int2LongMap bytesBySetId) {
+        ReplicaPlacement placement = new ReplicaPlacement(view, snapshot);
+        for (ReplicaSet set : snapshot.getReplicaSets()) {
+            long rackCount = countRacks(view, set.workerNames());
+            if (bytesBySetId.get(set.id()) == 0
+                    || rackCount >= set.workerNames().size()
+                    || set.workerNames().size() > ReplicaPlacement.REPLICA_COUNT) {
+                continue;
+            }
+            for (String sourceName : set.workerNames()) {
+                List<String> names = new ArrayList<>(set.workerNames());
+                names.remove(sourceName);
+                names.addAll(placement.chooseWorkers(HashCommon.murmurHash3(set.id()), names, Set.of()));
+                if (countRacks(view, names) > rackCount) {
+                    return Optional.of(new Move(set, names.stream().sorted().toList()));
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     private static Optional<Move> findBalancingMove(

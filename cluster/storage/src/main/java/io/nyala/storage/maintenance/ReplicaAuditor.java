@@ -37,6 +37,7 @@ final class ReplicaAuditor {
     private IntSet knownSetIds = IntSet.of();
     private int knownSetCount;
     private long checkedVersion = -1;
+    private long searchedIncarnation = -1;
     private long firstSearchNanos;
     private boolean isSecondSearchDone;
 
@@ -51,9 +52,11 @@ final class ReplicaAuditor {
     /**
      * Finds the replicas that were absent when this process listed its directory. The first call waits for the current
      * metadata and searches all of it. Later calls follow the writes that were open then, and the sets that this worker joins.
+     * A new incarnation searches again, because another process may have had the name meanwhile.
      */
     void findMissingReplicas() {
-        boolean isFirstSearch = checkedVersion < 0;
+        long incarnation = services.transport().getLocalIdentity().incarnation();
+        boolean isFirstSearch = incarnation != searchedIncarnation;
         boolean isSecondSearch = !isFirstSearch
                 && !isSecondSearchDone
                 && System.nanoTime() - firstSearchNanos >= SECOND_SEARCH_DELAY.toNanos();
@@ -72,6 +75,7 @@ final class ReplicaAuditor {
             isSecondSearchDone = isSecondSearch;
         }
         checkJoinedSets(snapshot);
+        searchedIncarnation = incarnation;
     }
 
     /** Compares the names and sizes on disk with the current metadata, slowly. */

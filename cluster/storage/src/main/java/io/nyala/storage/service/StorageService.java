@@ -120,7 +120,7 @@ public final class StorageService implements FileStore, AutoCloseable {
         service.copier.registerHandler();
         new ReplicaServer(service.directory, service.suspects::addFile)
                 .registerHandlers(transport, service.blockingExecutor);
-        new BackupServer(service.directory, service.suspects).registerHandler(transport, service.blockingExecutor);
+        new BackupServer(service.directory, service.suspects).registerHandler(transport);
         service.registrations.addAll(service.reports.start());
         service.maintenance.start(service.guardedMetadata);
         service.maintenance.startPolling("cleanup of moved sources", service.movedSources::finishClosedWrites);

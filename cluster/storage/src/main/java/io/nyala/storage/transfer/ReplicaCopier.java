@@ -269,7 +269,7 @@ public final class ReplicaCopier {
             try {
                 copyFile(file, request, repairThrottle);
             } catch (ReplicaFailureException e) {
-                if (!copyFromBackup(file)) {
+                if (!restoreSource.copyFile(file, directory)) {
                     throw e;
                 }
             }
@@ -287,15 +287,6 @@ public final class ReplicaCopier {
             pins.pinSet(new ReplicaSet(
                     request.getJoinedSetId(), request.getSourceNamesList(), request.getJoinedSetVersion()));
         }
-    }
-
-    private boolean copyFromBackup(FileIdentity file) throws IOException {
-        Optional<Path> source = restoreSource.findFile(file);
-        if (source.isPresent() && !directory.copyFile(file, source.get())) {
-            LOG.error("The backup file {} does not match its checksum", source.get());
-            return false;
-        }
-        return source.isPresent();
     }
 
     /** Returns whether the file had to be fetched. */

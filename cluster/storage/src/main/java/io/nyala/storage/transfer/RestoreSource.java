@@ -5,11 +5,13 @@ import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
+import io.nyala.common.ThreadPools;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.RestoreSourceResponse;
 import java.io.IOException;
@@ -19,6 +21,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +35,11 @@ public final class RestoreSource {
     private static final String FILE_NAME = "restore-source";
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration CACHE_DURATION = Duration.ofSeconds(3);
+
+    private static final int THREAD_COUNT = 32;
+
+    /** Platform threads, since a blocked mount would hold the carriers of all virtual threads. */
+    private final Executor executor = ThreadPools.createOnDemandPool("storage-restore", THREAD_COUNT);
 
     private final RpcTransport transport;
     private final List<NodeAddress> catalogAddresses;
@@ -60,9 +69,26 @@ public final class RestoreSource {
         transport.registerHandler(ClusterServices.RESTORE_SOURCE_MESSAGE, message -> message.respond(response));
     }
 
-    /** Blocks. The content of the result is not verified. */
-    Optional<Path> findFile(FileIdentity file) {
-        return findDirectory().filter(backup -> backup.containsFile(file)).map(backup -> backup.getPath(file));
+    /** Blocks. Returns whether the backup had an intact copy of file, which is then in target. */
+    boolean copyFile(FileIdentity file, ReplicaDirectory target) {
+        BackupDirectory backup = findDirectory().orElse(null);
+        return backup != null
+                && Futures.awaitResult(CompletableFuture.supplyAsync(() -> copyFile(file, backup, target), executor));
+    }
+
+    private static boolean copyFile(FileIdentity file, BackupDirectory backup, ReplicaDirectory target) {
+        try {
+            boolean exists = backup.containsFile(file);
+            boolean isCopied = exists && target.copyFile(file, backup.getPath(file));
+            if (exists && !isCopied) {
+                LOG.error("The backup file {} does not match its checksum", backup.getPath(file));
+            }
+            return isCopied;
+        } catch (IOException e) {
+            // The backup may be the cause, so the other files of the request must still count.
+            LOG.error("Cannot copy the backup file {}: {}", backup.getPath(file), e.toString());
+            return false;
+        }
     }
 
     private synchronized Optional<BackupDirectory> findDirectory() {

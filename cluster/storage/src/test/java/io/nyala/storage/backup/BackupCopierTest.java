@@ -8,10 +8,16 @@ import io.nyala.metadata.state.MetadataState;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.proto.BackupRequest;
+import io.nyala.storage.proto.BackupResponse;
 import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.storage.transfer.CopyMode;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +35,7 @@ class BackupCopierTest {
         backup = BackupDirectory.createDirectory(root.resolve("backup"));
         for (String name : List.of("a", "b")) {
             TestWorkers.Worker worker = workers.getWorker(name);
-            new BackupServer(worker.directory(), worker.suspects())
-                    .registerHandler(worker.transport(), Thread::startVirtualThread);
+            new BackupServer(worker.directory(), worker.suspects()).registerHandler(worker.transport());
         }
         ClusterServices services = workers.getWorker("a").services();
         copier = new BackupCopier(services.transport(), services.membership()::getView, backup, false);
@@ -67,5 +72,29 @@ class BackupCopierTest {
 
         assertThatThrownBy(() -> copier.copyFiles(workers::getState, (_, _) -> {}))
                 .hasMessageContaining("b has no intact replica");
+    }
+
+    /** Opening a named pipe blocks as a hung mount does. */
+    @Test
+    void aBlockedBackupDirectoryLeavesVirtualThreadsRunning() throws Exception {
+        Path pipe = backup.root().resolve("format-version");
+        Files.delete(pipe);
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        BackupRequest request = BackupRequest.newBuilder()
+                .setDirectory(backup.root().toString())
+                .build();
+        ClusterServices services = workers.getWorker("b").services();
+        try (FileChannel _ = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            for (int index = 0; index < 2 * Runtime.getRuntime().availableProcessors(); index++) {
+                services.sendRequest(
+                        "a", ClusterServices.BACKUP_MESSAGE, request, BackupResponse.parser(), Duration.ofMinutes(2));
+            }
+
+            // This request follows the others on their connection, and runs on a virtual thread.
+            assertThat(workers.getWorker("b").copier().requestCopies("a", List.of(), List.of(), CopyMode.WRITE))
+                    .succeedsWithin(Duration.ofMinutes(1));
+            Files.delete(pipe);
+        }
     }
 }

@@ -77,6 +77,21 @@ class CommitGuardTest {
     }
 
     @Test
+    void aFileThatWasWrittenDuringOneRestartCommitsDuringTheNext() {
+        workers.killWorker("c");
+        NewFile file = workers.storeFile(beginWrite(), "a", "b");
+        workers.startWorker("c");
+        workers.killWorker("b");
+
+        commitFile(file);
+
+        assertThat(workers.findHolders(file.fileId())).hasSize(2);
+        assertThat(workers.getState().getReplicaSet(0).workerNames())
+                .hasSize(3)
+                .containsAll(workers.findHolders(file.fileId()));
+    }
+
+    @Test
     void needsTwoRunningHolders() {
         NewFile first = workers.storeFile(beginWrite(), "a", "b", "c");
         NewFile second = workers.storeFile(beginWrite(), "a", "b", "c");

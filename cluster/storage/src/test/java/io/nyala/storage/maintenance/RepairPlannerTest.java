@@ -123,6 +123,16 @@ class RepairPlannerTest {
         assertThat(bytesByWorker.values()).hasSize(25).allMatch(byteCount -> byteCount >= 0.7 * meanBytes);
     }
 
+    @Test
+    void setsThatWereFormedWhileARackWasDownGainThatRack() {
+        MembershipView view = createView(15);
+        placeFiles(createView(15, 2, 3, 4, 7, 8, 9, 12, 13, 14), 1);
+
+        balanceWorkers(view);
+
+        snapshot.getReplicaSets().forEach(set -> assertThreeRacks(view, set.workerNames()));
+    }
+
     /** Returns the number of moves, of at most 100. */
     private int balanceWorkers(MembershipView view) {
         RepairPlanner planner = new RepairPlanner("w0", DELAY, 0);

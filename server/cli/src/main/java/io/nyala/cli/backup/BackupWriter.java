@@ -62,7 +62,8 @@ record BackupWriter(Settings settings, BackupDirectory directory) {
                         transport,
                         MembershipConfig.forObserver(settings.getValue(DaemonSetting.HEALTH_ADDRESS)),
                         new ReadOnlyViewStore(new FileViewStore(
-                                settings.getValue(DaemonSetting.DATA_DIRECTORY).resolve(FileViewStore.FILE_NAME))))) {
+                                settings.getValue(DaemonSetting.DATA_DIRECTORY).resolve(FileViewStore.FILE_NAME),
+                                "")))) {
             membership.start();
             new BackupRetention(directory).checkOwner(fetchState(transport));
             AtomicLong printNanos = new AtomicLong(System.nanoTime());

@@ -1,6 +1,7 @@
 package io.nyala.cli.certificate;
 
 import io.netty.util.NetUtil;
+import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -8,6 +9,7 @@ import io.nyala.rpc.config.TlsConfig;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -111,7 +113,7 @@ public final class CertificateAuthority {
 
     private void createAuthority(TlsConfig files)
             throws IOException, GeneralSecurityException, OperatorCreationException {
-        Files.createDirectories(directory);
+        DurableFiles.syncPath(Files.createDirectories(directory).resolve(".."));
         KeyPair keys = generateKeys();
         X500Name subject = createSubject("Nyala cluster authority");
         X509v3CertificateBuilder certificate = startCertificate(subject, subject, keys.getPublic(), AUTHORITY_VALIDITY)
@@ -141,9 +143,11 @@ public final class CertificateAuthority {
             TlsConfig files, PrivateKey key, X509v3CertificateBuilder certificate, PrivateKey signingKey)
             throws IOException, OperatorCreationException {
         SecretFiles.writePrivateFile(files.privateKeyFile(), formatPem(new JcaPKCS8Generator(key, null)));
-        Files.writeString(
+        // This also makes the key's name durable, which is in the same directory.
+        DurableFiles.replaceFile(
                 files.certificateFile(),
-                formatPem(certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey))));
+                formatPem(certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey)))
+                        .getBytes(StandardCharsets.UTF_8));
     }
 
     private static KeyPair generateKeys() throws GeneralSecurityException {

@@ -90,7 +90,11 @@ public final class ClusterCommand {
         ClusterSpec spec = backup == null
                 ? new ClusterLauncher(directory).startCluster(options)
                 : restoreCluster(directory, options, backup);
-        List<NodeSpec> workers = spec.getNodes(NodeRole.WORKER);
+        List<NodeSpec> workers = new ArrayList<>();
+        for (NodeSpec worker : spec.getNodes(NodeRole.WORKER)) {
+            // A removed worker has exited.
+            new NodeProcess(directory, worker).findProcess().ifPresent(_ -> workers.add(worker));
+        }
         System.out.printf(
                 "The cluster in %s is serving with %d worker%s.%n",
                 directory.getRoot(), workers.size(), workers.size() == 1 ? "" : "s");

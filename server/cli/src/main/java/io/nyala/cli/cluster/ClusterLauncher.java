@@ -39,6 +39,9 @@ public final class ClusterLauncher {
 
     private static final int WITNESS_COUNT = 5;
 
+    /** A file lock excludes only other processes. */
+    private static final Object START_MONITOR = new Object();
+
     private final ClusterDirectory directory;
 
     @FunctionalInterface
@@ -53,7 +56,7 @@ public final class ClusterLauncher {
     /** Creates the cluster or applies options to it, starts the stopped nodes, and returns when all nodes serve. */
     public ClusterSpec startCluster(ClusterOptions options) throws IOException, InterruptedException {
         Settings.load(NodeRole.WORKER, null, options.settings());
-        try (FileChannel _ = lockDirectory()) {
+        try (FileChannel _ = acquireLock("lock")) {
             ClusterSpec spec =
                     directory.hasCluster() ? directory.readSpec().applyOptions(options) : ClusterSpec.create(options);
             directory.writeSpec(spec);
@@ -169,15 +172,25 @@ public final class ClusterLauncher {
         }
     }
 
-    private FileChannel lockDirectory() throws IOException {
+    private FileChannel acquireLock(String fileName) throws IOException {
         Files.createDirectories(directory.getRoot());
         FileChannel lockFile = FileChannel.open(
-                directory.getRoot().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                directory.getRoot().resolve(fileName), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         lockFile.lock();
         return lockFile;
     }
 
+    /** Two launchers that both found a node stopped would leave the pid of the process that failed. */
     private Map<NodeSpec, Process> startProcesses(ClusterSpec spec, List<NodeSpec> nodes)
+            throws IOException, InterruptedException {
+        synchronized (START_MONITOR) {
+            try (FileChannel _ = acquireLock("start-lock")) {
+                return startStoppedProcesses(spec, nodes);
+            }
+        }
+    }
+
+    private Map<NodeSpec, Process> startStoppedProcesses(ClusterSpec spec, List<NodeSpec> nodes)
             throws IOException, InterruptedException {
         JvmSizing sizing = JvmSizing.forThisMachine();
         Map<NodeSpec, Process> processes = new LinkedHashMap<>();
@@ -261,7 +274,10 @@ public final class ClusterLauncher {
     private static boolean isConnected(JsonNode health, long workerCount) {
         return health.path("available_workers").asInt(0) >= workerCount
                 && health.path("catalog_service_reachable").asBoolean(true)
-                && health.path("witness_count").asInt(WITNESS_COUNT) >= Math.min(WITNESS_COUNT, workerCount);
+                && health.path("witness_count").asInt(WITNESS_COUNT)
+                        >= Math.min(
+                                Math.min(WITNESS_COUNT, workerCount),
+                                health.path("active_workers").asInt(WITNESS_COUNT));
     }
 
     private static boolean waitUntil(Duration timeout, Condition condition) throws IOException, InterruptedException {
