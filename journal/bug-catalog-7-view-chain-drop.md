@@ -15,4 +15,6 @@ entries, and a table is never a dependent. A log that already holds such an entr
 **Test.** `LargeDefinitionsTest.cascadeDropsALongChainOfViews` drops a table, a column and a schema under 30,000 views. All three
 cases failed with `StackOverflowError` before the fix.
 
+**Original script.** Both variants of `view_chain_drop_poisons_catalog_log.py` exit with 0.
+
 **Cost.** None.

@@ -15,6 +15,7 @@ import io.nyala.common.FileLookups;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.state.MetadataState;
@@ -75,6 +76,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private final ExecutorService executor;
     private final Path directory;
     private final WitnessFile witnessFile;
+    private final BlobSpiller spiller;
     private final CountDownLatch closed = new CountDownLatch(1);
     private volatile @Nullable RaftReplica replica;
     private volatile boolean diverged;
@@ -90,6 +92,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         this.store = store;
         this.executor = executor;
         this.directory = config.dataDirectory().resolve("raft");
+        this.spiller = new BlobSpiller(config.dataDirectory());
         this.witnessFile = new WitnessFile(config.dataDirectory());
     }
 
@@ -185,6 +188,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 executor);
     }
 
+    @Override
+    public void limitHeap(List<Blob> blobs) {
+        spiller.limitHeap(blobs::forEach);
+    }
+
     /** Thread-safe. */
     public List<String> listAlerts() {
         return Stream.of(
@@ -239,7 +247,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         CatalogStateMachine stateMachine = new CatalogStateMachine(
                 store,
                 new SnapshotPolicy(config.snapshotEntryCount(), config.snapshotApplyTime()),
-                new BlobSpiller(config.dataDirectory()),
+                spiller,
                 watchdog,
                 executor,
                 service::checkLeadership);

@@ -1,20 +1,16 @@
 package io.nyala.catalog.service;
 
-import io.nyala.catalog.proto.AdoptionStep;
-import io.nyala.catalog.proto.CatalogEntry;
-import io.nyala.catalog.state.CatalogStore;
+import io.nyala.catalog.state.Adoption;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.Blob;
-import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.BlobClient;
 import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.state.StateCodec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -38,7 +34,6 @@ final class LogVerifier {
     private static final int LATE_REPORT_TICK_COUNT = 12;
 
     private static final int FETCH_RETRY_TICK_COUNT = 10;
-    private static final int ADOPTION_STEP_BYTES = 4 << 20;
 
     private final CatalogRuntime runtime;
     private final WorkerRegistry workers;
@@ -49,7 +44,7 @@ final class LogVerifier {
     private CompletableFuture<?> runningStep = CompletableFuture.completedFuture(null);
     private RecoveryStatus status = RecoveryStatus.getDefaultInstance();
     private boolean awaitingFirstWorker;
-    private boolean stopped;
+    private volatile boolean stopped;
 
     LogVerifier(CatalogRuntime runtime, WorkerRegistry workers, long announcementId) {
         this.runtime = runtime;
@@ -160,8 +155,12 @@ final class LogVerifier {
                 .max(Comparator.comparing(worker -> worker.report().getApplied(), Histories.ORDER))
                 .orElse(null);
         if (source != null) {
+            List<Blob> fetchedBlobs = new ArrayList<>();
             runStep(new BlobClient(runtime.transport(), source.getAddress(), runtime.backgroundExecutor())
-                    .fetchState(knownStates.getLast(), _ -> {})
+                    .fetchState(knownStates.getLast(), batch -> {
+                        fetchedBlobs.addAll(batch);
+                        runtime.log().limitHeap(fetchedBlobs);
+                    })
                     .thenAcceptAsync(fetchedStates::add, runtime.transport().getControlLoop())
                     .whenCompleteAsync(
                             (_, _) -> fetchTicksByWorker.put(
@@ -213,27 +212,15 @@ final class LogVerifier {
     }
 
     private CompletableFuture<?> adoptState(MetadataState base, MetadataState newState) {
-        Map<BlobId, Blob> missingBlobs = newState.indexBlobs();
-        missingBlobs.keySet().removeAll(base.indexBlobs().keySet());
-        List<AdoptionStep.Builder> steps = new ArrayList<>(List.of(AdoptionStep.newBuilder()));
-        long stepBytes = 0;
-        for (Blob blob : missingBlobs.values()) {
-            if (stepBytes >= ADOPTION_STEP_BYTES) {
-                steps.add(AdoptionStep.newBuilder());
-                stepBytes = 0;
-            }
-            steps.getLast().addBlobs(blob.getBytes());
-            stepBytes += blob.getSizeBytes();
-        }
-        steps.getLast().setRoot(StateCodec.encodeRoot(newState));
-        CompletableFuture<?> appended = CompletableFuture.completedFuture(null);
-        for (AdoptionStep.Builder step : steps) {
-            appended = appended.thenCompose(_ -> runtime.log()
-                    .appendEntry(CatalogEntry.newBuilder()
-                            .setFormatVersion(CatalogStore.ENTRY_FORMAT_VERSION)
-                            .setAdoption(step.setBaseChainHash(base.getChainHash()))
-                            .build()));
-        }
-        return appended;
+        return CompletableFuture.supplyAsync(() -> new Adoption(base, newState), runtime.backgroundExecutor())
+                .thenCompose(this::appendEntries);
+    }
+
+    private CompletableFuture<Void> appendEntries(Adoption adoption) {
+        return adoption.hasNextEntry()
+                ? runtime.log()
+                        .appendEntry(adoption.takeNextEntry(), () -> !stopped)
+                        .thenComposeAsync(_ -> appendEntries(adoption), runtime.backgroundExecutor())
+                : CompletableFuture.completedFuture(null);
     }
 }

@@ -3,6 +3,7 @@ package io.nyala.catalog.service;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
@@ -46,9 +47,8 @@ public interface ReplicatedLog {
     /** Keeps state on this replica's disk, and raises an alert. Call before an entry replaces it by another history. */
     CompletableFuture<Void> archiveState(MetadataState state);
 
-    default CompletableFuture<CommitResponse> appendEntry(CatalogEntry entry) {
-        return appendEntry(entry, () -> true);
-    }
+    /** Moves blobs to this replica's disk, if it has one, once they take too much heap. May block. */
+    default void limitHeap(List<Blob> blobs) {}
 
     default CompletableFuture<CommitResponse> appendCommit(CommitRequest request) {
         return appendCommit(request, () -> true);

@@ -87,9 +87,10 @@ public final class CatalogStore implements TopicSource {
     }
 
     public CommitResponse applyEntry(CatalogEntry entry) throws InvalidProtocolBufferException {
-        if (entry.getFormatVersion() < 1 || entry.getFormatVersion() > ENTRY_FORMAT_VERSION) {
-            throw new InvalidProtocolBufferException("a catalog log entry has format version "
-                    + entry.getFormatVersion() + ", but this release reads versions 1 to " + ENTRY_FORMAT_VERSION);
+        if (entry.getFormatVersion() < 1 || entry.getFormatVersion() > Adoption.JOINING_FORMAT_VERSION) {
+            throw new InvalidProtocolBufferException(
+                    "a catalog log entry has format version " + entry.getFormatVersion()
+                            + ", but this release reads versions 1 to " + Adoption.JOINING_FORMAT_VERSION);
         }
         if (entry.hasAdoption()) {
             applyAdoptionStep(entry.getAdoption());
@@ -141,9 +142,15 @@ public final class CatalogStore implements TopicSource {
         }
         adoptedBlobs.putAll(
                 Blob.indexBlobs(step.getBlobsList().stream().map(Blob::new).toList()));
-        if (!step.getRoot().isEmpty()) {
+        if (step.hasJoinedBlob()) {
+            Blob joined = new Blob(Adoption.joinParts(step.getJoinedBlob(), adoptedBlobs));
+            adoptedBlobs.put(joined.getId(), joined);
+        }
+        ByteString root =
+                step.hasJoinedRoot() ? Adoption.joinParts(step.getJoinedRoot(), adoptedBlobs) : step.getRoot();
+        if (!root.isEmpty()) {
             adoptedBlobs.putAll(image.state.indexBlobs());
-            MetadataState state = StateCodec.decodeRoot(step.getRoot(), adoptedBlobs);
+            MetadataState state = StateCodec.decodeRoot(root, adoptedBlobs);
             resetTo(new CatalogImage(state, image.sketches.retainTables(state)));
         }
     }

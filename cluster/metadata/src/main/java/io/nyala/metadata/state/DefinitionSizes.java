@@ -1,0 +1,113 @@
+package io.nyala.metadata.state;
+
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.ViewMetadata;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures what DDL adds to a state. It compares two states by the identity of their objects, and encodes only those that
+ * differ. File lists and the undo log do not count: they grow with loads, or expire.
+ */
+public final class DefinitionSizes {
+    /** Small objects take far more heap than their encoding. */
+    private static final int OBJECT_BYTES = 200;
+
+    private static final int VIEW_COLUMN_BYTES = 32;
+    private static final int GRANT_BYTES = 16;
+
+    /** A blob with the columns, statistics and comments of a table, which is written whole at each change. */
+    public record TableChange(String tableName, int oldBytes, int newBytes) {}
+
+    private DefinitionSizes() {}
+
+    /** Returns how much newState exceeds oldState in what every node holds on its heap and in its root. */
+    public static long measureRootGrowth(MetadataState oldState, MetadataState newState) {
+        return measureGrowth(oldState.relations, newState.relations, DefinitionSizes::measureRelation)
+                + measureGrowth(oldState.schemas, newState.schemas, _ -> OBJECT_BYTES)
+                + measureGrowth(oldState.roles, newState.roles, DefinitionSizes::measureRole)
+                + measureGrowth(oldState.grants, newState.grants, grants -> (long) grants.size() * GRANT_BYTES)
+                + (oldState.clusterExtensions == newState.clusterExtensions
+                        ? 0
+                        : measureFields(newState.clusterExtensions) - measureFields(oldState.clusterExtensions));
+    }
+
+    /** Returns the tables of newState whose definition is not that of oldState. */
+    public static List<TableChange> listTableChanges(MetadataState oldState, MetadataState newState) {
+        List<TableChange> changes = new ArrayList<>();
+        forEachDifference(oldState.relations, newState.relations, (oldRelation, newRelation) -> {
+            if (newRelation instanceof TableState table
+                    && !(oldRelation instanceof TableState old && old.definitionBlob == table.definitionBlob)) {
+                changes.add(new TableChange(
+                        table.getName(),
+                        oldRelation instanceof TableState old ? old.definitionBlob.getSizeBytes() : 0,
+                        table.definitionBlob.getSizeBytes()));
+            }
+        });
+        return changes;
+    }
+
+    private static long measureRelation(Relation relation) {
+        return OBJECT_BYTES
+                + (relation instanceof ViewMetadata view
+                        ? measureFields(view.getDefinition(), view.getExtensions())
+                                + (long) view.getColumns().size() * VIEW_COLUMN_BYTES
+                        : 0);
+    }
+
+    private static long measureRole(Role role) {
+        return OBJECT_BYTES + measureFields(role, role.extensions());
+    }
+
+    private static long measureFields(Object... fields) {
+        return new BinaryWriter().writeFields(fields).toBytes().size();
+    }
+
+    private static <T> long measureGrowth(
+            SortedMap<Integer, T> oldValues, SortedMap<Integer, T> newValues, ToLongFunction<T> measure) {
+        long[] growth = new long[1];
+        forEachDifference(
+                oldValues,
+                newValues,
+                (oldValue, newValue) -> growth[0] += (newValue == null ? 0 : measure.applyAsLong(newValue))
+                        - (oldValue == null ? 0 : measure.applyAsLong(oldValue)));
+        return growth[0];
+    }
+
+    /** Passes null for a value that one map lacks. */
+    private static <T> void forEachDifference(
+            SortedMap<Integer, T> oldValues,
+            SortedMap<Integer, T> newValues,
+            BiConsumer<@Nullable T, @Nullable T> action) {
+        if (oldValues == newValues) {
+            return;
+        }
+        Iterator<Map.Entry<Integer, T>> oldEntries = oldValues.entrySet().iterator();
+        Map.Entry<Integer, T> oldEntry = oldEntries.hasNext() ? oldEntries.next() : null;
+        for (Map.Entry<Integer, T> newEntry : newValues.entrySet()) {
+            T oldValue = null;
+            while (oldEntry != null && oldEntry.getKey() <= newEntry.getKey()) {
+                if (oldEntry.getKey() < newEntry.getKey()) {
+                    action.accept(oldEntry.getValue(), null);
+                } else {
+                    oldValue = oldEntry.getValue();
+                }
+                oldEntry = oldEntries.hasNext() ? oldEntries.next() : null;
+            }
+            if (oldValue != newEntry.getValue()) {
+                action.accept(oldValue, newEntry.getValue());
+            }
+        }
+        if (oldEntry != null) {
+            oldValues.tailMap(oldEntry.getKey()).values().forEach(oldValue -> action.accept(oldValue, null));
+        }
+    }
+}
