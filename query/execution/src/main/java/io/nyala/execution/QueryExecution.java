@@ -54,7 +54,8 @@ final class QueryExecution implements QueryHandle {
         for (FragmentAssignment assignment : assignments) {
             ExchangeSink sink = assignment.sink();
             boolean isShared = assignment.fragment().output() == Fragment.Output.LOCAL;
-            TaskGroup group = new TaskGroup(queue, this::reportError, isShared ? () -> false : sink::isAbandoned);
+            TaskGroup group = new TaskGroup(
+                    queue, this::reportError, () -> failure.get() != null || (!isShared && sink.isAbandoned()));
             if (!isShared) {
                 senderFutures.add(group.getTerminationFuture());
             }
@@ -97,9 +98,13 @@ final class QueryExecution implements QueryHandle {
 
     @Override
     public void cancelQuery(NyalaException cause) {
-        if (failure.compareAndSet(null, cause)) {
-            fragments.forEach(FragmentExecution::stopTasks);
-        }
+        markFailed(cause);
+        fragments.forEach(FragmentExecution::stopTasks);
+    }
+
+    @Override
+    public void markFailed(NyalaException cause) {
+        failure.compareAndSet(null, cause);
     }
 
     @Override

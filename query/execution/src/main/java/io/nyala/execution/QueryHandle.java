@@ -19,6 +19,9 @@ public interface QueryHandle {
     /** Stops every fragment and fails the completion future with cause, unless the query has already ended. */
     void cancelQuery(NyalaException cause);
 
+    /** Ends the running tasks after their time slices, and runs no callback. cancelQuery must follow. */
+    default void markFailed(NyalaException cause) {}
+
     /** Returns the progress so far, or the final figures once the completion future is done. */
     ExecutionStatistics getStatistics();
 }

@@ -30,6 +30,10 @@ public final class MemoryPool {
 
     private static final long MIN_NOTABLE_BYTES = 4 << 20;
     private static final int NOTABLE_SHARE_DIVISOR = 64;
+    /** While the queries that have not grown hold more than this share together, one that adds memory counts as grown. */
+    private static final int UNGROWN_SHARE_DIVISOR = 4;
+    /** Except one that holds less than this, so that the smallest queries still overtake a burst. */
+    private static final long MIN_GROWN_BYTES = 256 << 10;
 
     private final MemoryAccount account;
     private final Set<QueryMemory> queries = new HashSet<>();
@@ -38,6 +42,9 @@ public final class MemoryPool {
     private final Set<QueryMemory> throttledQueries = new HashSet<>();
 
     private final Deque<Waiter> waiters = new ArrayDeque<>();
+    /** The sum of QueryMemory.ungrownBytes. The monitor guards it. */
+    private long ungrownBytes;
+
     private volatile boolean isUnderPressure;
     private volatile boolean hasRevocations;
 
@@ -113,6 +120,10 @@ public final class MemoryPool {
         });
     }
 
+    void setUncoveredPageBytes(QueryMemory query, long byteCount) {
+        changeAccounts(query, _ -> query.uncoveredPageBytes = byteCount);
+    }
+
     CompletableFuture<Void> enqueueWaiter(MemoryReservation reservation, long byteCount) {
         Waiter waiter = new Waiter(reservation, byteCount, new CompletableFuture<>());
         if (byteCount > reservation.query.account.limitBytes) {
@@ -185,16 +196,31 @@ public final class MemoryPool {
             startRevocations(
                     queries, account.getBytesToRevoke(waiters.isEmpty() ? 0 : waiters.element().byteCount), actions);
             wakeThrottledQueries(actions);
-            if (!query.growthFuture.isDone()
-                    && query.peakBytes > Math.max(MIN_NOTABLE_BYTES, account.limitBytes / NOTABLE_SHARE_DIVISOR)) {
-                actions.add(() -> query.growthFuture.complete(null));
-            }
+            checkGrowth(query, actions);
             isUnderPressure = account.getGrantableBytes() < 0;
             hasRevocations = account.revokingBytes > 0;
             query.exceedsGrantLimit = query.account.getGrantableBytes() < 0;
         }
         actions.forEach(Runnable::run);
         return true;
+    }
+
+    /** Admission does not bound the number of short queries on a worker, so this bounds the sum of their memory. */
+    private void checkGrowth(QueryMemory query, List<Runnable> actions) {
+        if (query.isGrown || query.isShared) {
+            return;
+        }
+        long heldBytes = query.isClosed ? 0 : query.account.reservedBytes + query.uncoveredPageBytes;
+        long deltaBytes = heldBytes - query.ungrownBytes;
+        query.isGrown = query.peakBytes > Math.max(MIN_NOTABLE_BYTES, account.limitBytes / NOTABLE_SHARE_DIVISOR)
+                || (deltaBytes > 0
+                        && heldBytes >= MIN_GROWN_BYTES
+                        && ungrownBytes + deltaBytes > account.limitBytes / UNGROWN_SHARE_DIVISOR);
+        ungrownBytes += query.isGrown ? -query.ungrownBytes : deltaBytes;
+        query.ungrownBytes = query.isGrown ? 0 : heldBytes;
+        if (query.isGrown) {
+            actions.add(() -> query.growthFuture.complete(null));
+        }
     }
 
     private void chargeReservation(MemoryReservation reservation) {

@@ -56,6 +56,11 @@ public final class MemoryReservation implements AutoCloseable {
         updatePool(oldBytes, oldBytes + deltaBytes);
     }
 
+    /** Returns the size or the floor, whichever is greater. */
+    public long getCoveredBytes() {
+        return Math.max(floorBytes, usedBytes.get());
+    }
+
     public long getBytes() {
         return usedBytes.get();
     }

@@ -21,6 +21,12 @@ public final class QueryMemory implements AutoCloseable {
     CompletableFuture<Void> revocationFuture = MemoryPool.READY;
     final CompletableFuture<Void> growthFuture = new CompletableFuture<>();
     long peakBytes;
+    /** The bytes that PageAllowance holds outside the account. */
+    long uncoveredPageBytes;
+    /** What the query holds in all, until it has grown. */
+    long ungrownBytes;
+
+    boolean isGrown;
     /** Whether this is the account of a MemoryQuota, which cannot fail. */
     boolean isShared;
 
@@ -29,6 +35,7 @@ public final class QueryMemory implements AutoCloseable {
     volatile boolean exceedsGrantLimit;
     private final AtomicReference<CompletableFuture<?>> exclusiveSteps = new AtomicReference<>(MemoryPool.READY);
     private final AtomicInteger activeInstanceCount = new AtomicInteger();
+    private final PageAllowance pageAllowance = new PageAllowance(this);
     private volatile CompletableFuture<Void> awaitedWrite = MemoryPool.READY;
     private @Nullable MemoryReservation largestPinnedReservation;
 
@@ -60,6 +67,10 @@ public final class QueryMemory implements AutoCloseable {
     /** Makes the query's tasks wait for write, which must depend only on the local disk. */
     public void throttleUntil(CompletableFuture<Void> write) {
         awaitedWrite = write;
+    }
+
+    public PageAllowance getPageAllowance() {
+        return pageAllowance;
     }
 
     public long getLimitBytes() {
@@ -101,7 +112,10 @@ public final class QueryMemory implements AutoCloseable {
         return exceedsGrantLimit || pool.isUnderPressure();
     }
 
-    /** Completes when the account first holds a notable part of the pool. Its callbacks must not block. */
+    /**
+     * Completes when the account first holds a notable part of the pool, or adds to the memory of smaller queries that do so
+     * together. Its callbacks must not block.
+     */
     public CompletableFuture<Void> getGrowthFuture() {
         return growthFuture;
     }

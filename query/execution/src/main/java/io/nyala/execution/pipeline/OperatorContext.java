@@ -1,6 +1,7 @@
 package io.nyala.execution.pipeline;
 
 import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.execution.memory.PageAllowance;
 import io.nyala.function.EvaluationContext;
 
 /** What the implementation of one plan node needs from its query. Thread-safe. */
@@ -12,6 +13,8 @@ public interface OperatorContext {
 
     /** Returns an empty reservation. The end of the query releases whatever is still reserved. */
     MemoryReservation createReservation();
+
+    PageAllowance getPageAllowance();
 
     /** Throws QUERY_CANCELED if the query has failed or been cancelled. For loops that run longer than a time slice. */
     void checkCancellation();

@@ -3,6 +3,7 @@ package io.nyala.execution.pipeline;
 import io.nyala.execution.batch.BatchSplitter;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.task.Task;
+import io.nyala.execution.task.TaskGroup;
 import io.nyala.vector.Batch;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +52,8 @@ final class PipelineTask extends Task {
             if (future.isDone()) {
                 future = currentStage == 0 ? pollSource() : pollOperator();
             }
-            if (future != Pipeline.READY && (!future.isDone() || future.isCompletedExceptionally())) {
+            if (future != Pipeline.READY
+                    && (!future.isDone() || future.isCompletedExceptionally() || future == TaskGroup.DEFERRED)) {
                 return future;
             }
             if (stepStartNanos - deadlineNanos > 0 || group.isStopped() || shouldYield) {
@@ -117,6 +119,9 @@ final class PipelineTask extends Task {
             return Pipeline.READY;
         }
         CompletableFuture<?> future = source.getReadyFuture();
+        if (future == TaskGroup.DEFERRED) {
+            return future;
+        }
         return future.isDone() ? Pipeline.READY : pipeline.awaitInputOrStop(future);
     }
 

@@ -1,6 +1,7 @@
 package io.nyala.execution.pipeline;
 
 import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.execution.memory.PageAllowance;
 import io.nyala.execution.memory.QueryMemory;
 import io.nyala.execution.spill.SpillSpace;
 import io.nyala.execution.task.TaskGroup;
@@ -55,6 +56,11 @@ public record PlanNodeContext(
     @Override
     public MemoryReservation createReservation() {
         return parent == null ? memory.createReservation(operatorName) : parent.createChild();
+    }
+
+    @Override
+    public PageAllowance getPageAllowance() {
+        return memory.getPageAllowance();
     }
 
     @Override

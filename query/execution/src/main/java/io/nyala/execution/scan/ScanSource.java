@@ -2,10 +2,12 @@ package io.nyala.execution.scan;
 
 import io.nyala.common.Futures;
 import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.execution.memory.PageAllowance;
 import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.scan.ScanQueue.Piece;
+import io.nyala.execution.task.TaskGroup;
 import io.nyala.parquet.PendingReadException;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.storage.FileStore;
@@ -19,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** One instance of a scan: takes pieces from the shared queue, opens their files, and reads their row groups. */
 final class ScanSource implements Source {
     /** Pages up to this size need no grant. */
-    private static final long MIN_GRANTED_BYTES = 4 << 20;
+    private static final long MIN_GRANTED_BYTES = PageAllowance.BYTES_PER_THREAD;
+    /** The allowance is updated in steps of this size, since that takes the lock of the pool. */
+    private static final long ALLOWANCE_STEP_BYTES = 128 << 10;
 
     private final ScanQueue queue;
     private final FileStore store;
@@ -36,7 +40,9 @@ final class ScanSource implements Source {
     private long nextRowIndex;
 
     private long grantedBytes = MIN_GRANTED_BYTES;
+    private long allowanceBytes;
     private long diskWaitCount;
+    private boolean wasDeferred;
     private boolean isFinished;
 
     ScanSource(ScanQueue queue, FileStore store, ScanProgram program, OperatorContext context) {
@@ -51,9 +57,14 @@ final class ScanSource implements Source {
         if (!pendingRead.isDone()) {
             return null;
         }
+        pendingRead = Pipeline.READY;
         try {
             if (scanner == null || !scanner.hasRows()) {
                 if (rowGroups.isEmpty() && !openNextPiece()) {
+                    return null;
+                } else if (shouldDefer()) {
+                    wasDeferred = true;
+                    pendingRead = TaskGroup.DEFERRED;
                     return null;
                 } else if (!rowGroups.isEmpty()) {
                     getScanner().setFirstRowIndex(nextRowIndex);
@@ -67,6 +78,7 @@ final class ScanSource implements Source {
         } catch (PendingReadException e) {
             pendingRead = e.getFuture();
             diskWaitCount++;
+            requestPageMemory();
             return null;
         }
     }
@@ -90,6 +102,7 @@ final class ScanSource implements Source {
         if (reservation != null) {
             reservation.close();
         }
+        setAllowanceBytes(0);
         if (scanner != null) {
             scanner.reportCounters(context);
         }
@@ -126,6 +139,7 @@ final class ScanSource implements Source {
         }
         reservation = reservation == null ? context.createReservation() : reservation;
         reservation.setBytes(getScanner().getRetainedBytes());
+        setAllowanceBytes(0);
         return true;
     }
 
@@ -145,12 +159,32 @@ final class ScanSource implements Source {
         return file;
     }
 
-    /** Never fails. Without it, pages would be charged only when the next piece is opened. */
+    /** Without it, pages would be charged only when the next piece is opened. */
     private void requestPageMemory() {
+        if (reservation == null) {
+            return;
+        }
         long pageBytes = getScanner().getRetainedBytes();
-        if (pageBytes > grantedBytes && reservation != null) {
+        if (pageBytes > grantedBytes) {
             grantedBytes = Math.max(MIN_GRANTED_BYTES, reservation.reserveUpTo(pageBytes));
         }
+        long uncoveredBytes = Math.clamp(pageBytes - reservation.getCoveredBytes(), 0, MIN_GRANTED_BYTES);
+        setAllowanceBytes(uncoveredBytes / ALLOWANCE_STEP_BYTES * ALLOWANCE_STEP_BYTES);
+    }
+
+    private void setAllowanceBytes(long byteCount) {
+        if (byteCount != allowanceBytes) {
+            context.getPageAllowance().addBytes(byteCount - allowanceBytes, context.getThreadCount());
+            allowanceBytes = byteCount;
+        }
+    }
+
+    /** Once the query's pages exceed their allowance, an instance without pages lets those that have some finish first. */
+    private boolean shouldDefer() {
+        return !wasDeferred
+                && !rowGroups.isEmpty()
+                && getScanner().getRetainedBytes() < ALLOWANCE_STEP_BYTES
+                && context.getPageAllowance().isExhausted(context.getThreadCount());
     }
 
     /** An instance whose pages have not been granted leaves the remaining pieces to the others, and so frees its pages. */

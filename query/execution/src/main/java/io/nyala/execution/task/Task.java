@@ -25,6 +25,10 @@ public abstract class Task {
         return group.getQueue();
     }
 
+    final boolean isDeferred() {
+        return awaitedFuture == TaskGroup.DEFERRED;
+    }
+
     final void setAwaitedFuture(CompletableFuture<?> future) {
         awaitedFuture = future;
     }
@@ -35,7 +39,8 @@ public abstract class Task {
             if (group.shouldContinue()) {
                 awaitedFuture.join();
                 CompletableFuture<?> future = runUntil(deadlineNanos);
-                if (future != null) {
+                // A stopped task frees its memory now, not after the time slices of all other queries.
+                if (future != null && group.shouldContinue()) {
                     awaitedFuture = future;
                     return future.isDone() || !group.tryBlockTask(this, future);
                 }

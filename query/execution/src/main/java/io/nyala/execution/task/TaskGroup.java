@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskGroup {
     public static final CompletableFuture<Void> READY = CompletableFuture.completedFuture(null);
+    /** A task that returns this continues only when no other task of its query is runnable. */
+    public static final CompletableFuture<Void> DEFERRED = CompletableFuture.completedFuture(null);
 
     private final TaskScheduler.QueryQueue queue;
     private final Consumer<Throwable> errorHandler;
@@ -38,7 +40,7 @@ public final class TaskGroup {
 
     private volatile boolean isStopped;
 
-    /** @param abandonmentCheck polled before each time slice; the group stops once it returns true */
+    /** @param abandonmentCheck polled before and after each time slice; the group stops once it returns true */
     public TaskGroup(
             TaskScheduler.QueryQueue queue, Consumer<Throwable> errorHandler, BooleanSupplier abandonmentCheck) {
         this.queue = queue;

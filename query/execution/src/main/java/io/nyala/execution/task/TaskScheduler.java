@@ -46,6 +46,7 @@ public final class TaskScheduler implements AutoCloseable {
     public final class QueryQueue {
         private final Deque<Task> tasks = new ArrayDeque<>();
 
+        private final Deque<Task> deferredTasks = new ArrayDeque<>(0);
         private final RunQueue.Priority priority;
         private long enqueueNanos;
         private int runningTaskCount;
@@ -110,7 +111,7 @@ public final class TaskScheduler implements AutoCloseable {
         }
 
         private boolean isEmpty() {
-            return tasks.isEmpty();
+            return tasks.isEmpty() && deferredTasks.isEmpty();
         }
     }
 
@@ -235,14 +236,14 @@ public final class TaskScheduler implements AutoCloseable {
         if (queue.isEmpty()) {
             enqueueQuery(queue, System.nanoTime());
         }
-        queue.tasks.add(task);
+        (task.isDeferred() ? queue.deferredTasks : queue.tasks).add(task);
         runnableTaskCount++;
     }
 
     @GuardedBy("lock")
     private Task removeTask(QueryQueue queue) {
         long nowNanos = System.nanoTime();
-        Task task = queue.tasks.remove();
+        Task task = (queue.tasks.isEmpty() ? queue.deferredTasks : queue.tasks).remove();
         runnableTaskCount--;
         if (queue.runningTaskCount++ == 0) {
             queue.queuedNanos.addAndGet(nowNanos - queue.enqueueNanos);

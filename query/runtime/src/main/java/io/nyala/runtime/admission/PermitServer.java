@@ -107,6 +107,7 @@ public final class PermitServer {
             handle.getCompletionFuture().whenComplete((_, _) -> queue.releasePermit(resources.getPermitId()));
         } else {
             queue.releasePermit(resources.getPermitId());
+            handle.markFailed(createRefusal());
             // The caller is an operator, which may hold its own locks.
             transport.getControlLoop().execute(() -> handle.cancelQuery(createRefusal()));
         }

@@ -1,0 +1,41 @@
+package io.nyala.execution.memory;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+
+/**
+ * The pages of one query's scan instances that their own reservations do not cover. Up to an allowance, which a permit
+ * includes, they do not count toward the query's limit, so that a scan can always start. The rest is pinned. Thread-safe.
+ */
+public final class PageAllowance {
+    public static final long BYTES_PER_THREAD = 4 << 20;
+    /** The share of the pool that a permit has for buffers. */
+    private static final int POOL_SHARE_DIVISOR = 12;
+
+    private final QueryMemory query;
+    private final MemoryReservation excess;
+
+    @GuardedBy("this")
+    private long byteCount;
+
+    PageAllowance(QueryMemory query) {
+        this.query = query;
+        excess = query.createReservation("Scan");
+    }
+
+    /** Throws OUT_OF_MEMORY, and changes nothing, if the bytes beyond the allowance cannot be pinned. */
+    public synchronized void addBytes(long deltaBytes, int threadCount) {
+        long excessBytes = Math.max(0, byteCount + deltaBytes - getLimitBytes(threadCount));
+        excess.setBytes(excessBytes);
+        byteCount += deltaBytes;
+        query.pool.setUncoveredPageBytes(query, byteCount - excessBytes);
+    }
+
+    public synchronized boolean isExhausted(int threadCount) {
+        return byteCount >= getLimitBytes(threadCount);
+    }
+
+    private long getLimitBytes(int threadCount) {
+        return Math.clamp(
+                query.pool.getLimitBytes() / POOL_SHARE_DIVISOR, BYTES_PER_THREAD, BYTES_PER_THREAD * threadCount);
+    }
+}
