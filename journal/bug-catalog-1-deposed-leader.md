@@ -23,5 +23,7 @@ use this one method. The supervisor thread also makes a leader step down when no
 
 **Test.** `LeadershipTest`, on real replicas. Both of its cases failed before the fix.
 
+**Original script.** `deposed_leader_serves_stale_read.py` exits with 0 in both variants: the cut-off worker fails with 57P03.
+
 **Cost.** One round trip to a follower per read of the catalog. Queries make such a read only when the witnesses are late. No
 format or protocol changes.

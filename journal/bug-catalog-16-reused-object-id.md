@@ -14,4 +14,6 @@ aborts already use this mechanism, `DurablePrefix`.
 **Test.** The scenario `ALLOCATION_OF_OBJECT_IDS_IS_LOST` of `RecoverySimulationTest`. With the earlier behavior
 (`OBJECT_ID_WAITS_FOR_DURABLE_ALLOCATION` disabled) it gets one id twice.
 
+**Original script.** `reused_object_id_redirects_writes_to_temporary_table.py` exits with 0: the temporary table is refused.
+
 **Cost.** One empty commit per 64 ids and worker. A worker that has no unused id cannot create a temporary table while a majority of the witnesses is lost.

@@ -17,6 +17,8 @@ their files. It now also does so if the leader notices the loss only after it ha
 (`UNSYNCHRONIZED_COMMIT_IS_DURABLE` disabled), `COMMIT_WITHOUT_SYNC_OR_WITNESSES` finds the stale read. That scenario and
 `FenceSimulationTest.declaringLostWitnessesPoweredOffRestoresSyncWrites` had required the acknowledgement that is this bug.
 
+**Original script.** `unsynchronized_write_stays_invisible_in_partition.py` exits with 0: the write is not acknowledged.
+
 **Cost.** `sync_mode = off` no longer gains anything. Its commits, and the file locks of `UPDATE` and `DELETE`, take as long as sync commits: 6.8 instead of
 4.5 ms by the figures of [recovery-rule.md](recovery-rule.md#cost), not measured again. They are refused while a majority of the witnesses is lost.
 In return they survive two old catalog disks.

@@ -27,5 +27,7 @@ connection is lost learns that before the deadline. Both the worker and the lead
 **Test.** `CommitOutcomeSimulationTest`, which finds a late commit with the earlier behavior (`COMMIT_EXPIRES` disabled), and
 `LeadershipTest.commitEntersTheLogOnlyBeforeItsDeadline` on Ratis.
 
+**Original script.** `abandoned_commit_is_applied_after_later_writes.py` exits with 0.
+
 **Cost.** One more round trip, without an fsync, for a commit whose worker has had no response from the leader for 1 s. New optional fields in
 the protocol; the replay ignores them.

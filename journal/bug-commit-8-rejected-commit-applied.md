@@ -21,4 +21,6 @@ Reading the same path showed two more ways to a second outcome, both after the l
 outcome with a replay of the log. With the earlier behavior (`REJECTION_COVERS_ALL_COPIES` disabled) it finds a failed commit in the log.
 The copies come from the worker's own resending; the transport never duplicates a message.
 
+**Original script.** `failed_commit_takes_effect_after_failover.py` exits with 0.
+
 **Cost.** None without a failover.

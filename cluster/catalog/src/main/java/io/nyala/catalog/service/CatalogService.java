@@ -1,5 +1,6 @@
 package io.nyala.catalog.service;
 
+import io.nyala.metadata.state.MetadataState;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
@@ -37,6 +38,9 @@ public final class CatalogService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogService.class);
     private static final int FIRST_WARNING_TICK_COUNT = 20;
     private static final int WARNING_TICK_COUNT = 100;
+    /** A leader that has caught up needs no report, so a repeated verification must give the witnesses time for theirs. */
+    private static final int REPORT_WAIT_TICK_COUNT = 10;
+
     private static final String NOT_SERVING = "this catalog replica is not serving";
 
     private final CatalogConfig config;
@@ -54,6 +58,7 @@ public final class CatalogService implements AutoCloseable {
     private volatile boolean awaitingFirstWorker;
     private volatile ClusterEvidence clusterEvidence = ClusterEvidence.NONE;
     private long waitTickCount;
+ private int verificationDelayTickCount;
 
     public CatalogService(CatalogConfig config, CatalogRuntime runtime) {
         this.config = config;
@@ -67,6 +72,8 @@ public final class CatalogService implements AutoCloseable {
         runtime.store().setVersionListener(externalBlobs -> {
             externalBlobs.forEach(blobServer::offerBlob);
             publisher.publishChanges();
+            MetadataState state = runtime.store().getState();
+            controlLoop.execute(() -> handleVersion(state));
             transport
                     .getClusterIdentity()
                     .setId(runtime.store().getState().getLineage().getClusterId());
@@ -77,6 +84,8 @@ public final class CatalogService implements AutoCloseable {
             CommitRequest request = message.parsePayload(CommitRequest.parser());
             controlLoop.execute(() -> handleCommit(message, request));
         });
+        transport.registerHandler(MetadataMessages.READ_STABLE_POSITION, this::handleStableRead);
+        blobServer.serveRoot(MetadataMessages.FETCH_STABLE_ROOT, this::getStableState);
         transport.registerHandler(MetadataMessages.ADMIT_COMMIT, this::handleAdmissionRequest);
         transport.registerHandler(MetadataMessages.RECOVER, this::handleRecoveryRequest);
         tickTimer = controlLoop.scheduleRepeating(WorkerRegistry.TICK_INTERVAL, this::handleTick);
@@ -121,15 +130,16 @@ public final class CatalogService implements AutoCloseable {
     private void handleTick() {
         workers.advanceTick();
         followLeadership();
-        if (leader != null) {
-            leader.handleTick();
+        if (leader != null && leader.getStabilityMonitor().isEpochContradicted()) {
+            LOG.warn("A witness has commits that the new epoch lacks; verifying the log again");
+            restartRole(announcer.getAnnouncement().getTerm(), REPORT_WAIT_TICK_COUNT);
+        }
+        if (leader != null) { leader.handleTick();
             publishRecoveryStatus(RecoveryMessages.createWitnessStatus(leader.listAwaitedWitnesses()));
             return;
         }
-        if (verifier != null) {
-            verifier.advanceVerification();
-        }
-        awaitingFirstWorker = verifier != null && verifier.isAwaitingFirstWorker();
+        advanceVerification();
+ awaitingFirstWorker = verifier != null && verifier.isAwaitingFirstWorker();
         clusterEvidence = ClusterEvidence.collect(workers);
         electionEvidence = ElectionEvidence.collect(
                 runtime.store().getState(),
@@ -170,12 +180,13 @@ public final class CatalogService implements AutoCloseable {
         controlLoop.checkInLoop();
         long term = runtime.log().getLeaderTerm();
         if (term != announcer.getAnnouncement().getTerm()) {
-            restartRole(term);
+            restartRole(term, 0);
         }
     }
 
-    /** Stops serving, and starts to verify unless term is 0. */
-    private void restartRole(long term) {
+    /** Stops serving, and unless term is 0 starts to verify after delayTickCount ticks. */
+ private void restartRole(long term, int delayTickCount) {
+ verificationDelayTickCount = delayTickCount;
         controlLoop.checkInLoop();
         if (leader != null) {
             leader.stop();
@@ -197,7 +208,11 @@ public final class CatalogService implements AutoCloseable {
                     startServing(term);
                 }
             });
-            started.advanceVerification();
+            advanceVerification(); } }
+
+    private void advanceVerification() {
+        if (verifier != null && workers.getTicksSinceReset() >= verificationDelayTickCount) {
+            verifier.advanceVerification();
         }
     }
 
@@ -219,6 +234,12 @@ public final class CatalogService implements AutoCloseable {
         started.start();
     }
 
+    private void handleVersion(MetadataState state) {
+        if (leader != null) {
+            leader.getStabilityMonitor().handleVersion(state);
+        }
+    }
+
     private void handleReport(InboundMessage message) {
         WorkerReport report = message.parsePayload(WorkerReport.parser());
         Connection connection = message.getConnection();
@@ -232,9 +253,7 @@ public final class CatalogService implements AutoCloseable {
         }
         if (leader != null) {
             leader.handleReport(worker, previous);
-        } else if (verifier != null) {
-            verifier.advanceVerification();
-        }
+        } else { advanceVerification(); }
     }
 
     private void handleRecoveryRequest(InboundMessage message) {
@@ -283,17 +302,28 @@ public final class CatalogService implements AutoCloseable {
     }
 
     private void handleRead(InboundMessage message) {
-        ServingLeader current = leader;
-        checkServing(current);
-        message.respondWhenComplete(runtime.log().awaitLinearizableRead().thenApply(_ -> {
-            checkServing(current);
-            return runtime.store().getState().getPosition();
-        }));
+        message.respondWhenComplete(confirmLeadership().thenApply(_ -> runtime.store().getState().getPosition()));
     }
 
-    private void checkServing(@Nullable ServingLeader expectedLeader) {
-        if (expectedLeader == null || expectedLeader != leader) {
-            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, NOT_SERVING);
-        }
+    private void handleStableRead(InboundMessage message) {
+        message.respondWhenComplete(confirmLeadership()
+                .thenApplyAsync(current -> current.getStabilityMonitor().createResponse(), controlLoop));
     }
-}
+
+    private CompletableFuture<ServingLeader> confirmLeadership() {
+        ServingLeader current = checkServing(leader);
+        return runtime.log().awaitLinearizableRead().thenApply(_ -> checkServing(current));
+    }
+
+    private MetadataState getStableState() {
+        MetadataState state = checkServing(leader).getStabilityMonitor().findStableState();
+        if (state == null) {
+            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "this catalog replica knows no stable version yet");
+        }
+        return state;
+    }
+
+    private ServingLeader checkServing(@Nullable ServingLeader expectedLeader) {
+        if (expectedLeader == null || expectedLeader != leader) {
+            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, NOT_SERVING); }
+ return expectedLeader; } }

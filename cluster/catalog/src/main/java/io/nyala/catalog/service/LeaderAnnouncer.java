@@ -1,5 +1,8 @@
 package io.nyala.catalog.service;
 
+import java.util.List;
+import io.nyala.metadata.proto.LogPosition;
+import java.util.stream.Stream;
 import io.nyala.metadata.proto.LeaderAnnouncement;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.protocol.MetadataMessages;
@@ -25,7 +28,7 @@ final class LeaderAnnouncer {
                 .setTerm(term)
                 .setLeading(term != 0)
                 .setServing(serving)
-                .clearRecovery()
+                .setProvisional(serving).clearRecovery()
                 .build();
         workers.getConnectedWorkers().forEach(this::sendAnnouncement);
     }
@@ -35,6 +38,20 @@ final class LeaderAnnouncer {
             announcement = announcement.toBuilder().setRecovery(status).build();
             workers.getConnectedWorkers().forEach(this::sendAnnouncement);
         }
+    }
+
+    /** Call once a majority of the witnesses has the epoch of this serving leader. */
+    void announceConfirmedEpoch() {
+        announcement = announcement.toBuilder().setProvisional(false).build();
+        workers.getConnectedWorkers().forEach(this::sendAnnouncement);
+    }
+
+    /** The other workers learn position from the replies of the witnesses. */
+    void announceStablePosition(LogPosition position, List<String> witnessNames) {
+        announcement = announcement.toBuilder().setStable(position).build();
+        witnessNames.stream()
+                .flatMap(name -> Stream.ofNullable(workers.findWorker(name)))
+                .forEach(this::sendAnnouncement);
     }
 
     /** Returns the new round, which each worker learns with its next announcement. */

@@ -43,7 +43,8 @@ final class ServingLeader {
     private final ControlLoop controlLoop;
     private final ReportValidator validator;
     private final SyncTracker syncTracker;
-    private final ExpiryTracker expiryTracker;
+    private final StabilityMonitor stability;
+ private final ExpiryTracker expiryTracker;
     private final BulkStager stager;
     private final ReplicaClock clock;
     private final BulkCommitQueue bulkQueue = new BulkCommitQueue(MAX_PENDING_COMMIT_BYTES);
@@ -66,7 +67,8 @@ final class ServingLeader {
         this.controlLoop = runtime.transport().getControlLoop();
         this.validator = new ReportValidator(runtime, workers, announcer);
         this.syncTracker = new SyncTracker(runtime.store(), workers, validator, runtime.rules());
-        this.expiryTracker = new ExpiryTracker(config, controlLoop);
+        this.stability = new StabilityMonitor(runtime, workers, announcer, syncTracker);
+ this.expiryTracker = new ExpiryTracker(config, controlLoop);
         this.stager = new BulkStager(runtime, workers, blobServer);
         this.prefix = new DurablePrefix(this::appendEmptyCommit, controlLoop);
     }
@@ -159,7 +161,10 @@ final class ServingLeader {
         pendingCommitBytes += sizeBytes;
         bulkQueue.startCommit(request.getCommitId());
         MetadataState base = runtime.store().getState();
-        return stager.stageRequest(request)
+        return (request.getCommitId() == 0 || isUnsynchronizedLifecycleChange(request)
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : stability.waitUntilEpochIsConfirmed())
+                .thenCompose(_ -> stager.stageRequest(request))
                 .thenCompose(_ -> appendBeforeDeadline(request))
                 .whenCompleteAsync(
                         (_, _) -> {
@@ -202,6 +207,7 @@ final class ServingLeader {
     void handleReport(WorkerRegistry.Worker worker, WorkerRegistry.@Nullable Worker previous) {
         controlLoop.checkInLoop();
         validator.handleReport(worker, previous);
+ stability.handleReport(worker.report());
         syncTracker.releaseWaiters();
         if (previous == null
                 || previous.report().getCaughtUp() != worker.report().getCaughtUp()
@@ -210,7 +216,12 @@ final class ServingLeader {
         }
     }
 
-    void start() {
+    StabilityMonitor getStabilityMonitor() {
+ return stability;
+ }
+
+ void start() {
+ stability.start();
         validator.confirmLeadership();
     }
 
@@ -218,7 +229,8 @@ final class ServingLeader {
         bulkQueue.handleTick();
         syncTracker.checkForOutage();
         validator.confirmLeadership();
-        syncTracker.releaseWaiters();
+ stability.handleTick();
+ syncTracker.releaseWaiters();
         updateWitnesses();
         if (workers.getTicksSinceReset() % EXPIRY_TICK_COUNT == 0 && runningExpiry.isDone()) {
             MetadataState state = runtime.store().getState();
@@ -275,7 +287,8 @@ final class ServingLeader {
         }
         // "nyala node remove" starts the repair of a lost worker's files, so it does not wait for lost witnesses.
         if (isUnsynchronizedLifecycleChange(request)) {
-            return syncTracker.waitUntilVisibleOrBlocked(version);
+            return syncTracker.waitUntilVisibleOrBlocked(version).thenRun(() -> runtime.store().getState()
+ .findCommitVersion(request.getCommitId(), request.getSenderVersion()).ifPresent(stability::exemptCommit));
         }
         return syncTracker
                 .waitUntilVisible(version)

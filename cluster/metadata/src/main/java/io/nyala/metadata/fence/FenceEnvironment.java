@@ -22,6 +22,18 @@ public interface FenceEnvironment {
     /** Completes once getState contains a linearizable read of the catalog that started after this call. */
     CompletableFuture<Void> catchUpFromCatalog();
 
+    /** Includes what the witnesses' replies and the catalog have shown. Call on the control loop. */
+    StablePositions getStablePositions();
+
+    /** Completes with the start incarnation of witnessName once it has fsynced position, which getState contains. */
+    CompletableFuture<Long> confirmPosition(String witnessName, LogPosition position);
+
+    /**
+     * Completes with state if the catalog knows it to be stable. If lost witnesses keep it from becoming so, completes with
+     * the catalog's last stable state, which has every commit that was acknowledged before this call. Otherwise it fails.
+     */
+    CompletableFuture<MetadataState> readStableState(MetadataState state);
+
     /** Starts to catch up with some other worker, which may know a later witness set. */
     void catchUpFromAnyPeer();
 

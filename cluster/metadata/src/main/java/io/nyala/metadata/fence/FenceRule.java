@@ -39,6 +39,10 @@ public enum FenceRule {
     REMOVED_WITNESS_MAY_RUN,
     /** A leader discards the reports that precede a witness's restart, or its answer to a recovering node. */
     RECOVERY_INVALIDATES_REPORTS,
+    /** A query reads only commits that a majority of the witnesses has fsynced. */
+    READ_WAITS_FOR_STABLE_COMMITS,
+    /** Until a majority of the witnesses has its epoch, a leader takes no commit, and adopts one that a witness has gained. */
+    NEW_EPOCH_IS_PROVISIONAL,
     /** A commit enters the log only before the deadline at which its sender reports an unknown outcome. */
     COMMIT_EXPIRES,
     /** A rejection is reported only if no other copy of the commit can still be applied. */

@@ -1,5 +1,8 @@
 package io.nyala.metadata.fence;
 
+import java.util.stream.Collectors;
+import java.util.function.Supplier;
+import java.util.Map;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataService;
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives each query a snapshot with every sync commit that was acknowledged before the query arrived. A sync commit is
  * applied by a majority of the witnesses, and a query hears from enough witnesses to intersect every majority.
- * Queries share a round only if they arrived before it began. State is confined to the control loop.
+ * The snapshot has no commit that a recovery could lose. Queries share a round only if they arrived before it began. State is confined to the control loop.
  */
 public final class VisibilityFence {
     private static final Duration STALE_READ_TIMEOUT = Duration.ofSeconds(1);
@@ -38,10 +41,10 @@ public final class VisibilityFence {
         final CompletableFuture<MetadataSnapshot> result = new CompletableFuture<>();
         int failedRoundCount;
 
-        @Nullable
-        FenceRound lastRound;
+        Supplier<List<String>> awaitedNames;
 
-        Request(long minVersion, boolean allowStale) {
+        Request(long minVersion, boolean allowStale, Supplier<List<String>> awaitedNames) {
+ this.awaitedNames = awaitedNames;
             this.minVersion = minVersion;
             this.allowStale = allowStale;
         }
@@ -55,7 +58,7 @@ public final class VisibilityFence {
 
     /** Thread-safe; has the contract of MetadataService.getFencedSnapshot. */
     public CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale) {
-        Request request = new Request(minVersion, allowStale);
+        Request request = new Request(minVersion, allowStale, this::getAwaitedNames);
         controlLoop.execute(() -> {
             enqueueRequest(request);
             Registration timer = controlLoop.schedule(MetadataService.TIMEOUT, () -> finishUnfenced(request));
@@ -114,28 +117,51 @@ public final class VisibilityFence {
         queuedRequests = new ArrayList<>();
         runningRoundCount++;
         FenceRound round = new FenceRound(environment, controlLoop, rules, false);
-        requests.forEach(request -> request.lastRound = round);
+        requests.forEach(request -> request.awaitedNames = round::listAwaitedNodes);
         runRound(round).whenComplete((_, error) -> {
             runningRoundCount--;
-            requests.forEach(error == null ? this::finishFenced : this::retryRequest);
+            if (error == null) {
+                finishFenced(requests);
+            } else {
+                requests.forEach(this::retryRequest);
+            }
             startRound();
         });
     }
 
-    /** A session may have seen a version that no witness has applied yet, if it was committed without sync. */
-    private void finishFenced(Request request) {
+    private void finishFenced(List<Request> requests) {
         MetadataState state = environment.getState();
-        if (state.getVersion() >= request.minVersion) {
-            request.result.complete(state);
+        Map<Boolean, List<Request>> requestsByReadiness = requests.stream()
+                .collect(Collectors.partitioningBy(request -> state.getVersion() >= request.minVersion));
+        finishWhenStable(requestsByReadiness.getOrDefault(true, List.of()), state);
+        requestsByReadiness.getOrDefault(false, List.of()).forEach(this::catchUpWithSession);
+    }
+
+    private void finishWhenStable(List<Request> requests, MetadataState state) {
+        if (requests.isEmpty() || !rules.contains(FenceRule.READ_WAITS_FOR_STABLE_COMMITS)) {
+            requests.forEach(request -> request.result.complete(state));
             return;
         }
+        StabilityRound round = new StabilityRound(environment, controlLoop, state);
+        requests.forEach(request -> request.awaitedNames = round::listAwaitedNodes);
+        round.start().whenComplete((stableState, error) -> requests.forEach(request -> {
+            if (error == null && stableState.getVersion() >= request.minVersion) {
+                request.result.complete(stableState);
+            } else {
+                retryRequest(request);
+            }
+        }));
+    }
+
+    /** A session may have seen a version that no witness has applied yet, if that holds only bookkeeping. */
+    private void catchUpWithSession(Request request) {
         environment
                 .catchUpFromCatalog()
                 .whenCompleteAsync(
                         (_, error) -> {
                             MetadataState latestState = environment.getState();
                             if (latestState.getVersion() >= request.minVersion) {
-                                request.result.complete(latestState);
+                                finishWhenStable(List.of(request), latestState);
                             } else if (error == null) {
                                 request.result.completeExceptionally(new NyalaException(
                                         SqlState.INVALID_PARAMETER_VALUE,
@@ -176,9 +202,7 @@ public final class VisibilityFence {
                         : new NyalaException(
                                         SqlState.CANNOT_CONNECT_NOW,
                                         describeWait(
-                                                request.lastRound == null
-                                                        ? awaitedNames
-                                                        : request.lastRound.listAwaitedNodes()))
+                                                request.awaitedNames.get()))
                                 .withHint(
                                         "Start those nodes; catalog replicas are named by address. SET allow_stale_reads = on reads the last known metadata."));
     }

@@ -74,9 +74,14 @@ public record BlobClient(RpcTransport transport, NodeAddress address, Executor e
 
     /** Fetches the node's state, with only the blobs that base lacks. batchSink sees those blobs as they arrive. */
     public CompletableFuture<MetadataState> fetchState(MetadataState base, Consumer<List<Blob>> batchSink) {
+        return fetchState(MetadataMessages.FETCH_ROOT, base, batchSink);
+    }
+
+    /** @param rootMessageType selects the state; see BlobServer.serveRoot */
+    public CompletableFuture<MetadataState> fetchState(int rootMessageType, MetadataState base, Consumer<List<Blob>> batchSink) {
         return transport
                 .getConnection(address, Lane.BULK)
-                .request(MetadataMessages.FETCH_ROOT, Unpooled.EMPTY_BUFFER, Payloads::copyBytes, REQUEST_TIMEOUT)
+                .request(rootMessageType, Unpooled.EMPTY_BUFFER, Payloads::copyBytes, REQUEST_TIMEOUT)
                 .thenComposeAsync(
                         root -> {
                             Map<BlobId, Blob> blobs = base.indexBlobs();

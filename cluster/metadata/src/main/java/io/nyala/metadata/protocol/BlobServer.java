@@ -29,26 +29,18 @@ public final class BlobServer implements AutoCloseable {
     private static final int RESPONSE_BYTES = 4 << 20;
 
     private final Supplier<MetadataState> stateSource;
-    private final Registration expiryTimer;
+    private final RpcTransport transport;
+private final Executor executor;
+private final Registration expiryTimer;
     private volatile Map<BlobId, Blob> currentBlobs = new ConcurrentHashMap<>();
     private volatile Map<BlobId, Blob> expiringBlobs = Map.of();
 
     /** @param executor runs the requests, whose time grows with the state */
     public BlobServer(RpcTransport transport, Supplier<MetadataState> stateSource, Executor executor) {
         this.stateSource = stateSource;
-        transport.registerHandler(
-                MetadataMessages.FETCH_ROOT,
-                message -> CompletableFuture.runAsync(
-                                () -> {
-                                    MetadataState state = stateSource.get();
-                                    state.forEachBlob(this::offerBlob);
-                                    message.respond(Payloads.wrap(StateCodec.encodeRoot(state)));
-                                },
-                                executor)
-                        .exceptionally(error -> {
-                            message.respondWithError(NyalaException.from(error));
-                            return null;
-                        }));
+this.transport = transport;
+this.executor = executor;
+serveRoot(MetadataMessages.FETCH_ROOT, stateSource);
         transport.registerHandler(MetadataMessages.FETCH_BLOBS, message -> {
             List<BlobId> blobIds = BlobClient.decodeIds(message.parsePayload(BlobRequest.parser()));
             message.respondWhenComplete(CompletableFuture.supplyAsync(() -> readBlobs(blobIds), executor));
@@ -57,6 +49,23 @@ public final class BlobServer implements AutoCloseable {
             expiringBlobs = currentBlobs;
             currentBlobs = new ConcurrentHashMap<>();
         });
+    }
+
+    /** Answers the requests of messageType with the root of the state that source returns. */
+    public void serveRoot(int messageType, Supplier<MetadataState> source) {
+        transport.registerHandler(
+                messageType,
+                message -> CompletableFuture.runAsync(
+                                () -> {
+                                    MetadataState state = source.get();
+                                    state.forEachBlob(this::offerBlob);
+                                    message.respond(Payloads.wrap(StateCodec.encodeRoot(state)));
+                                },
+                                executor)
+                        .exceptionally(error -> {
+                            message.respondWithError(NyalaException.from(error));
+                            return null;
+                        }));
     }
 
     public void offerBlob(Blob blob) {

@@ -32,12 +32,19 @@ public final class MetadataMessages {
     /** Worker to catalog: an AdmissionRequest, answered by an AdmissionResponse within about a second. */
     public static final int ADMIT_COMMIT = 40;
 
+    /** Worker to witness: a ConfirmationRequest, answered by a ConfirmationResponse once the position is on its disk. */
+    public static final int CONFIRM_POSITION = 41;
+    /** Worker to catalog: an empty request, answered by the StablePositionResponse of a linearizable read. */
+    public static final int READ_STABLE_POSITION = 42;
+    /** Worker to catalog: as FETCH_ROOT, for the latest state whose commits are stable. */
+    public static final int FETCH_STABLE_ROOT = 43;
+
     private MetadataMessages() {}
 
     /** Returns the bytes of metadata that transport has received by any route, manifests and catch-up included. */
     public static long getReceivedBytes(RpcTransport transport) {
         return Topic.METADATA.getReceivedBytes(transport)
-                + IntStream.of(FETCH_ROOT, FETCH_BLOBS, PREFETCH_BLOBS)
+                + IntStream.of(FETCH_ROOT, FETCH_STABLE_ROOT, FETCH_BLOBS, PREFETCH_BLOBS)
                         .mapToLong(transport::getReceivedBytes)
                         .sum();
     }

@@ -20,6 +20,12 @@ public final class Histories {
                         && state.lineage.containsVersion(position.getEpochId(), position.getVersion());
     }
 
+    /** Returns the version of the last commit of state, or 0. Later versions hold only bookkeeping. */
+    public static long getLastCommitVersion(MetadataState state) {
+        OptionalLong lastCommitId = state.commitIds.findLastKey();
+        return lastCommitId.isEmpty() ? 0 : state.findCommitVersion(lastCommitId.getAsLong(), 0).orElseThrow();
+    }
+
     /** Whether state is other or a successor of it. The commits decide for versions that precede the epoch ids. */
     public static boolean containsState(MetadataState state, MetadataState other) {
         return containsPosition(state, other.getPosition()) && containsCommits(state, other);
@@ -50,7 +56,7 @@ public final class Histories {
             return true;
         }
         long previousVersion =
-                other.findCommitVersion(lastCommitId.getAsLong(), 0).orElseThrow() - 1;
+                getLastCommitVersion(other) - 1;
         return state.remembersCommitsAfter(previousVersion)
                 ? state.findCommitVersion(lastCommitId.getAsLong(), previousVersion)
                         .isPresent()

@@ -44,10 +44,11 @@ final class CatalogLink implements AutoCloseable {
     private final ControlLoop controlLoop;
     private final List<Endpoint> endpoints;
     private final Supplier<WorkerReport.Builder> reportSource;
-    private final Runnable recoveryListener;
+    private final WitnessStatus status;
     private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
     private volatile @Nullable Leader leader;
-    private volatile long outageStartNanos;
+    private volatile boolean leaderProvisional;
+ private volatile long outageStartNanos;
     private volatile RecoveryStatus recoveryStatus = RecoveryStatus.getDefaultInstance();
     private @Nullable LeaderReading lastReading;
     private Registration reportTimer = () -> {};
@@ -72,13 +73,12 @@ final class CatalogLink implements AutoCloseable {
         }
     }
 
-    /** @param recoveryListener is called before the first report to a leader that verifies its log */
+    
     CatalogLink(
             RpcTransport transport,
             List<NodeAddress> addresses,
             Supplier<WorkerReport.Builder> reportSource,
-            Runnable recoveryListener) {
-        this.recoveryListener = recoveryListener;
+            WitnessStatus status) { this.status = status;
         this.transport = transport;
         this.controlLoop = transport.getControlLoop();
         this.endpoints = addresses.stream().map(Endpoint::new).toList();
@@ -113,6 +113,11 @@ final class CatalogLink implements AutoCloseable {
     /** Call on the control loop. */
     Optional<LeaderReading> findRecentReading(Leader sender) {
         return Optional.ofNullable(lastReading).filter(reading -> reading.isRecent(sender, controlLoop.getNanos()));
+    }
+
+    /** Whether no leader serves, or it may still adopt a commit that its history lacks. */
+    boolean isLeaderProvisional() {
+        return leaderProvisional;
     }
 
     /** Returns for how long no replica has served, or 0 if one does. */
@@ -223,11 +228,16 @@ final class CatalogLink implements AutoCloseable {
                 if (announcement.getLeading()
                         && !announcement.getServing()
                         && announcement.getAnnouncementId() != endpoint.announcement.getAnnouncementId()) {
-                    recoveryListener.run();
+                    status.recordRecoveryAnswer();
                 }
+                status.stablePositions.recordPosition(announcement.getStable());
+                LeaderAnnouncement previous = endpoint.announcement;
                 endpoint.announcement = announcement;
                 endpoint.lastFailure = null;
-                sendReport(endpoint);
+                if (announcement.getStable().equals(previous.getStable())
+                        || !announcement.toBuilder().setStable(previous.getStable()).build().equals(previous)) {
+                    sendReport(endpoint);
+                }
                 updateLeader();
             }
         }
@@ -251,6 +261,8 @@ final class CatalogLink implements AutoCloseable {
                         Objects.requireNonNull(endpoint.connection),
                         endpoint.announcement.getAnnouncementId()))
                 .orElse(null);
+        leaderProvisional = newLeader == null || endpoints.stream()
+                .anyMatch(endpoint -> endpoint.address.equals(newLeader.address()) && endpoint.announcement.getProvisional());
         if (!Objects.equals(newLeader, leader)) {
             outageStartNanos = controlLoop.getNanos();
             leader = newLeader;

@@ -1,5 +1,6 @@
 package io.nyala.metadata.worker;
 
+import java.util.function.BooleanSupplier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.common.Futures;
@@ -58,6 +59,12 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
     private CompletableFuture<MetadataState> runningCopy = CompletableFuture.completedFuture(MetadataState.INITIAL);
 
     /**
+     * @param positionBeforeRead the replica's position before the read
+     * @param isLeaderProvisional whether the leader that has answered may still adopt a commit that its epoch supersedes
+     */
+    record CatalogRead(LogPosition positionBeforeRead, BooleanSupplier isLeaderProvisional) {}
+
+    /**
      * @param publishers the serving catalog replica, if any
      * @param blobSources the nodes to ask for the manifests of a bulk change, in order
      */
@@ -101,11 +108,11 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
     /**
      * Completes once the replica contains position, which the node at source has applied.
      *
-     * @param positionBeforeRead if position is a linearizable read of the catalog, the replica's position before that
-     *     read; otherwise null. Only such a read proves that a contradicting replica is the one that has forked.
+     * @param read null unless position is a linearizable read of the catalog. Only such a read proves that a contradicting
+     *     replica is the one that has forked.
      */
     CompletableFuture<Void> catchUp(
-            NodeAddress source, LogPosition position, @Nullable LogPosition positionBeforeRead) {
+            NodeAddress source, LogPosition position, @Nullable CatalogRead read) {
         // Deltas that have already arrived are ahead of this task on the apply executor.
         return CompletableFuture.supplyAsync(() -> isBehind(position), runtime.applyExecutor())
                 .thenCompose(behind -> behind
@@ -122,7 +129,7 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
                             ? CompletableFuture.failedFuture(error)
                             : copyState(source)
                                     .thenAcceptAsync(
-                                            copy -> resolveFork(copy, position, positionBeforeRead),
+                                            copy -> resolveFork(copy, position, read),
                                             runtime.applyExecutor())
                                     .thenRun(() -> checkReached(position));
                 });
@@ -176,12 +183,11 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
     }
 
     /** A replica that has entered another epoch since the read may be following a later leader. */
-    private void resolveFork(MetadataState copy, LogPosition position, @Nullable LogPosition positionBeforeRead) {
-        if (positionBeforeRead != null
-                && positionBeforeRead.getEpochId()
+    private void resolveFork(MetadataState copy, LogPosition position, @Nullable CatalogRead read) { if (read != null && read.positionBeforeRead().getEpochId()
                         == replica.getState().getLineage().getEpochId()
                 && isBehind(position)
-                && Histories.containsPosition(copy, position)) {
+                && Histories.containsPosition(copy, position)
+ && !(read.isLeaderProvisional().getAsBoolean() && Histories.supersedesState(copy, replica.getState()))) {
             replica.leaveFork(copy);
             subscriber.resubscribe();
         }

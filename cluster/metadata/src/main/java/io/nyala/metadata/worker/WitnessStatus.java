@@ -1,5 +1,6 @@
 package io.nyala.metadata.worker;
 
+import io.nyala.metadata.fence.StablePositions;
 import io.nyala.metadata.proto.WitnessReply;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.rpc.ControlLoop;
@@ -11,7 +12,9 @@ final class WitnessStatus {
     /** Below the silence after which the catalog accepts that a witness is powered off, even with one late tick. */
     private static final long PAUSE_NANOS = Duration.ofSeconds(3).toNanos();
 
-    private final MetadataReplica replica;
+    final StablePositions stablePositions = new StablePositions();
+
+ private final MetadataReplica replica;
     private final ControlLoop controlLoop;
     private final Executor applyExecutor;
     private volatile boolean caughtUp;
@@ -70,7 +73,7 @@ final class WitnessStatus {
         return WitnessReply.newBuilder()
                 .setEmptyDisk(replica.isIncomplete())
                 .setCaughtUp(caughtUp)
-                .setPaused(wasPaused())
+                .setPaused(wasPaused()).setStable(stablePositions.getLatestPosition())
                 .setPosition(replica.getState().getPosition())
                 .build();
     }
@@ -79,6 +82,6 @@ final class WitnessStatus {
         return WorkerReport.newBuilder()
                 .setEmptyDisk(replica.isIncomplete())
                 .setCaughtUp(caughtUp)
-                .setRecoveryAnswerCount(recoveryAnswerCount);
+                .setStable(stablePositions.getLatestPosition()).setRecoveryAnswerCount(recoveryAnswerCount);
     }
 }

@@ -1,5 +1,13 @@
 package io.nyala.metadata.worker;
 
+import com.google.protobuf.ByteString;
+import io.nyala.metadata.state.Histories;
+import io.nyala.metadata.proto.ConfirmationResponse;
+import io.nyala.metadata.fence.StablePositions;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import io.nyala.metadata.proto.ConfirmationRequest;
+import com.google.protobuf.Parser;
 import io.netty.buffer.Unpooled;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -33,6 +41,9 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     private final CatalogLink link;
     private final WitnessStatus status;
     private final Map<String, RecoveryState> replicaStates = new LinkedHashMap<>();
+    private final StableStateReader stableStateReader;
+    private final Executor applyExecutor;
+    private final long startIncarnation;
     private int nextPeerIndex;
 
     WorkerFenceEnvironment(
@@ -41,13 +52,16 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
             MetadataReplica replica,
             ReplicaSynchronizer synchronizer,
             CatalogLink link,
-            WitnessStatus status) {
+            WitnessStatus status, ReplicaRuntime runtime) {
         this.transport = transport;
         this.membership = membership;
         this.replica = replica;
         this.synchronizer = synchronizer;
         this.link = link;
         this.status = status;
+        this.applyExecutor = runtime.applyExecutor();
+        startIncarnation = transport.getLocalIdentity().incarnation();
+        stableStateReader = new StableStateReader(transport, link, runtime.backgroundExecutor(), status.stablePositions);
         for (NodeAddress address : link.listAddresses()) {
             replicaStates.put(address.toString(), RecoveryState.SILENT);
         }
@@ -58,8 +72,18 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         transport.registerHandler(MetadataMessages.POLL_WITNESS, message -> message.respond(status.createReply()));
         transport.registerHandler(MetadataMessages.POLL_FOR_RECOVERY, message -> {
             status.recordRecoveryAnswer();
-            message.respond(status.createReply());
+            message.respond(status.createReply()); });
+        transport.registerHandler(MetadataMessages.CONFIRM_POSITION, message -> {
+            ConfirmationRequest request = message.parsePayload(ConfirmationRequest.parser());
+            message.respondWhenComplete(synchronizer
+                    .catchUp(NodeAddress.parse(request.getSourceAddress()), request.getPosition(), null)
+                    .thenCompose(_ -> confirmLocally(request.getPosition())));
         });
+    }
+
+    /** Call periodically on the control loop. */
+    void discardStableCopy() {
+        stableStateReader.discardCopy(getState());
     }
 
     @Override
@@ -77,22 +101,40 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         if (witnessName.equals(transport.getLocalIdentity().name())) {
             return CompletableFuture.completedFuture(status.createReply());
         }
-        WorkerInfo witness = membership.getView().findWorker(witnessName);
-        if (witness == null) {
-            return CompletableFuture.failedFuture(createUnknownWorkerError(witnessName));
-        }
-        // The view may name a former incarnation during an outage of the health service; any incarnation may answer.
-        Connection connection = transport.getConnection(witness.address(), Lane.CONTROL);
-        return connection.request(
-                recovering ? MetadataMessages.POLL_FOR_RECOVERY : MetadataMessages.POLL_WITNESS,
-                Unpooled.EMPTY_BUFFER,
-                payload -> {
-                    if (!connection.getPeer().name().equals(witnessName)) {
-                        throw createUnknownWorkerError(witnessName);
-                    }
-                    return Payloads.parse(WitnessReply.parser(), payload);
-                },
-                POLL_TIMEOUT);
+        return sendRequest(
+                        witnessName,
+                        recovering ? MetadataMessages.POLL_FOR_RECOVERY : MetadataMessages.POLL_WITNESS,
+                        ByteString.EMPTY,
+                        WitnessReply.parser())
+                .thenApplyAsync(
+                        reply -> {
+                            // The queries of a witness of an earlier release read all that it has applied.
+                            status.stablePositions.recordPosition(reply.hasStable() ? reply.getStable() : reply.getPosition());
+                            return reply;
+                        },
+                        transport.getControlLoop());
+    }
+
+    @Override
+    public StablePositions getStablePositions() {
+        return status.stablePositions;
+    }
+
+    @Override
+    public CompletableFuture<Long> confirmPosition(String witnessName, LogPosition position) {
+        ConfirmationRequest request = ConfirmationRequest.newBuilder()
+                .setPosition(position)
+                .setSourceAddress(transport.getLocalAddress().toString())
+                .build();
+        CompletableFuture<ConfirmationResponse> response = witnessName.equals(transport.getLocalIdentity().name())
+                ? confirmLocally(position)
+                : sendRequest(witnessName, MetadataMessages.CONFIRM_POSITION, request.toByteString(), ConfirmationResponse.parser());
+        return response.thenApply(ConfirmationResponse::getStartIncarnation);
+    }
+
+    @Override
+    public CompletableFuture<MetadataState> readStableState(MetadataState state) {
+        return stableStateReader.readStableState(state);
     }
 
     @Override
@@ -106,8 +148,10 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     @Override
     public CompletableFuture<Void> catchUpFromCatalog() {
         LogPosition positionBeforeRead = getState().getPosition();
+ CatalogLink.Leader leader = link.findLeader();
+ BooleanSupplier isProvisional = () -> link.findLeader() != leader || link.isLeaderProvisional();
         return link.readPosition()
-                .thenCompose(read -> synchronizer.catchUp(read.getKey(), read.getValue(), positionBeforeRead))
+                .thenCompose(read -> synchronizer.catchUp(read.getKey(), read.getValue(), new ReplicaSynchronizer.CatalogRead(positionBeforeRead, isProvisional)))
                 .thenRun(status::markCaughtUp);
     }
 
@@ -129,6 +173,42 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     @Override
     public String describeCatalogOutage() {
         return link.describeOutage();
+    }
+
+    /** The task that has applied position also syncs it, and is ahead of this one on the apply executor. */
+    private CompletableFuture<ConfirmationResponse> confirmLocally(LogPosition position) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    LogPosition durable = replica.getDurablePosition();
+                    if (replica.haltReason.isDone()
+                            || durable.getVersion() < position.getVersion()
+                            || !Histories.containsPosition(getState(), position)
+                            || !Histories.containsPosition(getState(), durable)) {
+                        throw new NyalaException(
+                                SqlState.CANNOT_CONNECT_NOW, "metadata version " + position.getVersion() + " is not on this worker's disk");
+                    }
+                    return ConfirmationResponse.newBuilder().setStartIncarnation(startIncarnation).build();
+                },
+                applyExecutor);
+    }
+
+    private <T> CompletableFuture<T> sendRequest(String workerName, int messageType, ByteString request, Parser<T> parser) {
+        WorkerInfo worker = membership.getView().findWorker(workerName);
+        if (worker == null) {
+            return CompletableFuture.failedFuture(createUnknownWorkerError(workerName));
+        }
+        // The view may name a former incarnation during an outage of the health service; any incarnation may answer.
+        Connection connection = transport.getConnection(worker.address(), Lane.CONTROL);
+        return connection.request(
+                messageType,
+                Payloads.wrap(request),
+                payload -> {
+                    if (!connection.getPeer().name().equals(workerName)) {
+                        throw createUnknownWorkerError(workerName);
+                    }
+                    return Payloads.parse(parser, payload);
+                },
+                POLL_TIMEOUT);
     }
 
     private static NyalaException createUnknownWorkerError(String workerName) {

@@ -99,10 +99,10 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         startIncarnation = transport.getLocalIdentity().incarnation();
         replica = new MetadataReplica(transport, runtime, deletions);
         status = new WitnessStatus(replica, transport.getControlLoop(), runtime.applyExecutor());
-        link = new CatalogLink(transport, catalogAddresses, this::createReport, status::recordRecoveryAnswer);
+        link = new CatalogLink(transport, catalogAddresses, this::createReport, status);
         synchronizer =
                 new ReplicaSynchronizer(transport, replica, runtime, this::listPublishers, this::listBlobSources);
-        environment = new WorkerFenceEnvironment(transport, membership, replica, synchronizer, link, status);
+        environment = new WorkerFenceEnvironment(transport, membership, replica, synchronizer, link, status, runtime);
         fence = new VisibilityFence(environment, transport.getControlLoop(), runtime.rules());
         durabilityWaiters = new DurabilityWaiters(replica, link, transport.getControlLoop());
     }
@@ -311,6 +311,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             verifyState();
             sendAborts();
             durabilityWaiters.sendRequest();
+ environment.discardStableCopy();
             synchronizer.repairCorruptFiles();
             if (replica.hasStorageFailed()) {
                 runtime.applyExecutor().execute(replica::retryStorage);
@@ -399,7 +400,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         MetadataState state = replica.getState();
         return report.setSupportedFeatureLevel(FeatureLevel.SUPPORTED)
                 .setStorageFailed(replica.hasStorageFailed())
-                .setStartIncarnation(startIncarnation)
+                .setStartIncarnation(startIncarnation).setMaxHeapBytes(Runtime.getRuntime().maxMemory())
                 .addAllRetainedWriteIds(retainedWriteIds)
                 .setApplied(state.getPosition())
                 .setDurable(replica.getDurablePosition())

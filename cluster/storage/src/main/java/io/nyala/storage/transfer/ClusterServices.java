@@ -62,7 +62,8 @@ public record ClusterServices(RpcTransport transport, MembershipService membersh
     public MetadataSnapshot awaitCurrentSnapshot() {
         while (true) {
             try {
-                return Futures.awaitResult(metadata.getFencedSnapshot(0, false));
+                Futures.awaitResult(metadata.getFencedSnapshot(0, false));
+ return metadata.getSnapshot();
             } catch (NyalaException e) {
                 Throttle.sleepFor(Duration.ofMillis(250));
             }

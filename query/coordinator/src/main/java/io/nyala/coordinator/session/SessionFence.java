@@ -33,12 +33,9 @@ final class SessionFence {
         if (poll != null
                 && poll.startNanos() - requestNanos > 0
                 && poll.allowsStale() == allowsStale
-                && poll.result().state() == Future.State.SUCCESS) {
-            MetadataSnapshot local = metadata.getSnapshot();
-            if (local.getVersion()
-                    >= Math.max(minVersion, poll.result().resultNow().getVersion())) {
-                return CompletableFuture.completedFuture(local);
-            }
+                && poll.result().state() == Future.State.SUCCESS
+                && poll.result().resultNow().getVersion() >= minVersion) {
+            return poll.result();
         }
         long startNanos = System.nanoTime();
         CompletableFuture<MetadataSnapshot> result = metadata.getFencedSnapshot(minVersion, allowsStale);

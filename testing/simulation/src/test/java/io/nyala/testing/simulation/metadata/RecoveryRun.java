@@ -264,6 +264,12 @@ final class RecoveryRun implements AutoCloseable {
         simulator.runFor(Duration.ofMillis(100));
     }
 
+    long beginWrite(String workerName) {
+        CompletableFuture<Long> writeId = cluster.getService(workerName).submitWriteStart(true, MetadataService.TIMEOUT);
+        waitFor(writeId);
+        return writeId.join();
+    }
+
     /** Returns whether request has succeeded. */
     boolean waitFor(CompletableFuture<?> request) {
         simulator.runUntil("a request ends", SETTLE_TIMEOUT, request::isDone);
@@ -315,7 +321,8 @@ final class RecoveryRun implements AutoCloseable {
             CompletableFuture<MetadataSnapshot> read = cluster.getService(name).getFencedSnapshot(0, false);
             waitFor(read);
             workload.checkSnapshot(name, read.join(), acknowledgedRows);
-            workload.checkFiles(name, read.join());
+            workload.checkObservedRows(name, read.join());
+ workload.checkFiles(name, read.join());
         }
     }
 

@@ -39,6 +39,11 @@ enum RecoveryScenario {
     UNACKNOWLEDGED_COMPACTION_IS_LOST(1, 5, RecoveryScenario::loseCompaction),
     ABORT_IS_LOST_BEFORE_THE_COMMIT(1, 5, RecoveryScenario::loseAbort),
     LOST_COMMIT_RETURNS_AFTER_ITS_ABORT(1, 5, RecoveryScenario::recoverAbortedCommit),
+    OBSERVED_COMMIT_LACKS_WITNESSES(1, 6, StabilitySchedules::loseCommitOfOneWorker),
+    COMMIT_BECOMES_STABLE_DURING_A_RECOVERY(1, 6, StabilitySchedules::stabilizeCommitDuringRecovery),
+    WITNESSES_ARE_LOST_DURING_A_COMMIT(3, 5, StabilitySchedules::loseWitnessesDuringCommit),
+    CATALOG_IS_LOST_DURING_A_COMMIT(3, 5, StabilitySchedules::loseCatalogDuringCommit),
+    CATALOG_AND_ONE_OF_TWO_WORKERS_ARE_LOST(3, 2, StabilitySchedules::loseCatalogAndCoordinator),
     ALLOCATION_OF_OBJECT_IDS_IS_LOST(1, 6, RecoveryScenario::loseAllocation),
     EPOCH_WITH_AN_OPEN_WRITE_IS_LOST(3, 5, RecoveryScenario::loseEpoch),
     EMPTY_REPLICAS_BESIDE_A_FOREIGN_MACHINE(3, 3, run -> startEmptyReplicasBesideForeignOne(run, Disk.FOREIGN)),
@@ -67,8 +72,7 @@ enum RecoveryScenario {
         try (RecoveryRun run = new RecoveryRun(seed, replicaCount, workerCount, rules)) {
             return run.checkSchedule(
                     schedule,
-                    Set.of(
-                                    UNACKNOWLEDGED_COMPACTION_IS_LOST,
+                    Set.of(OBSERVED_COMMIT_LACKS_WITNESSES, UNACKNOWLEDGED_COMPACTION_IS_LOST,
                                     ABORT_IS_LOST_BEFORE_THE_COMMIT,
                                     LOST_COMMIT_RETURNS_AFTER_ITS_ABORT,
                                     EPOCH_WITH_AN_OPEN_WRITE_IS_LOST,
@@ -215,7 +219,7 @@ enum RecoveryScenario {
 
     /** Only worker-0 applies the abort of a write, as after write-timeout. The catalog loses it, and then gets the commit. */
     private static void loseAbort(RecoveryRun run) {
-        long writeId = beginWrite(run, "worker-1");
+        long writeId = run.beginWrite("worker-1");
         run.saveDisks();
         run.isolateNodes(List.of("catalog-0", "worker-0"));
         CompletableFuture<CommitResult> commit =
@@ -233,7 +237,7 @@ enum RecoveryScenario {
      * worker-4 returns during the next election, before any other commit.
      */
     private static void recoverAbortedCommit(RecoveryRun run) {
-        long writeId = beginWrite(run, "worker-0");
+        long writeId = run.beginWrite("worker-0");
         run.saveDisks();
         run.addPartition(
                 "catalog-0 to all but worker-4",
@@ -272,7 +276,7 @@ enum RecoveryScenario {
         run.isolateNodes(List.of("worker-0"));
         run.startNodes(List.of("catalog-0", "catalog-1"));
         run.simulator.runFor(RECOVERY_TIME);
-        long writeId = beginWrite(run, "worker-1");
+        long writeId = run.beginWrite("worker-1");
         if (hasBegun && writeId == lostWriteId.join()) {
             run.workload.violations.add("two open writes have the id " + writeId);
         }
@@ -324,7 +328,7 @@ enum RecoveryScenario {
 
     /** A copy of the catalog's disk has an unacknowledged commit, which a recovery has superseded since. */
     private static void restoreSupersededCommit(RecoveryRun run) {
-        long writeId = beginWrite(run, "worker-0");
+        long writeId = run.beginWrite("worker-0");
         run.addPartition("catalog-0 to all", (sender, _) -> sender.equals("catalog-0"));
         CompletableFuture<CommitResult> commit =
                 run.workload.commitRow(run.cluster.getService("worker-0"), writeId, true);
@@ -346,13 +350,6 @@ enum RecoveryScenario {
                 .contains(supersededState.getPosition());
     }
 
-    private static long beginWrite(RecoveryRun run, String workerName) {
-        CompletableFuture<Long> writeId =
-                run.cluster.getService(workerName).submitWriteStart(true, MetadataService.TIMEOUT);
-        run.waitFor(writeId);
-        return writeId.join();
-    }
-
     /** A partition holds back messages, so it must outlast the connections that carry them. */
     private static void restartCatalogWithoutPendingDeltas(RecoveryRun run) {
         run.simulator.runFor(Duration.ofMillis(7500));
@@ -366,6 +363,7 @@ enum RecoveryScenario {
         MetadataState intactState = run.cluster.getDisk("worker-1").getState();
         run.simulator.runFor(RECOVERY_TIME);
         run.workload.visibleRows.clear();
+ run.workload.observedRows.clear();
         run.abandonNodes(List.of("catalog-1:7400", "worker-1"));
         run.runClients(RECOVERY_TIME);
         for (int startCount = 0; startCount < 2; startCount++) {

@@ -56,6 +56,9 @@ final class RecoveryWorkload implements AutoCloseable {
     /** The rows of acknowledged commits, with or without sync, which every later read must see. */
     final Set<Long> visibleRows = new TreeSet<>();
 
+    /** The rows that a query has returned, which must be there in the end. */
+    final Set<Long> observedRows = new TreeSet<>();
+
     final Set<String> removedNames = new TreeSet<>();
 
     private final MetadataCluster cluster;
@@ -166,7 +169,7 @@ final class RecoveryWorkload implements AutoCloseable {
         return cluster.getService(workerName).getFencedSnapshot(0, false).whenComplete((snapshot, error) -> {
             if (error == null) {
                 checkSnapshot(workerName, snapshot, requiredRows);
-            }
+ observedRows.addAll(listRows(snapshot)); }
         });
     }
 
@@ -179,6 +182,11 @@ final class RecoveryWorkload implements AutoCloseable {
         if (rows.stream().anyMatch(row -> refusedRows.contains(row) || row >= nextRow)) {
             violations.add(workerName + " read refused or foreign rows among " + rows);
         }
+    }
+
+    /** Call with the final snapshot of workerName. */
+    void checkObservedRows(String workerName, MetadataSnapshot snapshot) {
+        checkRows(workerName + " has lost the observed", listRows(snapshot), observedRows);
     }
 
     /** Checks that workerName has each file that snapshot assigns to it. */

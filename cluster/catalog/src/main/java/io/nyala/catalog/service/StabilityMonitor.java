@@ -1,0 +1,112 @@
+package io.nyala.catalog.service;
+
+import io.nyala.metadata.proto.WorkerReport;
+import io.nyala.metadata.state.Histories;
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.state.MetadataState;
+import java.util.concurrent.CompletableFuture;
+import io.nyala.metadata.proto.StablePositionResponse;
+import org.jspecify.annotations.Nullable;
+/**
+ * A serving leader's part in keeping queries from commits that can disappear. It tells the witnesses which commits are
+ * stable. Queries also make a commit stable without a leader, possibly one that this leader's recovery has not found. So the
+ * leader's epoch is provisional until a majority of the witnesses has it, which excludes that. Confined to the control loop.
+ */
+final class StabilityMonitor {
+    /** Longer than a witness takes to leave a branch without commits. */
+    private static final int MAX_CONTRADICTION_TICK_COUNT = 30;
+
+    private final CatalogRuntime runtime;
+    private final WorkerRegistry workers;
+    private final LeaderAnnouncer announcer;
+    private final SyncTracker syncTracker;
+    private final StableStates states = new StableStates();
+    private final CompletableFuture<Void> epochConfirmation;
+    private long announcedCommitVersion;
+    private int contradictionTickCount;
+
+    StabilityMonitor(CatalogRuntime runtime, WorkerRegistry workers, LeaderAnnouncer announcer, SyncTracker syncTracker) {
+        this.runtime = runtime;
+        this.workers = workers;
+        this.announcer = announcer;
+        this.syncTracker = syncTracker;
+        MetadataState state = runtime.store().getState();
+        states.recordState(state);
+        epochConfirmation = runtime.rules().contains(FenceRule.NEW_EPOCH_IS_PROVISIONAL)
+                ? syncTracker.waitUntilVisible(state.getVersion())
+                : CompletableFuture.completedFuture(null);
+    }
+
+    /** Call after the leader has announced that it serves. */
+    void start() {
+        epochConfirmation.thenRun(announcer::announceConfirmedEpoch);
+    }
+
+    /** Completes once a majority of the witnesses has the leader's epoch, and fails if the leader stops before. */
+    CompletableFuture<Void> waitUntilEpochIsConfirmed() {
+        return epochConfirmation;
+    }
+
+    void handleVersion(MetadataState state) {
+        states.recordState(state);
+        updateStableState();
+    }
+
+    /** Call before a commit is acknowledged because of report. */
+    void handleReport(WorkerReport report) {
+        states.recordStablePosition(report.getStable());
+        updateStableState();
+    }
+
+    void handleTick() {
+        updateStableState();
+        contradictionTickCount = !epochConfirmation.isDone() && hasContradictingWitness() ? contradictionTickCount + 1 : 0;
+    }
+
+    /** Whether a witness has gained a commit that the provisional epoch lacks, which a new verification would adopt. */
+    boolean isEpochContradicted() {
+        return contradictionTickCount >= MAX_CONTRADICTION_TICK_COUNT;
+    }
+
+    /** Call for a commit that is acknowledged without the witnesses. */
+    void exemptCommit(long version) {
+        states.exemptCommit(version);
+        updateStableState();
+    }
+
+    StablePositionResponse createResponse() {
+        updateStableState();
+        MetadataState state = states.findStableState();
+        return state == null
+                ? StablePositionResponse.getDefaultInstance()
+                : StablePositionResponse.newBuilder()
+                        .setPosition(state.getPosition())
+                        .setBlocked(!syncTracker.findBlockingWitnesses(runtime.store().getState()).isEmpty())
+                        .build();
+    }
+
+    /** Thread-safe. */
+    @Nullable
+    MetadataState findStableState() {
+        return states.findStableState();
+    }
+
+    private void updateStableState() {
+        runtime.transport().getControlLoop().checkInLoop();
+        states.advance(syncTracker.getVisibleVersion());
+        MetadataState state = states.findStableState();
+        if (state != null && Histories.getLastCommitVersion(state) > announcedCommitVersion) {
+            announcedCommitVersion = Histories.getLastCommitVersion(state);
+            announcer.announceStablePosition(state.getPosition(), state.getWitnessNames());
+        }
+    }
+
+    private boolean hasContradictingWitness() {
+        MetadataState state = runtime.store().getState();
+        return workers.getConnectedWorkers()
+                .filter(worker -> state.getWitnesses().includesWorker(worker.getName()))
+                .map(worker -> worker.report().getApplied())
+                .anyMatch(position -> !Histories.containsPosition(state, position)
+                        && state.getLineage().containsVersion(position.getEpochId(), 0));
+    }
+}
