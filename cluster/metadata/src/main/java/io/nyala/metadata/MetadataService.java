@@ -19,7 +19,7 @@ public interface MetadataService {
 
     /**
      * Returns a snapshot that has at least minVersion and every sync commit acknowledged before this call, and no commit
- * that a recovery could lose. It may be older than getSnapshot. The future
+     * that a recovery could lose. It may be older than getSnapshot. The future
      * may complete on an event loop, so dependent stages must not block. It fails within 15 s.
      *
      * @param allowStale whether to use the local snapshot if neither the witnesses nor the catalog can be reached

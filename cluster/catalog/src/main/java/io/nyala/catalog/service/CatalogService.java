@@ -1,6 +1,5 @@
 package io.nyala.catalog.service;
 
-import io.nyala.metadata.state.MetadataState;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
@@ -15,6 +14,7 @@ import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.BlobServer;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.Delta;
+import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.InboundMessage;
@@ -58,7 +58,7 @@ public final class CatalogService implements AutoCloseable {
     private volatile boolean awaitingFirstWorker;
     private volatile ClusterEvidence clusterEvidence = ClusterEvidence.NONE;
     private long waitTickCount;
- private int verificationDelayTickCount;
+    private int verificationDelayTickCount;
 
     public CatalogService(CatalogConfig config, CatalogRuntime runtime) {
         this.config = config;
@@ -134,12 +134,13 @@ public final class CatalogService implements AutoCloseable {
             LOG.warn("A witness has commits that the new epoch lacks; verifying the log again");
             restartRole(announcer.getAnnouncement().getTerm(), REPORT_WAIT_TICK_COUNT);
         }
-        if (leader != null) { leader.handleTick();
+        if (leader != null) {
+            leader.handleTick();
             publishRecoveryStatus(RecoveryMessages.createWitnessStatus(leader.listAwaitedWitnesses()));
             return;
         }
         advanceVerification();
- awaitingFirstWorker = verifier != null && verifier.isAwaitingFirstWorker();
+        awaitingFirstWorker = verifier != null && verifier.isAwaitingFirstWorker();
         clusterEvidence = ClusterEvidence.collect(workers);
         electionEvidence = ElectionEvidence.collect(
                 runtime.store().getState(),
@@ -185,8 +186,8 @@ public final class CatalogService implements AutoCloseable {
     }
 
     /** Stops serving, and unless term is 0 starts to verify after delayTickCount ticks. */
- private void restartRole(long term, int delayTickCount) {
- verificationDelayTickCount = delayTickCount;
+    private void restartRole(long term, int delayTickCount) {
+        verificationDelayTickCount = delayTickCount;
         controlLoop.checkInLoop();
         if (leader != null) {
             leader.stop();
@@ -208,7 +209,9 @@ public final class CatalogService implements AutoCloseable {
                     startServing(term);
                 }
             });
-            advanceVerification(); } }
+            advanceVerification();
+        }
+    }
 
     private void advanceVerification() {
         if (verifier != null && workers.getTicksSinceReset() >= verificationDelayTickCount) {
@@ -253,7 +256,9 @@ public final class CatalogService implements AutoCloseable {
         }
         if (leader != null) {
             leader.handleReport(worker, previous);
-        } else { advanceVerification(); }
+        } else {
+            advanceVerification();
+        }
     }
 
     private void handleRecoveryRequest(InboundMessage message) {
@@ -302,7 +307,8 @@ public final class CatalogService implements AutoCloseable {
     }
 
     private void handleRead(InboundMessage message) {
-        message.respondWhenComplete(confirmLeadership().thenApply(_ -> runtime.store().getState().getPosition()));
+        message.respondWhenComplete(
+                confirmLeadership().thenApply(_ -> runtime.store().getState().getPosition()));
     }
 
     private void handleStableRead(InboundMessage message) {
@@ -325,5 +331,8 @@ public final class CatalogService implements AutoCloseable {
 
     private ServingLeader checkServing(@Nullable ServingLeader expectedLeader) {
         if (expectedLeader == null || expectedLeader != leader) {
-            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, NOT_SERVING); }
- return expectedLeader; } }
+            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, NOT_SERVING);
+        }
+        return expectedLeader;
+    }
+}

@@ -1,11 +1,11 @@
 package io.nyala.catalog.service;
 
-import java.util.List;
-import io.nyala.metadata.proto.LogPosition;
-import java.util.stream.Stream;
 import io.nyala.metadata.proto.LeaderAnnouncement;
+import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.protocol.MetadataMessages;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** What this replica tells its workers about its role. A worker answers each announcement with a report. Confined to the control loop. */
 final class LeaderAnnouncer {
@@ -28,7 +28,8 @@ final class LeaderAnnouncer {
                 .setTerm(term)
                 .setLeading(term != 0)
                 .setServing(serving)
-                .setProvisional(serving).clearRecovery()
+                .setProvisional(serving)
+                .clearRecovery()
                 .build();
         workers.getConnectedWorkers().forEach(this::sendAnnouncement);
     }

@@ -44,7 +44,7 @@ final class ServingLeader {
     private final ReportValidator validator;
     private final SyncTracker syncTracker;
     private final StabilityMonitor stability;
- private final ExpiryTracker expiryTracker;
+    private final ExpiryTracker expiryTracker;
     private final BulkStager stager;
     private final ReplicaClock clock;
     private final BulkCommitQueue bulkQueue = new BulkCommitQueue(MAX_PENDING_COMMIT_BYTES);
@@ -68,7 +68,7 @@ final class ServingLeader {
         this.validator = new ReportValidator(runtime, workers, announcer);
         this.syncTracker = new SyncTracker(runtime.store(), workers, validator, runtime.rules());
         this.stability = new StabilityMonitor(runtime, workers, announcer, syncTracker);
- this.expiryTracker = new ExpiryTracker(config, controlLoop);
+        this.expiryTracker = new ExpiryTracker(config, controlLoop);
         this.stager = new BulkStager(runtime, workers, blobServer);
         this.prefix = new DurablePrefix(this::appendEmptyCommit, controlLoop);
     }
@@ -207,7 +207,7 @@ final class ServingLeader {
     void handleReport(WorkerRegistry.Worker worker, WorkerRegistry.@Nullable Worker previous) {
         controlLoop.checkInLoop();
         validator.handleReport(worker, previous);
- stability.handleReport(worker.report());
+        stability.handleReport(worker.report());
         syncTracker.releaseWaiters();
         if (previous == null
                 || previous.report().getCaughtUp() != worker.report().getCaughtUp()
@@ -217,11 +217,11 @@ final class ServingLeader {
     }
 
     StabilityMonitor getStabilityMonitor() {
- return stability;
- }
+        return stability;
+    }
 
- void start() {
- stability.start();
+    void start() {
+        stability.start();
         validator.confirmLeadership();
     }
 
@@ -229,8 +229,8 @@ final class ServingLeader {
         bulkQueue.handleTick();
         syncTracker.checkForOutage();
         validator.confirmLeadership();
- stability.handleTick();
- syncTracker.releaseWaiters();
+        stability.handleTick();
+        syncTracker.releaseWaiters();
         updateWitnesses();
         if (workers.getTicksSinceReset() % EXPIRY_TICK_COUNT == 0 && runningExpiry.isDone()) {
             MetadataState state = runtime.store().getState();
@@ -287,8 +287,12 @@ final class ServingLeader {
         }
         // "nyala node remove" starts the repair of a lost worker's files, so it does not wait for lost witnesses.
         if (isUnsynchronizedLifecycleChange(request)) {
-            return syncTracker.waitUntilVisibleOrBlocked(version).thenRun(() -> runtime.store().getState()
- .findCommitVersion(request.getCommitId(), request.getSenderVersion()).ifPresent(stability::exemptCommit));
+            return syncTracker
+                    .waitUntilVisibleOrBlocked(version)
+                    .thenRun(() -> runtime.store()
+                            .getState()
+                            .findCommitVersion(request.getCommitId(), request.getSenderVersion())
+                            .ifPresent(stability::exemptCommit));
         }
         return syncTracker
                 .waitUntilVisible(version)
@@ -384,8 +388,9 @@ final class ServingLeader {
         List<Change> changes = ChangeReader.decodeChanges(request.getChanges());
         return changes.stream().anyMatch(Change.SetWorkerLifecycle.class::isInstance)
                 && changes.stream()
-                        .allMatch(change ->
-                                change instanceof Change.SetWorkerLifecycle || change instanceof Change.RecordTime);
+                        .allMatch(change -> change instanceof Change.SetWorkerLifecycle
+                                || change instanceof Change.RecordTime
+                                || change instanceof Change.VerifyDefinition);
     }
 
     private static NyalaException createStoppedError() {

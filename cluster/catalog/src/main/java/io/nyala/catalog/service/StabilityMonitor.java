@@ -1,12 +1,13 @@
 package io.nyala.catalog.service;
 
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.proto.StablePositionResponse;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.state.Histories;
-import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.state.MetadataState;
 import java.util.concurrent.CompletableFuture;
-import io.nyala.metadata.proto.StablePositionResponse;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A serving leader's part in keeping queries from commits that can disappear. It tells the witnesses which commits are
  * stable. Queries also make a commit stable without a leader, possibly one that this leader's recovery has not found. So the
@@ -25,7 +26,8 @@ final class StabilityMonitor {
     private long announcedCommitVersion;
     private int contradictionTickCount;
 
-    StabilityMonitor(CatalogRuntime runtime, WorkerRegistry workers, LeaderAnnouncer announcer, SyncTracker syncTracker) {
+    StabilityMonitor(
+            CatalogRuntime runtime, WorkerRegistry workers, LeaderAnnouncer announcer, SyncTracker syncTracker) {
         this.runtime = runtime;
         this.workers = workers;
         this.announcer = announcer;
@@ -60,7 +62,8 @@ final class StabilityMonitor {
 
     void handleTick() {
         updateStableState();
-        contradictionTickCount = !epochConfirmation.isDone() && hasContradictingWitness() ? contradictionTickCount + 1 : 0;
+        contradictionTickCount =
+                !epochConfirmation.isDone() && hasContradictingWitness() ? contradictionTickCount + 1 : 0;
     }
 
     /** Whether a witness has gained a commit that the provisional epoch lacks, which a new verification would adopt. */
@@ -81,7 +84,9 @@ final class StabilityMonitor {
                 ? StablePositionResponse.getDefaultInstance()
                 : StablePositionResponse.newBuilder()
                         .setPosition(state.getPosition())
-                        .setBlocked(!syncTracker.findBlockingWitnesses(runtime.store().getState()).isEmpty())
+                        .setBlocked(!syncTracker
+                                .findBlockingWitnesses(runtime.store().getState())
+                                .isEmpty())
                         .build();
     }
 

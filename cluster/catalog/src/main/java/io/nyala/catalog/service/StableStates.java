@@ -1,14 +1,15 @@
 package io.nyala.catalog.service;
 
-import io.nyala.metadata.state.Histories;
-import java.util.Deque;
-import io.nyala.metadata.proto.LogPosition;
-import java.util.HashSet;
 import io.nyala.metadata.fence.StablePositions;
+import io.nyala.metadata.proto.LogPosition;
+import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import java.util.ArrayDeque;
+
 /**
  * Keeps a leader's latest state whose commits are all stable. Queries read it while lost witnesses keep later commits from
  * becoming stable. Confined to the control loop.

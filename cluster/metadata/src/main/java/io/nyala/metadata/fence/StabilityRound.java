@@ -1,19 +1,20 @@
 package io.nyala.metadata.fence;
 
-import io.nyala.rpc.Registration;
-import java.util.LinkedHashMap;
-import java.util.Set;
 import io.nyala.metadata.state.MetadataState;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.Map;
-import java.util.List;
-import io.nyala.rpc.ControlLoop;
-import java.time.Duration;
 import io.nyala.metadata.state.WitnessSet;
+import io.nyala.rpc.ControlLoop;
+import io.nyala.rpc.Registration;
+import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One attempt to show that a fenced state has only stable commits, so that a query sees nothing that can disappear. Usually
  * that is known already. Otherwise a majority of the witnesses must fsync the state. A witness can lose it again before
@@ -45,9 +46,10 @@ final class StabilityRound {
         if (!completeIfStable()) {
             Registration timer = controlLoop.scheduleRepeating(CATALOG_READ_INTERVAL, this::readCatalog);
             result.whenComplete((_, _) -> timer.close());
-            listWitnesses().forEach(name -> environment
-                    .confirmPosition(name, state.getPosition())
-                    .whenCompleteAsync((incarnation, _) -> handleConfirmation(name, incarnation), controlLoop));
+            listWitnesses()
+                    .forEach(name -> environment
+                            .confirmPosition(name, state.getPosition())
+                            .whenCompleteAsync((incarnation, _) -> handleConfirmation(name, incarnation), controlLoop));
             checkWitnessesRemain();
         }
         return result;
@@ -55,7 +57,9 @@ final class StabilityRound {
 
     /** Returns the witnesses that have not confirmed the state. */
     List<String> listAwaitedNodes() {
-        return listWitnesses().stream().filter(name -> !incarnationsByHolder.containsKey(name)).toList();
+        return listWitnesses().stream()
+                .filter(name -> !incarnationsByHolder.containsKey(name))
+                .toList();
     }
 
     private boolean completeIfStable() {
@@ -68,7 +72,9 @@ final class StabilityRound {
 
     private List<String> listWitnesses() {
         WitnessSet witnesses = state.getWitnesses();
-        return Stream.concat(witnesses.names().stream(), witnesses.previousNames().stream()).distinct().toList();
+        return Stream.concat(witnesses.names().stream(), witnesses.previousNames().stream())
+                .distinct()
+                .toList();
     }
 
     private void handleConfirmation(String name, @Nullable Long incarnation) {
@@ -109,7 +115,8 @@ final class StabilityRound {
 
     private boolean hasMajorities(Predicate<String> isHolder) {
         WitnessSet witnesses = state.getWitnesses();
-        Predicate<List<String>> hasMajority = names -> names.stream().filter(isHolder).count() >= WitnessSet.getMajority(names);
+        Predicate<List<String>> hasMajority =
+                names -> names.stream().filter(isHolder).count() >= WitnessSet.getMajority(names);
         return hasMajority.test(witnesses.names())
                 && (witnesses.previousNames().isEmpty() || hasMajority.test(witnesses.previousNames()));
     }

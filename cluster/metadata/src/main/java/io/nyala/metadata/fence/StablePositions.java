@@ -1,10 +1,11 @@
 package io.nyala.metadata.fence;
 
-import io.nyala.metadata.state.Histories;
-import java.util.LinkedHashMap;
 import io.nyala.metadata.proto.LogPosition;
+import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
+import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+
 /**
  * What a node knows about stable commits. A commit is stable once a majority of the witnesses has fsynced it, because the
  * RecoveryRule then finds it. That never changes, so the knowledge may come from any node. Confined to the control loop.

@@ -1,8 +1,5 @@
 package io.nyala.metadata.fence;
 
-import java.util.stream.Collectors;
-import java.util.function.Supplier;
-import java.util.Map;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataService;
@@ -13,9 +10,11 @@ import io.nyala.rpc.Registration;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Gives each query a snapshot with every sync commit that was acknowledged before the query arrived. A sync commit is
@@ -44,7 +43,7 @@ public final class VisibilityFence {
         Supplier<List<String>> awaitedNames;
 
         Request(long minVersion, boolean allowStale, Supplier<List<String>> awaitedNames) {
- this.awaitedNames = awaitedNames;
+            this.awaitedNames = awaitedNames;
             this.minVersion = minVersion;
             this.allowStale = allowStale;
         }
@@ -144,13 +143,14 @@ public final class VisibilityFence {
         }
         StabilityRound round = new StabilityRound(environment, controlLoop, state);
         requests.forEach(request -> request.awaitedNames = round::listAwaitedNodes);
-        round.start().whenComplete((stableState, error) -> requests.forEach(request -> {
-            if (error == null && stableState.getVersion() >= request.minVersion) {
-                request.result.complete(stableState);
-            } else {
-                retryRequest(request);
-            }
-        }));
+        round.start()
+                .whenComplete((stableState, error) -> requests.forEach(request -> {
+                    if (error == null && stableState.getVersion() >= request.minVersion) {
+                        request.result.complete(stableState);
+                    } else {
+                        retryRequest(request);
+                    }
+                }));
     }
 
     /** A session may have seen a version that no witness has applied yet, if that holds only bookkeeping. */
@@ -199,10 +199,7 @@ public final class VisibilityFence {
                                 SqlState.CANNOT_CONNECT_NOW,
                                 "this worker is at metadata version %d and cannot reach the catalog service to obtain version %d"
                                         .formatted(state.getVersion(), request.minVersion))
-                        : new NyalaException(
-                                        SqlState.CANNOT_CONNECT_NOW,
-                                        describeWait(
-                                                request.awaitedNames.get()))
+                        : new NyalaException(SqlState.CANNOT_CONNECT_NOW, describeWait(request.awaitedNames.get()))
                                 .withHint(
                                         "Start those nodes; catalog replicas are named by address. SET allow_stale_reads = on reads the last known metadata."));
     }

@@ -78,7 +78,8 @@ public record BlobClient(RpcTransport transport, NodeAddress address, Executor e
     }
 
     /** @param rootMessageType selects the state; see BlobServer.serveRoot */
-    public CompletableFuture<MetadataState> fetchState(int rootMessageType, MetadataState base, Consumer<List<Blob>> batchSink) {
+    public CompletableFuture<MetadataState> fetchState(
+            int rootMessageType, MetadataState base, Consumer<List<Blob>> batchSink) {
         return transport
                 .getConnection(address, Lane.BULK)
                 .request(rootMessageType, Unpooled.EMPTY_BUFFER, Payloads::copyBytes, REQUEST_TIMEOUT)

@@ -30,17 +30,17 @@ public final class BlobServer implements AutoCloseable {
 
     private final Supplier<MetadataState> stateSource;
     private final RpcTransport transport;
-private final Executor executor;
-private final Registration expiryTimer;
+    private final Executor executor;
+    private final Registration expiryTimer;
     private volatile Map<BlobId, Blob> currentBlobs = new ConcurrentHashMap<>();
     private volatile Map<BlobId, Blob> expiringBlobs = Map.of();
 
     /** @param executor runs the requests, whose time grows with the state */
     public BlobServer(RpcTransport transport, Supplier<MetadataState> stateSource, Executor executor) {
         this.stateSource = stateSource;
-this.transport = transport;
-this.executor = executor;
-serveRoot(MetadataMessages.FETCH_ROOT, stateSource);
+        this.transport = transport;
+        this.executor = executor;
+        serveRoot(MetadataMessages.FETCH_ROOT, stateSource);
         transport.registerHandler(MetadataMessages.FETCH_BLOBS, message -> {
             List<BlobId> blobIds = BlobClient.decodeIds(message.parsePayload(BlobRequest.parser()));
             message.respondWhenComplete(CompletableFuture.supplyAsync(() -> readBlobs(blobIds), executor));

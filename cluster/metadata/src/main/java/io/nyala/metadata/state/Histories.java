@@ -23,7 +23,9 @@ public final class Histories {
     /** Returns the version of the last commit of state, or 0. Later versions hold only bookkeeping. */
     public static long getLastCommitVersion(MetadataState state) {
         OptionalLong lastCommitId = state.commitIds.findLastKey();
-        return lastCommitId.isEmpty() ? 0 : state.findCommitVersion(lastCommitId.getAsLong(), 0).orElseThrow();
+        return lastCommitId.isEmpty()
+                ? 0
+                : state.findCommitVersion(lastCommitId.getAsLong(), 0).orElseThrow();
     }
 
     /** Whether state is other or a successor of it. The commits decide for versions that precede the epoch ids. */
@@ -55,8 +57,7 @@ public final class Histories {
         if (lastCommitId.isEmpty()) {
             return true;
         }
-        long previousVersion =
-                getLastCommitVersion(other) - 1;
+        long previousVersion = getLastCommitVersion(other) - 1;
         return state.remembersCommitsAfter(previousVersion)
                 ? state.findCommitVersion(lastCommitId.getAsLong(), previousVersion)
                         .isPresent()

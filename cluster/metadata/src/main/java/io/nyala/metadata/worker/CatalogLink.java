@@ -48,7 +48,7 @@ final class CatalogLink implements AutoCloseable {
     private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
     private volatile @Nullable Leader leader;
     private volatile boolean leaderProvisional;
- private volatile long outageStartNanos;
+    private volatile long outageStartNanos;
     private volatile RecoveryStatus recoveryStatus = RecoveryStatus.getDefaultInstance();
     private @Nullable LeaderReading lastReading;
     private Registration reportTimer = () -> {};
@@ -73,12 +73,12 @@ final class CatalogLink implements AutoCloseable {
         }
     }
 
-    
     CatalogLink(
             RpcTransport transport,
             List<NodeAddress> addresses,
             Supplier<WorkerReport.Builder> reportSource,
-            WitnessStatus status) { this.status = status;
+            WitnessStatus status) {
+        this.status = status;
         this.transport = transport;
         this.controlLoop = transport.getControlLoop();
         this.endpoints = addresses.stream().map(Endpoint::new).toList();
@@ -235,7 +235,10 @@ final class CatalogLink implements AutoCloseable {
                 endpoint.announcement = announcement;
                 endpoint.lastFailure = null;
                 if (announcement.getStable().equals(previous.getStable())
-                        || !announcement.toBuilder().setStable(previous.getStable()).build().equals(previous)) {
+                        || !announcement.toBuilder()
+                                .setStable(previous.getStable())
+                                .build()
+                                .equals(previous)) {
                     sendReport(endpoint);
                 }
                 updateLeader();
@@ -261,8 +264,10 @@ final class CatalogLink implements AutoCloseable {
                         Objects.requireNonNull(endpoint.connection),
                         endpoint.announcement.getAnnouncementId()))
                 .orElse(null);
-        leaderProvisional = newLeader == null || endpoints.stream()
-                .anyMatch(endpoint -> endpoint.address.equals(newLeader.address()) && endpoint.announcement.getProvisional());
+        leaderProvisional = newLeader == null
+                || endpoints.stream()
+                        .anyMatch(endpoint ->
+                                endpoint.address.equals(newLeader.address()) && endpoint.announcement.getProvisional());
         if (!Objects.equals(newLeader, leader)) {
             outageStartNanos = controlLoop.getNanos();
             leader = newLeader;

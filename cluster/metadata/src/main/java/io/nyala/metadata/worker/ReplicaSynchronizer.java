@@ -1,6 +1,5 @@
 package io.nyala.metadata.worker;
 
-import java.util.function.BooleanSupplier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.common.Futures;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -111,8 +111,7 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
      * @param read null unless position is a linearizable read of the catalog. Only such a read proves that a contradicting
      *     replica is the one that has forked.
      */
-    CompletableFuture<Void> catchUp(
-            NodeAddress source, LogPosition position, @Nullable CatalogRead read) {
+    CompletableFuture<Void> catchUp(NodeAddress source, LogPosition position, @Nullable CatalogRead read) {
         // Deltas that have already arrived are ahead of this task on the apply executor.
         return CompletableFuture.supplyAsync(() -> isBehind(position), runtime.applyExecutor())
                 .thenCompose(behind -> behind
@@ -128,9 +127,7 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
                     return unreachable
                             ? CompletableFuture.failedFuture(error)
                             : copyState(source)
-                                    .thenAcceptAsync(
-                                            copy -> resolveFork(copy, position, read),
-                                            runtime.applyExecutor())
+                                    .thenAcceptAsync(copy -> resolveFork(copy, position, read), runtime.applyExecutor())
                                     .thenRun(() -> checkReached(position));
                 });
     }
@@ -183,11 +180,14 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
     }
 
     /** A replica that has entered another epoch since the read may be following a later leader. */
-    private void resolveFork(MetadataState copy, LogPosition position, @Nullable CatalogRead read) { if (read != null && read.positionBeforeRead().getEpochId()
+    private void resolveFork(MetadataState copy, LogPosition position, @Nullable CatalogRead read) {
+        if (read != null
+                && read.positionBeforeRead().getEpochId()
                         == replica.getState().getLineage().getEpochId()
                 && isBehind(position)
                 && Histories.containsPosition(copy, position)
- && !(read.isLeaderProvisional().getAsBoolean() && Histories.supersedesState(copy, replica.getState()))) {
+                && !(read.isLeaderProvisional().getAsBoolean()
+                        && Histories.supersedesState(copy, replica.getState()))) {
             replica.leaveFork(copy);
             subscriber.resubscribe();
         }

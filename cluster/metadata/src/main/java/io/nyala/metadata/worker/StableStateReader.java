@@ -1,21 +1,22 @@
 package io.nyala.metadata.worker;
 
-import io.nyala.rpc.RpcTransport;
-import io.nyala.metadata.state.MetadataState;
-import java.util.concurrent.CompletableFuture;
-import io.nyala.metadata.protocol.BlobClient;
-import io.nyala.metadata.proto.StablePositionResponse;
-import io.nyala.common.NyalaException;
-import io.nyala.rpc.NodeAddress;
-import io.nyala.metadata.state.Histories;
-import io.nyala.common.SqlState;
-import io.nyala.metadata.protocol.MetadataMessages;
-import java.time.Duration;
-import io.nyala.rpc.Payloads;
-import io.nyala.metadata.proto.LogPosition;
-import io.nyala.metadata.fence.StablePositions;
 import io.netty.buffer.Unpooled;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.fence.StablePositions;
+import io.nyala.metadata.proto.LogPosition;
+import io.nyala.metadata.proto.StablePositionResponse;
+import io.nyala.metadata.protocol.BlobClient;
+import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.metadata.state.Histories;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.Payloads;
+import io.nyala.rpc.RpcTransport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+
 /** Implements FenceEnvironment.readStableState. Confined to the control loop. */
 final class StableStateReader {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
@@ -26,7 +27,8 @@ final class StableStateReader {
     private final StablePositions stablePositions;
     private CompletableFuture<MetadataState> lastCopy = CompletableFuture.completedFuture(MetadataState.INITIAL);
 
-    StableStateReader(RpcTransport transport, CatalogLink link, Executor backgroundExecutor, StablePositions stablePositions) {
+    StableStateReader(
+            RpcTransport transport, CatalogLink link, Executor backgroundExecutor, StablePositions stablePositions) {
         this.transport = transport;
         this.link = link;
         this.backgroundExecutor = backgroundExecutor;
@@ -36,7 +38,8 @@ final class StableStateReader {
     CompletableFuture<MetadataState> readStableState(MetadataState state) {
         CatalogLink.Leader leader = link.findLeader();
         if (leader == null) {
-            return CompletableFuture.failedFuture(new NyalaException(SqlState.CANNOT_CONNECT_NOW, link.describeOutage()));
+            return CompletableFuture.failedFuture(
+                    new NyalaException(SqlState.CANNOT_CONNECT_NOW, link.describeOutage()));
         }
         return leader.connection()
                 .request(
@@ -81,6 +84,7 @@ final class StableStateReader {
 
     private static NyalaException createUnstableError(MetadataState state) {
         return new NyalaException(
-                SqlState.CANNOT_CONNECT_NOW, "a majority of the witnesses has not confirmed metadata version " + state.getVersion());
+                SqlState.CANNOT_CONNECT_NOW,
+                "a majority of the witnesses has not confirmed metadata version " + state.getVersion());
     }
 }

@@ -14,7 +14,7 @@ final class WitnessStatus {
 
     final StablePositions stablePositions = new StablePositions();
 
- private final MetadataReplica replica;
+    private final MetadataReplica replica;
     private final ControlLoop controlLoop;
     private final Executor applyExecutor;
     private volatile boolean caughtUp;
@@ -73,7 +73,8 @@ final class WitnessStatus {
         return WitnessReply.newBuilder()
                 .setEmptyDisk(replica.isIncomplete())
                 .setCaughtUp(caughtUp)
-                .setPaused(wasPaused()).setStable(stablePositions.getLatestPosition())
+                .setPaused(wasPaused())
+                .setStable(stablePositions.getLatestPosition())
                 .setPosition(replica.getState().getPosition())
                 .build();
     }
@@ -82,6 +83,7 @@ final class WitnessStatus {
         return WorkerReport.newBuilder()
                 .setEmptyDisk(replica.isIncomplete())
                 .setCaughtUp(caughtUp)
-                .setStable(stablePositions.getLatestPosition()).setRecoveryAnswerCount(recoveryAnswerCount);
+                .setStable(stablePositions.getLatestPosition())
+                .setRecoveryAnswerCount(recoveryAnswerCount);
     }
 }

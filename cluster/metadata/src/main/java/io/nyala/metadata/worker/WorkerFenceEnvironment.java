@@ -1,23 +1,20 @@
 package io.nyala.metadata.worker;
 
 import com.google.protobuf.ByteString;
-import io.nyala.metadata.state.Histories;
-import io.nyala.metadata.proto.ConfirmationResponse;
-import io.nyala.metadata.fence.StablePositions;
-import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
-import io.nyala.metadata.proto.ConfirmationRequest;
 import com.google.protobuf.Parser;
-import io.netty.buffer.Unpooled;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.fence.FenceEnvironment;
 import io.nyala.metadata.fence.RecoveryState;
+import io.nyala.metadata.fence.StablePositions;
+import io.nyala.metadata.proto.ConfirmationRequest;
+import io.nyala.metadata.proto.ConfirmationResponse;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.proto.WitnessReply;
 import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
@@ -29,6 +26,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /** Connects the visibility fence to the network, and answers the polls of other workers on the event loop. */
 final class WorkerFenceEnvironment implements FenceEnvironment {
@@ -52,7 +51,8 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
             MetadataReplica replica,
             ReplicaSynchronizer synchronizer,
             CatalogLink link,
-            WitnessStatus status, ReplicaRuntime runtime) {
+            WitnessStatus status,
+            ReplicaRuntime runtime) {
         this.transport = transport;
         this.membership = membership;
         this.replica = replica;
@@ -61,7 +61,8 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         this.status = status;
         this.applyExecutor = runtime.applyExecutor();
         startIncarnation = transport.getLocalIdentity().incarnation();
-        stableStateReader = new StableStateReader(transport, link, runtime.backgroundExecutor(), status.stablePositions);
+        stableStateReader =
+                new StableStateReader(transport, link, runtime.backgroundExecutor(), status.stablePositions);
         for (NodeAddress address : link.listAddresses()) {
             replicaStates.put(address.toString(), RecoveryState.SILENT);
         }
@@ -72,7 +73,8 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         transport.registerHandler(MetadataMessages.POLL_WITNESS, message -> message.respond(status.createReply()));
         transport.registerHandler(MetadataMessages.POLL_FOR_RECOVERY, message -> {
             status.recordRecoveryAnswer();
-            message.respond(status.createReply()); });
+            message.respond(status.createReply());
+        });
         transport.registerHandler(MetadataMessages.CONFIRM_POSITION, message -> {
             ConfirmationRequest request = message.parsePayload(ConfirmationRequest.parser());
             message.respondWhenComplete(synchronizer
@@ -109,7 +111,8 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
                 .thenApplyAsync(
                         reply -> {
                             // The queries of a witness of an earlier release read all that it has applied.
-                            status.stablePositions.recordPosition(reply.hasStable() ? reply.getStable() : reply.getPosition());
+                            status.stablePositions.recordPosition(
+                                    reply.hasStable() ? reply.getStable() : reply.getPosition());
                             return reply;
                         },
                         transport.getControlLoop());
@@ -126,9 +129,14 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
                 .setPosition(position)
                 .setSourceAddress(transport.getLocalAddress().toString())
                 .build();
-        CompletableFuture<ConfirmationResponse> response = witnessName.equals(transport.getLocalIdentity().name())
-                ? confirmLocally(position)
-                : sendRequest(witnessName, MetadataMessages.CONFIRM_POSITION, request.toByteString(), ConfirmationResponse.parser());
+        CompletableFuture<ConfirmationResponse> response =
+                witnessName.equals(transport.getLocalIdentity().name())
+                        ? confirmLocally(position)
+                        : sendRequest(
+                                witnessName,
+                                MetadataMessages.CONFIRM_POSITION,
+                                request.toByteString(),
+                                ConfirmationResponse.parser());
         return response.thenApply(ConfirmationResponse::getStartIncarnation);
     }
 
@@ -148,10 +156,13 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     @Override
     public CompletableFuture<Void> catchUpFromCatalog() {
         LogPosition positionBeforeRead = getState().getPosition();
- CatalogLink.Leader leader = link.findLeader();
- BooleanSupplier isProvisional = () -> link.findLeader() != leader || link.isLeaderProvisional();
+        CatalogLink.Leader leader = link.findLeader();
+        BooleanSupplier isProvisional = () -> link.findLeader() != leader || link.isLeaderProvisional();
         return link.readPosition()
-                .thenCompose(read -> synchronizer.catchUp(read.getKey(), read.getValue(), new ReplicaSynchronizer.CatalogRead(positionBeforeRead, isProvisional)))
+                .thenCompose(read -> synchronizer.catchUp(
+                        read.getKey(),
+                        read.getValue(),
+                        new ReplicaSynchronizer.CatalogRead(positionBeforeRead, isProvisional)))
                 .thenRun(status::markCaughtUp);
     }
 
@@ -185,14 +196,18 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
                             || !Histories.containsPosition(getState(), position)
                             || !Histories.containsPosition(getState(), durable)) {
                         throw new NyalaException(
-                                SqlState.CANNOT_CONNECT_NOW, "metadata version " + position.getVersion() + " is not on this worker's disk");
+                                SqlState.CANNOT_CONNECT_NOW,
+                                "metadata version " + position.getVersion() + " is not on this worker's disk");
                     }
-                    return ConfirmationResponse.newBuilder().setStartIncarnation(startIncarnation).build();
+                    return ConfirmationResponse.newBuilder()
+                            .setStartIncarnation(startIncarnation)
+                            .build();
                 },
                 applyExecutor);
     }
 
-    private <T> CompletableFuture<T> sendRequest(String workerName, int messageType, ByteString request, Parser<T> parser) {
+    private <T> CompletableFuture<T> sendRequest(
+            String workerName, int messageType, ByteString request, Parser<T> parser) {
         WorkerInfo worker = membership.getView().findWorker(workerName);
         if (worker == null) {
             return CompletableFuture.failedFuture(createUnknownWorkerError(workerName));

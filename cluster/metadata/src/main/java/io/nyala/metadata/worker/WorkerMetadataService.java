@@ -311,7 +311,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             verifyState();
             sendAborts();
             durabilityWaiters.sendRequest();
- environment.discardStableCopy();
+            environment.discardStableCopy();
             synchronizer.repairCorruptFiles();
             if (replica.hasStorageFailed()) {
                 runtime.applyExecutor().execute(replica::retryStorage);
@@ -400,7 +400,8 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         MetadataState state = replica.getState();
         return report.setSupportedFeatureLevel(FeatureLevel.SUPPORTED)
                 .setStorageFailed(replica.hasStorageFailed())
-                .setStartIncarnation(startIncarnation).setMaxHeapBytes(Runtime.getRuntime().maxMemory())
+                .setStartIncarnation(startIncarnation)
+                .setMaxHeapBytes(Runtime.getRuntime().maxMemory())
                 .addAllRetainedWriteIds(retainedWriteIds)
                 .setApplied(state.getPosition())
                 .setDurable(replica.getDurablePosition())

@@ -63,7 +63,7 @@ public record ClusterServices(RpcTransport transport, MembershipService membersh
         while (true) {
             try {
                 Futures.awaitResult(metadata.getFencedSnapshot(0, false));
- return metadata.getSnapshot();
+                return metadata.getSnapshot();
             } catch (NyalaException e) {
                 Throttle.sleepFor(Duration.ofMillis(250));
             }

@@ -265,7 +265,8 @@ final class RecoveryRun implements AutoCloseable {
     }
 
     long beginWrite(String workerName) {
-        CompletableFuture<Long> writeId = cluster.getService(workerName).submitWriteStart(true, MetadataService.TIMEOUT);
+        CompletableFuture<Long> writeId =
+                cluster.getService(workerName).submitWriteStart(true, MetadataService.TIMEOUT);
         waitFor(writeId);
         return writeId.join();
     }
@@ -322,7 +323,7 @@ final class RecoveryRun implements AutoCloseable {
             waitFor(read);
             workload.checkSnapshot(name, read.join(), acknowledgedRows);
             workload.checkObservedRows(name, read.join());
- workload.checkFiles(name, read.join());
+            workload.checkFiles(name, read.join());
         }
     }
 

@@ -72,7 +72,9 @@ enum RecoveryScenario {
         try (RecoveryRun run = new RecoveryRun(seed, replicaCount, workerCount, rules)) {
             return run.checkSchedule(
                     schedule,
-                    Set.of(OBSERVED_COMMIT_LACKS_WITNESSES, UNACKNOWLEDGED_COMPACTION_IS_LOST,
+                    Set.of(
+                                    OBSERVED_COMMIT_LACKS_WITNESSES,
+                                    UNACKNOWLEDGED_COMPACTION_IS_LOST,
                                     ABORT_IS_LOST_BEFORE_THE_COMMIT,
                                     LOST_COMMIT_RETURNS_AFTER_ITS_ABORT,
                                     EPOCH_WITH_AN_OPEN_WRITE_IS_LOST,
@@ -363,7 +365,7 @@ enum RecoveryScenario {
         MetadataState intactState = run.cluster.getDisk("worker-1").getState();
         run.simulator.runFor(RECOVERY_TIME);
         run.workload.visibleRows.clear();
- run.workload.observedRows.clear();
+        run.workload.observedRows.clear();
         run.abandonNodes(List.of("catalog-1:7400", "worker-1"));
         run.runClients(RECOVERY_TIME);
         for (int startCount = 0; startCount < 2; startCount++) {

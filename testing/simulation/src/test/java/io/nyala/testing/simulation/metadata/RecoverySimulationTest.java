@@ -72,7 +72,9 @@ class RecoverySimulationTest {
     @EnumSource(names = {"RESTORED_CATALOG", "TWO_EMPTY_CATALOG_DISKS"})
     void leaderWithoutEvidenceIsFound(RecoveryScenario scenario) {
         assertViolationIsFound(
-                EnumSet.of(FenceRule.LEADER_WAITS_FOR_EVIDENCE, FenceRule.READ_WAITS_FOR_STABLE_COMMITS), scenario, "without the acknowledged");
+                EnumSet.of(FenceRule.LEADER_WAITS_FOR_EVIDENCE, FenceRule.READ_WAITS_FOR_STABLE_COMMITS),
+                scenario,
+                "without the acknowledged");
     }
 
     /** Only an observed loss counts, not a scenario's expectation that the cluster waits or halts. */
@@ -80,8 +82,6 @@ class RecoverySimulationTest {
     @CsvSource({
         "LEADER_WAITS_FOR_EVIDENCE, OLD_MACHINE, without the acknowledged",
         "LEADER_WAITS_FOR_EVIDENCE, EMPTY_MACHINE, without the acknowledged",
-        
-        
         "FENCE_COUNTS_SILENT_REPLICAS, RESTARTED_WITNESSES, without the acknowledged",
         "UNSYNCHRONIZED_COMMIT_IS_DURABLE, COMMIT_WITHOUT_SYNC_OR_WITNESSES, without the acknowledged",
         "WORKER_KEEPS_FORKED_HISTORY, OPERATOR_ABANDONS_INTACT_MACHINE, discarded its own",
@@ -93,15 +93,16 @@ class RecoverySimulationTest {
         "DELETION_WAITS_FOR_DURABLE_ABORT, ABORT_IS_LOST_BEFORE_THE_COMMIT, deleted the file",
         "DELETION_WAITS_FOR_DURABLE_ABORT, LOST_COMMIT_RETURNS_AFTER_ITS_ABORT, deleted the file",
         "WRITE_ID_WAITS_FOR_DURABLE_EPOCH, EPOCH_WITH_AN_OPEN_WRITE_IS_LOST, two open writes",
-"READ_WAITS_FOR_STABLE_COMMITS, OBSERVED_COMMIT_LACKS_WITNESSES, lost the observed",
-"NEW_EPOCH_IS_PROVISIONAL, COMMIT_BECOMES_STABLE_DURING_A_RECOVERY, lost the observed",
+        "READ_WAITS_FOR_STABLE_COMMITS, OBSERVED_COMMIT_LACKS_WITNESSES, lost the observed",
+        "NEW_EPOCH_IS_PROVISIONAL, COMMIT_BECOMES_STABLE_DURING_A_RECOVERY, lost the observed",
         "OBJECT_ID_WAITS_FOR_DURABLE_ALLOCATION, ALLOCATION_OF_OBJECT_IDS_IS_LOST, two objects",
     })
     void plantedDefectIsFound(FenceRule disabledRule, RecoveryScenario scenario, String expectedViolation) {
         assertViolationIsFound(EnumSet.of(disabledRule), scenario, expectedViolation);
     }
 
-    private static void assertViolationIsFound(EnumSet<FenceRule> disabledRules, RecoveryScenario scenario, String expectedViolation) {
+    private static void assertViolationIsFound(
+            EnumSet<FenceRule> disabledRules, RecoveryScenario scenario, String expectedViolation) {
         Set<FenceRule> rules = EnumSet.complementOf(disabledRules);
         assertThat(IntStream.range(0, SCENARIO_SEED_COUNT)
                         .boxed()

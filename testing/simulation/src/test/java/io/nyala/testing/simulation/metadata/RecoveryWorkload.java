@@ -169,7 +169,8 @@ final class RecoveryWorkload implements AutoCloseable {
         return cluster.getService(workerName).getFencedSnapshot(0, false).whenComplete((snapshot, error) -> {
             if (error == null) {
                 checkSnapshot(workerName, snapshot, requiredRows);
- observedRows.addAll(listRows(snapshot)); }
+                observedRows.addAll(listRows(snapshot));
+            }
         });
     }
 

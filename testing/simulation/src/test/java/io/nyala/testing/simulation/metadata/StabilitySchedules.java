@@ -1,11 +1,13 @@
 package io.nyala.testing.simulation.metadata;
 
-import io.nyala.testing.simulation.metadata.RecoveryRun.Disk;
-import io.nyala.metadata.MetadataSnapshot;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.testing.simulation.metadata.RecoveryRun.Disk;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+
 /** Schedules in which queries meet a commit that a majority of the witnesses lacks. */
 final class StabilitySchedules {
     private static final Duration RECOVERY_TIME = Duration.ofSeconds(15);
@@ -16,12 +18,15 @@ final class StabilitySchedules {
     static void loseCommitOfOneWorker(RecoveryRun run) {
         List<String> witnessNames = run.getWitnessNames();
         String holderName = commitWithoutWitnesses(run);
-        assertThat(run.waitFor(run.workload.startRead(holderName))).as("a read through the catalog").isTrue();
+        assertThat(run.waitFor(run.workload.startRead(holderName)))
+                .as("a read through the catalog")
+                .isTrue();
         run.killNodes(run.nodeNames);
         run.replaceDisk("catalog-0", Disk.OLD);
         run.startNodes(List.of("catalog-0"));
         run.startNodes(witnessNames);
-        assertThat(run.waitFor(run.workload.startAppend(witnessNames.getFirst(), true))).isTrue();
+        assertThat(run.waitFor(run.workload.startAppend(witnessNames.getFirst(), true)))
+                .isTrue();
     }
 
     /** The witnesses answer a recovery without a commit, and then get it from a query before they get the new epoch. */
@@ -42,8 +47,12 @@ final class StabilitySchedules {
         run.simulator.runFor(RECOVERY_TIME);
         MetadataSnapshot snapshot = readSnapshot(run, holderName);
         assertThat(RecoveryWorkload.listRows(snapshot)).hasSize(2);
-        run.healNetwork(); run.runClients(RECOVERY_TIME);
- run.workload.checkObservedRows("the catalog", run.cluster.catalog.findLeader().orElseThrow().store.getState()); }
+        run.healNetwork();
+        run.runClients(RECOVERY_TIME);
+        run.workload.checkObservedRows(
+                "the catalog",
+                run.cluster.catalog.findLeader().orElseThrow().store.getState());
+    }
 
     /** Reads go on through the catalog, also after a failover if no commit is pending. */
     static void loseWitnessesDuringCommit(RecoveryRun run) {
@@ -67,8 +76,10 @@ final class StabilitySchedules {
     /** The commit of one witness may have been acknowledged, so a query completes it on the two others that run. */
     static void loseCatalogDuringCommit(RecoveryRun run) {
         long writeId = run.beginWrite("worker-0");
-        run.addPartition("catalog to all but worker-0", (sender, receiver) -> sender.startsWith("catalog")
-                && receiver.startsWith("worker") && !receiver.equals("worker-0"));
+        run.addPartition(
+                "catalog to all but worker-0",
+                (sender, receiver) ->
+                        sender.startsWith("catalog") && receiver.startsWith("worker") && !receiver.equals("worker-0"));
         run.workload.commitRow(run.cluster.getService("worker-0"), writeId, true);
         run.simulator.runFor(Duration.ofMillis(100));
         run.killNodes(run.cluster.catalog.names);
