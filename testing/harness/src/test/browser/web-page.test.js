@@ -109,7 +109,8 @@ test("a table shows its columns, replication and partitions", async (context) =>
   const page = await openPage(context, `${WORKER_URL}#tables`, "admin", ADMIN_PASSWORD);
   await page.getByRole("link", { name: "public.<b>cargo</b>" }).click();
   await awaitText(page, "part=11", "table");
-  await awaitText(page, "Every file has three live replicas");
+  await awaitText(page, /Every file has three live replicas, as of \d\d:\d\d:\d\d/);
+  assert.match(await page.locator("#content").textContent(), /Partitions12/);
   assert.equal(await page.getByRole("cell", { name: "bigint" }).count(), 2);
 });
 
@@ -230,6 +231,24 @@ test("a refresh moves no row under the pointer", async (context) => {
   await page.mouse.click(...position);
   await awaitText(page, "canceled");
   assert.deepEqual(state.canceledIds, ["b"]);
+});
+
+test("a running statement is added after a full list, and the page asks for the rows that it keeps", async (context) => {
+  const { page, state, position } = await openMockedQueries(context);
+  await page.mouse.move(...position);
+  state.canceledIds = Array.from({ length: 250 }, (_, index) => `old-${index}`);
+  await addRunningQuery(page, state, "c");
+  const request = page.waitForRequest((candidate) => candidate.postDataJSON()?.kept === "b a c long");
+  await addRunningQuery(page, state, "long");
+  await request;
+});
+
+test("a focused Cancel button keeps the focus when its row moves", async (context) => {
+  const { page, state } = await openMockedQueries(context);
+  await page.mouse.move(0, 0);
+  await page.locator("[data-cancel=b]").focus();
+  await addRunningQuery(page, state, "c");
+  assert.equal(await page.locator("[data-cancel=b]:focus:enabled").count(), 1);
 });
 
 test("a click just after the rows have moved cancels nothing", async (context) => {

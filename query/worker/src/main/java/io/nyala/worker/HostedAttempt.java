@@ -337,8 +337,9 @@ final class HostedAttempt implements StreamListener {
         FragmentProfile.Builder profile = FragmentProfile.newBuilder()
                 .setFragmentId(fragment.fragmentId())
                 .setInstanceCount(fragment.instanceCount())
-                .setStartNanos(setupNanos + fragment.startNanos())
-                .setEndNanos(setupNanos + fragment.endNanos());
+                // All fragments start with the execution. fragment.startNanos is the start of its last task.
+                .setStartNanos(setupNanos)
+                .setEndNanos(fragment.endNanos() == 0 ? 0 : setupNanos + fragment.endNanos());
         fragment.operators()
                 .forEach(operator -> profile.addOperatorsBuilder()
                         .setRowCount(operator.outputRowCount())

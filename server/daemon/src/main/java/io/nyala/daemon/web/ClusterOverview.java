@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,6 +38,9 @@ public final class ClusterOverview {
     private final LatencyHistory latencyHistory;
     private final NodeAddress healthAddress;
     private final List<NodeAddress> catalogAddresses;
+
+    /** The name with which each service last answered. */
+    private final Map<NodeAddress, Object> serviceNames = new ConcurrentHashMap<>();
 
     public ClusterOverview(
             RpcTransport transport,
@@ -81,6 +85,10 @@ public final class ClusterOverview {
         for (NodeAddress address : serviceAddresses) {
             Map<String, Object> row = describeNode(address, statuses.get(address));
             row.put("role", (address.equals(healthAddress) ? NodeRole.HEALTH : NodeRole.CATALOG).getLabel());
+            Object name = serviceNames.compute(address, (_, lastName) -> row.getOrDefault("name", lastName));
+            if (name != null) {
+                row.put("name", name);
+            }
             serviceRows.add(row);
         }
         List<Map<String, Object>> workerRows = new ArrayList<>();
@@ -91,9 +99,11 @@ public final class ClusterOverview {
                     "name", worker.name(),
                     "rack", worker.rack(),
                     "state", worker.state().name().toLowerCase(Locale.ROOT),
-                    "load", worker.load(),
                     "slow", worker.slow(),
                     "draining", worker.draining()));
+            if (statuses.containsKey(healthAddress)) {
+                row.put("load", worker.load());
+            }
             workerRows.add(row);
         }
         List<LatencySlot> slots = statuses.values().stream()

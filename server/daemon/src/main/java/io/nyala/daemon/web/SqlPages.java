@@ -14,7 +14,8 @@ record SqlPages(LocalSession session) {
             SELECT query_id, user_name, text, state, error_message, start_time, elapsed_ms, attempt_count, node_count,
             scanned_row_count, count(*) OVER () AS total_count
             FROM system.queries WHERE strpos(lower(concat_ws(' ', text, user_name, state, query_id)), lower($1)) > 0
-            ORDER BY state = 'running' DESC, start_time DESC LIMIT 100""";
+                OR query_id = ANY (string_to_array($2, ' '))
+            ORDER BY state = 'running' DESC, query_id = ANY (string_to_array($2, ' ')) DESC, start_time DESC LIMIT 100""";
     private static final String LIST_TABLES = """
             SELECT *, count(*) OVER () AS total_count
             FROM system.tables WHERE strpos(lower(schema_name || '.' || table_name), lower($1)) > 0
@@ -35,7 +36,7 @@ record SqlPages(LocalSession session) {
 
     Object computePage(PageRequest request) {
         return switch (request.getPage()) {
-            case "queries" -> session.queryRows(LIST_QUERIES, request.getArgument());
+            case "queries" -> session.queryRows(LIST_QUERIES, request.getArgument(), request.getKeptQueryIds());
             case "tables" -> session.queryRows(LIST_TABLES, request.getArgument());
             case "table" -> describeTable(request.getSchemaName(), request.getArgument());
             case "replication" -> describeReplication();

@@ -16,6 +16,7 @@ import io.nyala.daemon.proto.PageRequest;
 import io.nyala.daemon.proto.WebUser;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
+import io.nyala.rpc.ConnectionClosedException;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.config.TransportConfig;
@@ -130,9 +131,16 @@ public final class WebFrontend {
                 .setPage(request.parameters().getOrDefault("page", ""))
                 .setArgument(request.parameters().getOrDefault("argument", ""))
                 .setSchemaName(request.parameters().getOrDefault("schema", ""))
+                .setKeptQueryIds(request.parameters().getOrDefault("kept", ""))
                 .build();
-        String content = requestFromWorker(worker, WebMessageTypes.PAGE, page, PageContent.parser())
-                .getJson();
+        String content;
+        try {
+            content = requestFromWorker(worker, WebMessageTypes.PAGE, page, PageContent.parser())
+                    .getJson();
+        } catch (ConnectionClosedException e) {
+            // While the health service is down, no view shows that the issuer has ended.
+            throw e.getReason() == ConnectionClosedException.Reason.PEER_GONE ? createLoginError() : e;
+        }
         return HttpResponse.create(
                 200,
                 "application/json",

@@ -73,7 +73,9 @@ function updateContent(nodes) {
   patchChildren(content, nodes.filter(Boolean));
   for (const [rowIndex, button] of findCancelButtons()) {
     const oldButton = oldButtons.get(rowIndex);
-    if (oldButton && (oldButton.disabled || oldButton.dataset.cancel !== button.dataset.cancel)) {
+    const hasMoved = oldButton && (oldButton.disabled || oldButton.dataset.cancel !== button.dataset.cancel);
+    // Disabling a button takes its focus, which has stayed with its query.
+    if (hasMoved && (button !== document.activeElement || content.matches(":hover"))) {
       button.disabled = true;
       clearTimeout(button.enablingTimer);
       button.enablingTimer = setTimeout(() => (button.disabled = false), MOVED_BUTTON_DELAY_MILLIS);
@@ -128,7 +130,10 @@ async function refreshPage() {
     return;
   }
   refreshTimer = setTimeout(() => showError("Waiting for an answer. The page shows the last one."), LATE_ANSWER_MILLIS);
-  const result = await callApi("page", { page: name, argument, schema: schemaName }).catch((error) => error);
+  // A row that stays under the pointer needs its final state, also if the filter no longer matches it.
+  const keptQueries = content.matches(":hover") ? shownQueries.filter((query) => query.state === "running") : [];
+  const kept = keptQueries.map((query) => query.query_id).join(" ");
+  const result = await callApi("page", { page: name, argument, schema: schemaName, kept }).catch((error) => error);
   if (refreshIndex !== refreshCount) {
     return;
   }

@@ -83,7 +83,7 @@ export function renderOverview(overview) {
     ["Query memory", (worker) => dom.formatBytes(worker.query_memory_bytes), "number optional"],
   ];
   const serviceColumns = [
-    ["Service", (service) => service.name ?? service.role],
+    ["Service", (service) => service.name ?? `${service.role} at ${service.address}`],
     ["State", (service) => dom.createLabel(...describeService(service))],
     ["Address", (service) => service.address, "optional"],
     ["Metadata lag", formatLag, "number"],

@@ -24,7 +24,7 @@ export function keepRowOrder(shownQueries, queries) {
     query.state === "running" ? { ...query, state: "unknown" } : query,
   );
   const queriesById = new Map([...formerQueries, ...queries].map((query) => [query.query_id, query]));
-  return [...queriesById.values()].slice(0, MAX_ROW_COUNT);
+  return [...queriesById.values()].filter((query, index) => index < MAX_ROW_COUNT || query.state === "running");
 }
 
 /** A statement that has not finished has figures only from its last sample, so a zero means that there is none. */

@@ -42,7 +42,8 @@ function createReplicationBanners(groups) {
         "warning",
         `Files with fewer than three live replicas: ${dom.formatCount(reducedCount)}. They are copied after the repair delay, if other workers are alive.`,
       ),
-    groups[0]?.live_replica_count >= 3 && dom.createBanner("good", "Every file has three live replicas."),
+    groups[0]?.live_replica_count >= 3 &&
+      dom.createBanner("good", `Every file has three live replicas, as of ${dom.formatTime(Date.now())}.`),
   ];
 }
 
@@ -77,6 +78,7 @@ export function renderTable({ table, columns, partitions, groups }) {
       dom.createFigures({
         Owner: table.owner,
         Rows: dom.formatCount(table.row_count),
+        ...(table.partition_key.length > 0 && { Partitions: dom.formatCount(partitions[0]?.total_count ?? 0) }),
         Files: dom.formatCount(table.file_count),
         Size: dom.formatBytes(table.size_bytes),
       }),

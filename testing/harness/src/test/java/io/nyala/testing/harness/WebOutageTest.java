@@ -2,12 +2,15 @@ package io.nyala.testing.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectMapper;
 
 /** The content of the web page stays true while more and more nodes fail. */
 @Timeout(180)
@@ -44,6 +47,64 @@ class WebOutageTest {
             cluster.killNodes("worker-2");
             assertThat(fetchPage("overview")).containsPattern("\"read_problem\":\"\\w");
         }
+    }
+
+    @Test
+    void showsTrueTimelinesAndStatesAndEndsALoginWithoutTheHealthService(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(directory, 2)) {
+            web = new WebClient(cluster);
+            cookie = web.logIn("admin", cluster.getAdminPassword());
+            cluster.executeSql(0, "CREATE TABLE t AS SELECT i AS id FROM generate_series(1, 1000000) AS i");
+            cluster.executeSql(0, "SET hedging = off; SELECT count(*) FROM t JOIN t AS u USING (id) GROUP BY id % 7");
+            checkTimeline(findQueryId(cluster, "SELECT count(*) FROM t JOIN"), 0);
+
+            Thread client = Thread.startVirtualThread(() -> catchThrowable(
+                    () -> cluster.executeSql(0, "SELECT max(id % 7) FROM generate_series(1, 1000000000000) AS id")));
+            Await.waitUntil(
+                    "the statement runs",
+                    () -> !findQueryId(cluster, "SELECT max(id").isEmpty());
+            String runningId = findQueryId(cluster, "SELECT max(id");
+            Await.waitUntil(
+                    "it has a sample",
+                    () -> fetchPage("query&argument=" + runningId).contains("work_nanos"));
+            checkTimeline(runningId, 1);
+            fetchPage("cancel&argument=" + runningId);
+            client.join();
+            checkTimeline(runningId, 0);
+            assertThat(fetchPage("queries&argument=running&kept=" + runningId)).contains("\"state\":\"canceled\"");
+
+            assertThat(fetchPage("overview")).contains("\"load\"", "catalog-1");
+            cluster.killNodes(LocalCluster.HEALTH, "catalog-1");
+            assertThat(fetchPage("overview")).contains("catalog-1").doesNotContain("\"load\"");
+            cluster.killNodes("worker-1");
+            Await.waitUntil(
+                    "the login has ended",
+                    () -> web.post("worker-2", "page", "page=overview", cookie).statusCode() == 401);
+        }
+    }
+
+    /** Each bar must start before it ends, and be long enough for its work on all processors. */
+    private void checkTimeline(String queryId, int minUnreportedCount) throws Exception {
+        JsonNode content = new ObjectMapper()
+                .readTree(fetchPage("query&argument=" + queryId))
+                .path("content");
+        assertThat(content.path("unreported_node_count").asInt()).isGreaterThanOrEqualTo(minUnreportedCount);
+        assertThat(content.path("timeline").values()).isNotEmpty().allSatisfy(bar -> {
+            long lengthNanos =
+                    bar.path("end_nanos").asLong() - bar.path("start_nanos").asLong();
+            assertThat(lengthNanos).isPositive();
+            assertThat(bar.path("work_nanos").asLong())
+                    .isLessThanOrEqualTo(lengthNanos * Runtime.getRuntime().availableProcessors());
+        });
+    }
+
+    private static String findQueryId(LocalCluster cluster, String prefix) throws SQLException {
+        return cluster.executeSql(
+                        0,
+                        "SELECT coalesce(min(query_id), '') FROM system.queries WHERE starts_with(ltrim(text), '"
+                                + prefix + "')")
+                .getFirst()
+                .getFirst();
     }
 
     private String fetchPage(String form) throws Exception {
