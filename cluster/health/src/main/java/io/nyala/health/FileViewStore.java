@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +23,8 @@ public final class FileViewStore implements ViewStore {
     public static final String FILE_NAME = "membership";
 
     private static final Logger LOG = LoggerFactory.getLogger(FileViewStore.class);
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final int CHECKSUM_FIELD_BYTES = 5;
 
     private final Path file;
     private final String nodeAddress;
@@ -38,7 +40,13 @@ public final class FileViewStore implements ViewStore {
     @Override
     public List<Member> loadMembers() {
         try {
-            StoredView view = StoredView.parseFrom(Files.readAllBytes(file));
+            byte[] content = Files.readAllBytes(file);
+            StoredView view = StoredView.parseFrom(content);
+            if (view.hasChecksum()
+                    ? view.getChecksum() != computeChecksum(content, content.length - CHECKSUM_FIELD_BYTES)
+                    : view.getFormatVersion() != 1) {
+                throw new IOException("it does not match its checksum");
+            }
             if (view.getFormatVersion() > FORMAT_VERSION) {
                 throw new NyalaException(
                         SqlState.DATA_CORRUPTED,
@@ -52,7 +60,7 @@ public final class FileViewStore implements ViewStore {
                 LOG.info("Ignoring the membership view {}, which was stored at {}", file, view.getNodeAddress());
                 return List.of();
             }
-            return view.getFormatVersion() == FORMAT_VERSION ? view.getMembersList() : List.of();
+            return view.getMembersList();
         } catch (NoSuchFileException _) {
             return List.of();
         } catch (IOException e) {
@@ -75,9 +83,17 @@ public final class FileViewStore implements ViewStore {
                 .addAllMembers(Objects.requireNonNull(unsavedMembers.getAndSet(null)))
                 .build();
         try {
-            DurableFiles.replaceFile(file, view.toByteArray());
+            int checksum = computeChecksum(view.toByteArray(), view.getSerializedSize());
+            DurableFiles.replaceFile(
+                    file, view.toBuilder().setChecksum(checksum).build().toByteArray());
         } catch (IOException e) {
             LOG.warn("Cannot save the membership view {}: {}", file, e.toString());
         }
+    }
+
+    private static int computeChecksum(byte[] content, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(content, 0, length);
+        return (int) checksum.getValue();
     }
 }
