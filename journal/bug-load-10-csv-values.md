@@ -12,5 +12,6 @@ column without a fraction, and in a semicolon-separated file also for a scale be
 `--decimal-point` settles it. For other numeric columns the point remains a decimal point, since ordinary files have such values.
 
 **Test.** Three cases of `LoadInputTest`, which failed before the fix.
+The original script passes.
 
 **Cost.** One more library. A gzip file with trailing zero bytes is refused.

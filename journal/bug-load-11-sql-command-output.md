@@ -12,5 +12,6 @@ leniently.
 status 1. Scripts are decoded strictly, and the error names the line.
 
 **Test.** Five cases of `SqlShellTest`, which run the command as a process and failed before the fix.
+The original script passes.
 
 **Cost.** A closed pipe now gives a message and status 1.

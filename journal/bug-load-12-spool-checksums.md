@@ -10,5 +10,6 @@
 load-3.
 
 **Test.** Both cases of `SpoolCorruptionTest` failed before the fix.
+The original script passes.
 
 **Cost.** A CRC32C of each byte on writing and on reading, and one more buffer of 128 KiB per COPY. Not measured.

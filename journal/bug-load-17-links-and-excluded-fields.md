@@ -10,5 +10,6 @@
 Inference removes excluded fields, also for `CREATE TABLE FROM FILES`.
 
 **Test.** Two cases of `LoadInputTest`, which failed before the fix.
+The two cases of the original script that concern loads pass.
 
 **Cost.** None.

@@ -10,5 +10,6 @@
 the exclusions of the user, and prints the warnings of the server.
 
 **Test.** `LoadInputTest.aConcurrentAlterDoesNotChangeTheMeaningOfColumnNames` failed before the fix.
+The original script passes.
 
 **Cost.** None.

@@ -11,5 +11,6 @@ them.
 
 **Test.** `UploadStreamTest.reportsAnErrorAfterTheFirstBytes` failed before the fix. It fails the source, which the JDK treats
 like the target.
+The original script passes.
 
 **Cost.** A CRC32C of each byte on writing and on reading. Not measured.

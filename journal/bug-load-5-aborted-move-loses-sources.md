@@ -15,3 +15,8 @@ same bytes again is deleted.
 passes.
 
 **Cost.** The file `paths` has version 2, with a checksum. Version 1 is still read.
+
+**Every call.** `FileCallFaultTest` fails each successive libc file call of an import, a MOVE, its rollback, an upload, `nyala
+load` and `nyala export`. It found a further case in the first version of this fix: `Files.createDirectories` throws
+`FileAlreadyExistsException` after a failed `stat`, which was taken for a path in use, so the source stayed hidden. The path is
+now looked up first.

@@ -10,5 +10,11 @@
 
 **Test.** `JdbcTest.aPreparedStatementFollowsAWidenedNumeric` failed before the fix. Its first version passed without the fix,
 because it ran the ALTER on the same connection.
+The original script passes.
 
 **Cost.** As in PostgreSQL, a widened `varchar` or `numeric` invalidates prepared statements.
+
+**Regression.** A model tester of this fix found that `price * $1` and `round(price, $1)` failed with 0A000 without any ALTER: the
+modifier of such a column follows the value of the parameter. A prepared statement with parameters now reports no modifier for its
+computed columns, as PostgreSQL does for most, so a driver cannot keep a wrong one.
+`JdbcTest.theValueOfAParameterMayChangeTheScaleOfAResult` covers it.

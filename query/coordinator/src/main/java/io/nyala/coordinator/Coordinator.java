@@ -20,6 +20,7 @@ import io.nyala.runtime.attempt.QueryRunner;
 import io.nyala.runtime.cache.PreparedPlans;
 import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.setting.RoleSettings;
+import io.nyala.runtime.setting.Setting;
 import io.nyala.runtime.spool.SpoolDirectory;
 import io.nyala.storage.FileStore;
 import java.nio.file.Path;
@@ -29,6 +30,9 @@ import java.util.Map;
 
 /** Opens the sessions of the clients of one worker. */
 public final class Coordinator implements SessionProvider {
+    /** The driver of nyala sql always sends the zone of its machine, which the user has not chosen over that of the role. */
+    public static final String SHELL_APPLICATION_NAME = "nyala sql";
+
     private final SessionServices services;
 
     /** Registers the worker's handlers for queries and their history with transport. */
@@ -90,8 +94,13 @@ public final class Coordinator implements SessionProvider {
                 .orElseThrow(() -> new NyalaException(
                         SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "role \"" + userName + "\" does not exist"));
         Map<String, String> settings = new LinkedHashMap<>(RoleSettings.getValues(role));
-        startupSettings.keySet().forEach(settings::remove);
-        settings.putAll(startupSettings);
+        Map<String, String> clientSettings = new LinkedHashMap<>(startupSettings);
+        String zoneName = Setting.TIME_ZONE.getSqlName();
+        if (SHELL_APPLICATION_NAME.equals(startupSettings.get("application_name")) && settings.containsKey(zoneName)) {
+            clientSettings.remove(zoneName);
+        }
+        clientSettings.keySet().forEach(settings::remove);
+        settings.putAll(clientSettings);
         return new Session(services, Commands::createCommand, role, settings, channel);
     }
 }

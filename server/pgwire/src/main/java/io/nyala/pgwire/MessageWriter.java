@@ -96,7 +96,7 @@ final class MessageWriter {
             buffer.writeShort(column.columnNumber());
             buffer.writeInt(column.type().getOid());
             buffer.writeShort(PgTypes.getLength(column.type().kind()));
-            buffer.writeInt(PgTypes.getModifier(column.type()));
+            buffer.writeInt(column.reportsModifier() ? PgTypes.getModifier(column.type()) : -1);
             buffer.writeShort(formats.isBinary(index) ? 1 : 0);
         }
         finishMessage();

@@ -9,6 +9,7 @@ import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.ImportedFiles;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.manifest.ManifestEntry;
 import io.nyala.metadata.manifest.ManifestList;
@@ -47,7 +48,11 @@ public final class TemporaryRelations {
      * @param usedTypes the types of the columns that a view uses
      */
     private record Entry(
-            Relation relation, List<Grant> grants, Set<Long> writeIds, Optional<List<DataType>> usedTypes) {}
+            Relation relation,
+            List<Grant> grants,
+            Set<Long> writeIds,
+            Optional<List<DataType>> usedTypes,
+            ImportedFiles importedFiles) {}
 
     private final Map<Integer, Entry> entries = new HashMap<>();
     private final Map<List<String>, ReplicaSet> replicaSets = new HashMap<>();
@@ -64,6 +69,9 @@ public final class TemporaryRelations {
         replicaSets.values().forEach(set -> state.replicaSets = state.replicaSets.plus(set.id(), set));
         entries.forEach((relationId, entry) -> {
             state.putRelation(entry.relation);
+            if (!entry.importedFiles.chunks().isEmpty()) {
+                state.importedFiles = state.importedFiles.plus(relationId, entry.importedFiles);
+            }
             if (!entry.grants.isEmpty()) {
                 state.grants = state.grants.plus(relationId, entry.grants);
             }
@@ -120,7 +128,15 @@ public final class TemporaryRelations {
         }
         entries.put(
                 relation.getId(),
-                new Entry(detached, state.getGrants(relation.getId()), writeIds, findUsedTypes(state, relation)));
+                new Entry(
+                        detached,
+                        state.getGrants(relation.getId()),
+                        writeIds,
+                        findUsedTypes(state, relation),
+                        state.getImportedFiles(relation.getId())));
+        retainedBytes += state.getImportedFiles(relation.getId()).chunks().stream()
+                .mapToLong(Blob::getSizeBytes)
+                .sum();
         retainedBytes += relation instanceof TableState table
                 ? table.definitionBlob.getSizeBytes()
                         + table.manifestList.blobs().stream()

@@ -20,11 +20,12 @@ import io.nyala.parquet.read.ColumnReader;
 import io.nyala.storage.layout.WriteLayout;
 import io.nyala.vector.Batch;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.Values;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Reads a whole file before it is imported, so that no later query can fail on it or be misled by its statistics. */
@@ -96,6 +97,14 @@ final class FileInspector {
     }
 
     private void readColumn(Column column, FileColumn.Supported source, Consumer<FlatVector> consumer) {
+        if (column.type().containsKind(kind -> kind == TypeKind.JSONB)
+                && !footer.isWrittenByNyala()
+                && source.getType().containsKind(kind -> kind == TypeKind.JSONB)) {
+            throw new NyalaException(
+                            SqlState.DATATYPE_MISMATCH,
+                            "column \"" + source.name() + "\" is marked as jsonb, but another program has rewritten it")
+                    .withHint(REWRITE_HINT);
+        }
         ColumnReader reader;
         try {
             reader = new ColumnReader(source, column.type(), true);
@@ -125,7 +134,7 @@ final class FileInspector {
         }
         Object expected = keyValues.get(column);
         for (int row = 0; row < vector.size(); row++) {
-            if (Values.compareValues(vector.getValue(column.type(), row), expected) != 0) {
+            if (!Objects.equals(vector.getValue(column.type(), row), expected)) {
                 throw new NyalaException(
                                 SqlState.DATA_EXCEPTION,
                                 "it has more than one value of partition key column \"" + column.name() + "\"")

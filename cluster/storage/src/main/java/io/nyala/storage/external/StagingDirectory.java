@@ -8,10 +8,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -106,19 +106,16 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
         for (Map.Entry<String, Path> source : listTakenSources().entrySet()) {
             Path originalPath = importDirectory.resolve(source.getKey());
             Path parent = Objects.requireNonNull(originalPath.getParent());
-            try {
+            if (!isOccupied(originalPath)) {
                 Files.createDirectories(parent);
                 Files.move(source.getValue(), originalPath);
                 parents.add(parent);
-            } catch (FileAlreadyExistsException _) {
-                if (Files.isRegularFile(originalPath, LinkOption.NOFOLLOW_LINKS)
-                        && Files.mismatch(source.getValue(), originalPath) < 0) {
-                    DurableFiles.syncPath(originalPath);
-                    parents.add(parent);
-                    Files.delete(source.getValue());
-                } else {
-                    isComplete = false;
-                }
+            } else if (hasEqualContent(source.getValue(), originalPath)) {
+                DurableFiles.syncPath(originalPath);
+                DurableFiles.syncPath(parent);
+                Files.delete(source.getValue());
+            } else {
+                isComplete = false;
             }
         }
         for (Path parent : parents) {
@@ -131,6 +128,22 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
             FileTrees.deleteTree(getPath());
         }
         return isComplete;
+    }
+
+    /** FileAlreadyExistsException would not tell: Files.createDirectories also throws it after an I/O error. */
+    private static boolean isOccupied(Path path) throws IOException {
+        Path existing = path;
+        while (!FileLookups.exists(existing, LinkOption.NOFOLLOW_LINKS)) {
+            existing = Objects.requireNonNull(existing.toAbsolutePath().getParent());
+        }
+        return existing.equals(path) || !FileLookups.isDirectory(existing);
+    }
+
+    private static boolean hasEqualContent(Path source, Path other) throws IOException {
+        return FileLookups.exists(other, LinkOption.NOFOLLOW_LINKS)
+                && Files.readAttributes(other, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+                        .isRegularFile()
+                && Files.mismatch(source, other) < 0;
     }
 
     /** Returns the present paths by the original ones. */

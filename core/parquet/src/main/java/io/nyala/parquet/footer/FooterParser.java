@@ -127,7 +127,10 @@ public final class FooterParser {
                 rowGroups.add(new RowGroup((int) group.getNum_rows(), List.of(chunks)));
             }
         }
-        return new ParquetFooter(schema, List.copyOf(rowGroups));
+        return new ParquetFooter(
+                schema,
+                List.copyOf(rowGroups),
+                metadata.isSetCreated_by() && metadata.getCreated_by().startsWith("nyala "));
     }
 
     private ColumnChunk createChunk(org.apache.parquet.format.ColumnChunk chunk, int chunkIndex) {

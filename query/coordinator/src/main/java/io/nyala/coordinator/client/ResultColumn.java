@@ -9,8 +9,13 @@ import java.util.List;
  *
  * @param tableOid the OID of the table whose column this is, or 0 if it is computed
  * @param columnNumber the value of pg_attribute.attnum, or 0 if it is computed
+ * @param reportsModifier whether clients are told the length, or the precision and scale, of type
  */
-public record ResultColumn(String name, DataType type, long tableOid, int columnNumber) {
+public record ResultColumn(String name, DataType type, long tableOid, int columnNumber, boolean reportsModifier) {
+    public ResultColumn(String name, DataType type, long tableOid, int columnNumber) {
+        this(name, type, tableOid, columnNumber, true);
+    }
+
     public ResultColumn(String name, DataType type) {
         this(name, type, 0, 0);
     }

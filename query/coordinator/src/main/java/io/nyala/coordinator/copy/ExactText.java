@@ -19,6 +19,7 @@ import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -46,6 +47,16 @@ public final class ExactText {
             Pattern.compile("(?<![\\d:+]|:\\d\\d[-.])(\\d{4,5}|\\d{8})(?!\\d)|^\\s*\\d{6,7}-");
     private static final Pattern NUMERIC_YEAR_LAST =
             Pattern.compile("(?<![\\d:./-])\\d\\d?[-/. ]+\\d\\d?[-/., ]+\\d{4}");
+
+    /** The parser reads GMT+2 as west of Greenwich, and each of these abbreviations as one of its several zones. */
+    private static final Pattern AMBIGUOUS_ZONE =
+            Pattern.compile("(?i)(?<![a-z/])((gmt|utc?) ?[-+][0:]*[1-9][\\d:]*|(ist|cst|ast)(?![a-z]))");
+
+    /** The parser reads 10:30.5 as minutes and seconds. */
+    private static final Pattern FRACTIONAL_MINUTE = Pattern.compile("(?<![\\d:])\\d\\d?:\\d\\d?\\.\\d");
+
+    /** The parser reads 1,5 hours as two fields. */
+    private static final Pattern DECIMAL_COMMA = Pattern.compile("\\d,\\d");
 
     private ExactText() {}
 
@@ -93,7 +104,8 @@ public final class ExactText {
             case DATE -> isExactTimestamp(text, (Long) value * Interval.MICROS_PER_DAY);
             case TIMESTAMP, TIMESTAMPTZ -> isExactTimestamp(text, (Long) value);
             case TIME -> TIME_ONLY.matcher(text).matches() && hasExactSeconds(text);
-            case INTERVAL -> IntervalParser.isExact(text);
+            case INTERVAL ->
+                IntervalParser.isExact(text) && !DECIMAL_COMMA.matcher(text).find();
             case OID -> !text.contains("-");
             case ARRAY -> {
                 for (Object element :
@@ -132,7 +144,16 @@ public final class ExactText {
                             "the order of day and month in \"" + text + "\" is not stated")
                     .withHint("Write it as YYYY-MM-DD, or load it into a text column and convert that with to_date.");
         }
+        Matcher zone = AMBIGUOUS_ZONE.matcher(text);
+        if (zone.find()) {
+            throw new NyalaException(
+                            SqlState.INVALID_DATETIME_FORMAT,
+                            "time zone \"%s\" in \"%s\" has more than one meaning".formatted(zone.group(), text))
+                    .withHint(
+                            "Write an offset such as +02:00 or a name such as Asia/Kolkata. --allow-rounding reads it as PostgreSQL does, where GMT+2 is west of Greenwich, IST is in Israel, and CST and AST are in North America.");
+        }
         return hasExactSeconds(text)
+                && !FRACTIONAL_MINUTE.matcher(text).find()
                 && TextFormat.parseValue(DataType.TIMESTAMPTZ, text, UTC_CONTEXT)
                         .equals(utcMicros);
     }

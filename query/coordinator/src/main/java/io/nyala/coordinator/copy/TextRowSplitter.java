@@ -16,6 +16,9 @@ final class TextRowSplitter implements RowSplitter {
     private long lineNumber;
     private long nextLineNumber = 1;
 
+    /** The last byte of the first line break, or 0 before it. */
+    private byte lineEnd;
+
     TextRowSplitter(InputBuffer input, CopyOptions options) {
         this.input = input;
         isCsv = options.format() == CopyOptions.Format.CSV;
@@ -38,6 +41,9 @@ final class TextRowSplitter implements RowSplitter {
             terminatorLength = 2;
         }
         int start = input.position;
+        if (terminatorLength > 0) {
+            checkLineEnd(input.bytes[start + length + terminatorLength - 1]);
+        }
         input.position += length + terminatorLength;
         if (length == 2 && input.bytes[start] == '\\' && input.bytes[start + 1] == '.') {
             input.skipRemainingBytes();
@@ -50,6 +56,15 @@ final class TextRowSplitter implements RowSplitter {
     @Override
     public long getLineNumber() {
         return lineNumber;
+    }
+
+    /** Among rows that end with LF or CR LF, a lone CR is a part of a value that lacks its quotes or its escape. */
+    private void checkLineEnd(byte lastByte) {
+        if (lineEnd != 0 && lineEnd != lastByte) {
+            throw RowSplitter.createFormatError("%s %s found in data"
+                    .formatted(isCsv ? "unquoted" : "literal", lastByte == '\r' ? "carriage return" : "newline"));
+        }
+        lineEnd = lastByte;
     }
 
     /** Returns the distance to the first line break that is neither quoted nor escaped, or to the end of the input. */

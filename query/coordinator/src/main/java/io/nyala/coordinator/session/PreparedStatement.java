@@ -99,12 +99,16 @@ public final class PreparedStatement {
         return description;
     }
 
-    /** Throws if columns differ from those that the client may have been told. */
-    public void checkColumns(List<ResultColumn> columns) {
-        List<ResultColumn> expectedColumns = description == null ? null : description.columns();
-        if (expectedColumns != null && !getSignature(expectedColumns).equals(getSignature(columns))) {
+    /** Throws if columns differ from those that the client may have been told. Returns them as it has to be told. */
+    public List<ResultColumn> checkColumns(List<ResultColumn> columns) {
+        if (description == null || description.columns() == null) {
+            return columns;
+        }
+        List<ResultColumn> reportedColumns = hideVaryingModifiers(columns, description.parameterTypes());
+        if (!getSignature(description.columns()).equals(getSignature(reportedColumns))) {
             throw new StaleStatementException();
         }
+        return reportedColumns;
     }
 
     /** Returns the context in which the literals are read, or null if that is executionContext. */
@@ -142,8 +146,17 @@ public final class PreparedStatement {
         Command command = session.createCommand(parsed.statement());
         List<ResultColumn> columns = command.describeColumns(context).orElse(null);
         command.analyzeParameters(context);
-        return new StatementDescription(
-                replaceUnknownTypes(context.getInferredTypes().orElse(declaredTypes)), columns);
+        List<DataType> types = replaceUnknownTypes(context.getInferredTypes().orElse(declaredTypes));
+        return new StatementDescription(types, columns == null ? null : hideVaryingModifiers(columns, types));
+    }
+
+    /** The modifier of a computed column, such as round(price, $1), may follow the values of the parameters. */
+    private static List<ResultColumn> hideVaryingModifiers(List<ResultColumn> columns, List<DataType> parameterTypes) {
+        return columns.stream()
+                .map(column -> parameterTypes.isEmpty() || column.tableOid() != 0
+                        ? column
+                        : new ResultColumn(column.name(), column.type(), 0, 0, false))
+                .toList();
     }
 
     private static List<DataType> replaceUnknownTypes(List<DataType> types) {
@@ -155,8 +168,10 @@ public final class PreparedStatement {
     /** Drivers decode by the type modifier too: pgjdbc rounds a numeric to the scale that it was told. */
     private static List<List<Object>> getSignature(List<ResultColumn> columns) {
         return columns.stream()
-                .map(column ->
-                        List.<Object>of(column.name(), column.type().getOid(), PgTypes.getModifier(column.type())))
+                .map(column -> List.<Object>of(
+                        column.name(),
+                        column.type().getOid(),
+                        column.reportsModifier() ? PgTypes.getModifier(column.type()) : -1))
                 .toList();
     }
 }

@@ -132,9 +132,9 @@ public final class StatementPortal implements Portal {
     }
 
     private List<ResultColumn> checkColumns(List<ResultColumn> resultColumns) {
-        prepared.checkColumns(resultColumns);
+        List<ResultColumn> reportedColumns = prepared.checkColumns(resultColumns);
         formats.checkCount(resultColumns.size(), "result columns");
-        return resultColumns;
+        return reportedColumns;
     }
 
     private static NyalaException createNotRunnableError() {

@@ -52,9 +52,7 @@ final class ExecuteCommand implements Explainable {
         bound = new Bound(
                 Commands.createCommand(parsed.statement()),
                 context.withStatement(prepared, new Parameters.Bound(values)));
-        Optional<List<ResultColumn>> columns = bound.command().describeColumns(bound.context());
-        columns.ifPresent(prepared::checkColumns);
-        return columns;
+        return bound.command().describeColumns(bound.context()).map(prepared::checkColumns);
     }
 
     @Override

@@ -73,9 +73,10 @@ record CatalogFunctions(CatalogView catalog) {
             case "regprocout" -> ObjectNames.formatOid(oid, CatalogTypes::findFunctionName);
             case "format_type" ->
                 PgTypes.findType(oid)
-                        .map(type -> PgTypes.applyModifier(
-                                        type, arguments.getLast() instanceof Long modifier ? modifier.intValue() : -1)
-                                .toString())
+                        .map(type -> arguments.getLast() instanceof Long modifier
+                                ? PgTypes.applyModifier(type, modifier.intValue())
+                                        .formatDeclaration()
+                                : type.toString())
                         .orElse(oid == 0 ? "-" : "???");
             case "obj_description", "shobj_description" ->
                 Comments.findObjectComment(

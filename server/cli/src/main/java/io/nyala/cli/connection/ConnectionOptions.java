@@ -58,6 +58,8 @@ public final class ConnectionOptions {
         URI uri = parseUri(url);
         Properties properties = new Properties();
         properties.setProperty("ApplicationName", applicationName);
+        // Otherwise the driver sends the name only after the login.
+        properties.setProperty("assumeMinServerVersion", "9.1");
         PARAMETERS_BY_VARIABLE.forEach((variable, parameter) -> Optional.ofNullable(System.getenv(variable))
                 .filter(value -> !value.isEmpty())
                 .ifPresent(value -> properties.setProperty(parameter, value)));

@@ -19,8 +19,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -89,9 +91,17 @@ public final class ExportCommand implements Callable<Integer> {
         try (Statement statement = connection.createStatement()) {
             statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL TIME ZONE 'UTC'");
             String sqlName = resolveTable(connection);
-            List<List<PartitionPath.Assignment>> partitions =
-                    listPartitions(statement.executeQuery("SHOW PARTITIONS " + sqlName));
-            List<String> columnNames = readColumnNames(statement.executeQuery("SELECT * FROM " + sqlName + " LIMIT 0"));
+            List<String> headerNames = readColumnNames(statement.executeQuery("SHOW PARTITIONS " + sqlName));
+            List<String> keyNames = headerNames.subList(0, headerNames.size() - TOTAL_COLUMN_COUNT);
+            List<List<PartitionPath.Assignment>> partitions = listPartitions(statement, sqlName, keyNames);
+            ResultSet noRows = statement.executeQuery("SELECT * FROM " + sqlName + " LIMIT 0");
+            List<String> columnNames = readColumnNames(noRows);
+            Set<String> jsonNames = new HashSet<>();
+            for (int index = 0; index < columnNames.size(); index++) {
+                if (noRows.getMetaData().getColumnTypeName(index + 1).endsWith("json")) {
+                    jsonNames.add(columnNames.get(index));
+                }
+            }
             long rowCount = 0;
             for (List<PartitionPath.Assignment> partition : partitions) {
                 Path directory = tree;
@@ -103,7 +113,7 @@ public final class ExportCommand implements Callable<Integer> {
                     rowCount += connection
                             .unwrap(PGConnection.class)
                             .getCopyAPI()
-                            .copyOut(formatCopy(sqlName, columnNames, partition), output);
+                            .copyOut(formatCopy(sqlName, columnNames, jsonNames, partition), output);
                 }
             }
             return "Exported %d rows of %s to %d %s in %s"
@@ -120,21 +130,24 @@ public final class ExportCommand implements Callable<Integer> {
         }
     }
 
-    /** An empty table gets one partition without key values, so that a file keeps its columns. */
-    private static List<List<PartitionPath.Assignment>> listPartitions(ResultSet result) throws SQLException {
-        List<String> names = readColumnNames(result);
+    /**
+     * Tells partitions apart by their text, since values such as 1 mon and 30 days compare as equal. An empty table gets
+     * one partition without key values, so that a file keeps its columns.
+     */
+    private static List<List<PartitionPath.Assignment>> listPartitions(
+            Statement statement, String sqlName, List<String> keyNames) throws SQLException {
         List<List<PartitionPath.Assignment>> partitions = new ArrayList<>();
-        while (result.next()) {
-            List<PartitionPath.Assignment> partition = new ArrayList<>();
-            for (int index = 0; index < names.size() - TOTAL_COLUMN_COUNT; index++) {
-                String text = result.getString(index + 1);
-                // Other readers do not know PostgreSQL's t and f.
-                boolean isBoolean = text != null
-                        && result.getMetaData().getColumnTypeName(index + 1).equals("bool");
-                partition.add(new PartitionPath.Assignment(
-                        names.get(index), isBoolean ? Boolean.toString(result.getBoolean(index + 1)) : text));
+        if (!keyNames.isEmpty()) {
+            ResultSet result = statement.executeQuery(keyNames.stream()
+                    .map(name -> SqlQuoting.quoteIdentifier(name) + "::text")
+                    .collect(Collectors.joining(", ", "SELECT DISTINCT ", " FROM " + sqlName)));
+            while (result.next()) {
+                List<PartitionPath.Assignment> partition = new ArrayList<>();
+                for (String name : keyNames) {
+                    partition.add(new PartitionPath.Assignment(name, result.getString(partition.size() + 1)));
+                }
+                partitions.add(partition);
             }
-            partitions.add(partition);
         }
         return partitions.isEmpty() ? List.of(List.of()) : partitions;
     }
@@ -147,16 +160,24 @@ public final class ExportCommand implements Callable<Integer> {
         return names;
     }
 
-    /** A file omits the key columns, unless the table has no others. */
+    /**
+     * A file omits the key columns, unless the table has no others.
+     *
+     * @param jsonNames the columns that have no equality operator, which for the others finds the partition quickly
+     */
     private static String formatCopy(
-            String sqlName, List<String> columnNames, List<PartitionPath.Assignment> partition) {
+            String sqlName, List<String> columnNames, Set<String> jsonNames, List<PartitionPath.Assignment> partition) {
         List<String> storedNames = new ArrayList<>(columnNames);
         StringJoiner condition = new StringJoiner(" AND ").setEmptyValue("true");
         for (PartitionPath.Assignment assignment : partition) {
             storedNames.remove(assignment.name());
             String text = assignment.text();
-            condition.add(SqlQuoting.quoteIdentifier(assignment.name())
-                    + (text == null ? " IS NULL" : " = " + SqlQuoting.quoteLiteral(text)));
+            String name = SqlQuoting.quoteIdentifier(assignment.name());
+            String comparison = text == null ? " IS NULL" : " = " + SqlQuoting.quoteLiteral(text);
+            condition.add(name + "::text" + comparison);
+            if (!jsonNames.contains(assignment.name())) {
+                condition.add(name + comparison);
+            }
         }
         String columns = (storedNames.isEmpty() ? columnNames : storedNames)
                 .stream().map(SqlQuoting::quoteIdentifier).collect(Collectors.joining(", "));

@@ -8,18 +8,24 @@ import io.nyala.storage.external.ColumnMatcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The separator and the header of a CSV file. The header is the first record that is not empty.
  *
  * @param headerLine the last line at which a record that is no data starts, or 0
- * @param isPadded whether the spaces around unquoted fields belong to the separator instead of the value
+ * @param padding the spaces around unquoted fields that belong to the separator instead of the value; null if none do
  */
-record CsvLayout(char delimiter, long headerLine, List<String> names, boolean isPadded) {
+record CsvLayout(
+        char delimiter,
+        long headerLine,
+        List<String> names,
+        @Nullable Padding padding) {
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
     private static final int SAMPLE_ROW_COUNT = 40;
 
@@ -28,6 +34,35 @@ record CsvLayout(char delimiter, long headerLine, List<String> names, boolean is
 
     private static final String LAYOUT_HINT =
             "Use --skip-lines if a title precedes the header, or --delimiter if the separator is another.";
+
+    /** The greatest numbers of spaces before and after a field. */
+    record Padding(int leadingCount, int trailingCount) {
+        static final Padding UNLIMITED = new Padding(Integer.MAX_VALUE, Integer.MAX_VALUE);
+
+        static Padding measureField(String field) {
+            return field.isBlank()
+                    ? new Padding(0, 0)
+                    : new Padding(
+                            field.length() - field.stripLeading().length(),
+                            field.length() - field.stripTrailing().length());
+        }
+
+        Padding mergePadding(Padding other) {
+            return new Padding(
+                    Math.max(leadingCount, other.leadingCount), Math.max(trailingCount, other.trailingCount));
+        }
+
+        /** Throws if field has further spaces, which could be part of its value. */
+        String stripField(String field) {
+            if (!equals(mergePadding(measureField(field)))) {
+                throw new NyalaException(
+                                SqlState.BAD_COPY_FILE_FORMAT,
+                                "\"" + field + "\" has more spaces around it than the names of the header")
+                        .withHint("Use --trim to remove the spaces around text, or --no-trim to keep them.");
+            }
+            return field.strip();
+        }
+    }
 
     /** @param rows the first records that are not empty, after the declaration if there is one */
     private record Sample(char delimiter, long declarationLine, List<Row> rows) {
@@ -53,7 +88,11 @@ record CsvLayout(char delimiter, long headerLine, List<String> names, boolean is
                             .mapToObj(number -> "column" + number)
                             .toList()
                     : columns.stream().map(Column::name).toList();
-            return new CsvLayout(sample.delimiter, sample.declarationLine, names, options.trimsSpaces);
+            return new CsvLayout(
+                    sample.delimiter,
+                    sample.declarationLine,
+                    names,
+                    Boolean.TRUE.equals(options.trimsSpaces) ? Padding.UNLIMITED : null);
         }
         Row header = sample.rows.getFirst();
         List<String> names = getNames(header);
@@ -68,7 +107,7 @@ record CsvLayout(char delimiter, long headerLine, List<String> names, boolean is
                                     + columns.stream().map(Column::name).toList())
                     .withHint("Use --no-header if it has no header. " + LAYOUT_HINT);
         }
-        return new CsvLayout(sample.delimiter, header.lineNumber(), names, options.trimsSpaces || isPadded(header));
+        return new CsvLayout(sample.delimiter, header.lineNumber(), names, findPadding(header, options));
     }
 
     /**
@@ -159,6 +198,20 @@ record CsvLayout(char delimiter, long headerLine, List<String> names, boolean is
                     return name.isEmpty() ? "column" + (index + 1) : name;
                 })
                 .toList();
+    }
+
+    /** A header with more than one space beside a name aligns the columns, so that their padding varies. */
+    private static @Nullable Padding findPadding(Row header, CsvOptions options) {
+        if (options.trimsSpaces != null) {
+            return options.trimsSpaces ? Padding.UNLIMITED : null;
+        } else if (!isPadded(header)) {
+            return null;
+        }
+        Padding padding = Arrays.stream(header.fields())
+                .map(Padding::measureField)
+                .reduce(Padding::mergePadding)
+                .orElseThrow();
+        return padding.leadingCount > 1 || padding.trailingCount > 1 ? Padding.UNLIMITED : padding;
     }
 
     /** Whether every separator of header has a space beside it. */

@@ -39,8 +39,12 @@ final class CsvOptions {
     @Option(names = "--skip-empty-rows", description = "Leaves out the CSV records whose fields are all empty.")
     boolean skipsEmptyRows;
 
-    @Option(names = "--trim", description = "Removes the spaces around unquoted CSV fields of text columns.")
-    boolean trimsSpaces;
+    @Option(
+            names = "--trim",
+            negatable = true,
+            description = "Removes, or keeps, the spaces around unquoted CSV fields of text columns.")
+    @Nullable
+    Boolean trimsSpaces;
 
     @Option(
             names = "--quoted-null",

@@ -89,7 +89,8 @@ final class CsvRowEncoder {
                                     .formatted(field.replace(CsvRecords.INVALID_CHARACTER, '?'), options.getEncoding()))
                     .withHint("Name the file's encoding, such as --encoding windows-1252.");
         }
-        String text = source.isText && (isQuoted || !layout.isPadded()) ? field : field.strip();
+        CsvLayout.Padding padding = layout.padding();
+        String text = !source.isText ? field.strip() : isQuoted || padding == null ? field : padding.stripField(field);
         if (!notation.isNullMarker(text)) {
             checkDecimalPoint(source.column.type(), text);
             return notation.normalizeValue(source.column.type(), text);

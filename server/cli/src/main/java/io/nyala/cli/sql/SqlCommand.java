@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.nyala.cli.connection.ConnectionOptions;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.Coordinator;
 import java.io.BufferedOutputStream;
 import java.io.Console;
 import java.io.FileDescriptor;
@@ -64,7 +65,7 @@ public final class SqlCommand implements Callable<Integer> {
             throw new NyalaException(SqlState.INVALID_PARAMETER_VALUE, "-c and -f cannot be used together");
         }
         String script = scriptFile != null ? decodeScript(Files.readAllBytes(scriptFile), scriptFile.toString()) : sql;
-        try (Connection connection = connectionOptions.openConnection("nyala sql")) {
+        try (Connection connection = connectionOptions.openConnection(Coordinator.SHELL_APPLICATION_NAME)) {
             if (script == null
                     && Optional.ofNullable(System.console())
                             .filter(Console::isTerminal)

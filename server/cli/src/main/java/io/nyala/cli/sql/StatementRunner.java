@@ -116,9 +116,11 @@ final class StatementRunner {
         connection.setAutoCommit(false);
         try {
             executeStatement(sql);
+            // If setAutoCommit had to commit and failed, autocommit would stay off.
+            connection.commit();
         } finally {
             if (!connection.isClosed()) {
-                if (getTransactionState() == TransactionState.FAILED) {
+                if (getTransactionState() != TransactionState.IDLE) {
                     connection.rollback();
                 }
                 connection.setAutoCommit(true);
@@ -133,6 +135,10 @@ final class StatementRunner {
             boolean hasRows;
             try {
                 hasRows = statement.execute(sql);
+                // OK must not precede the commit of a statement that streamQuery runs.
+                if (!hasRows && !connection.getAutoCommit()) {
+                    connection.commit();
+                }
             } finally {
                 completionListener.run();
             }

@@ -45,13 +45,24 @@ class CopyTest extends ClientTestBase {
     }
 
     @Test
+    void refusesAStrayCarriageReturn() throws Exception {
+        execute("CREATE TABLE t (note text)");
+        assertThatThrownBy(() -> copyIn("COPY t FROM STDIN", "a\nb\rc\n"))
+                .hasMessageContainingAll("literal carriage return", "line 2");
+        assertThatThrownBy(() -> copyIn("COPY t FROM STDIN (FORMAT csv)", "a\rb\r\n"))
+                .hasMessageContaining("unquoted newline");
+        copyIn("COPY t FROM STDIN (FORMAT csv)", "a\rb\r");
+        assertThat(query("TABLE t ORDER BY 1")).containsExactly("a", "b");
+    }
+
+    @Test
     void followsPostgresqlTextAndCsvRules() throws Exception {
         execute("CREATE TABLE t (n int, note text, unlisted int)");
 
         copyIn("COPY t (note, n) FROM STDIN", "\\x41\\102\\q\t1\r\n\\N\t2\n\\.\nignored");
         copyIn(
                 "COPY t (n, note) FROM STDIN (FORMAT csv, HEADER match)",
-                "n,note\n3,\n4,\"\"\n5,a\"b,c\"d\r6,\"x\"\"y\"");
+                "n,note\n3,\n4,\"\"\n5,a\"b,c\"d\n6,\"x\"\"y\"");
         copyIn("COPY t (n, note) FROM STDIN (FORMAT csv, FORCE_NULL (n), FORCE_NOT_NULL (note))", "\"\",\n");
 
         assertThat(query("SELECT n, note FROM t ORDER BY n"))

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 
 class ExportTest extends ClientTestBase {
@@ -61,6 +63,26 @@ class ExportTest extends ClientTestBase {
         assertThat(runCommand("export", "t", tree)).isOne();
         assertThat(runCommand("export", "absent", directory.resolve("absent"))).isOne();
         assertThat(directory.toFile().list()).containsExactlyInAnyOrder("empty", "tree");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "interval,1 mon,30 days",
+        "numeric,1.0,1.00",
+        "float8,0,-0",
+        "json,[1],[ 1]",
+        "numeric[],{1.0},{1.00}",
+        "char(3),a,ab"
+    })
+    void keepsPartitionValuesApartThatCompareAsEqual(String type, String first, String second) throws Exception {
+        for (String name : List.of("t", "copy")) {
+            execute("CREATE TABLE %s (id int, key %s) PARTITIONED BY (key)".formatted(name, type));
+        }
+        execute("INSERT INTO t VALUES (1, '%s'), (2, '%s'), (3, NULL)".formatted(first, second));
+        assertThat(runCommand("export", "t", directory.resolve("tree"))).isZero();
+        assertThat(runCommand("load", "copy", directory.resolve("tree"))).isZero();
+        assertThat(query("SELECT id, key::text FROM copy ORDER BY id"))
+                .containsExactly("1|" + first, "2|" + second, "3|null");
     }
 
     private int runCommand(String command, String tableName, Path path, String... options) {

@@ -5,8 +5,10 @@ import static io.nyala.testing.client.ParquetFixtures.writeFile;
 import static io.nyala.testing.harness.Await.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -247,6 +250,43 @@ class ImportFilesTest extends ClientTestBase {
     }
 
     @Test
+    @KnownBug(id = "load-18", failure = "the changed file is noticed")
+    void importNewFilesDetectsARewriteWithTheSameChecksum() throws Exception {
+        String importNew = "ALTER TABLE readings IMPORT NEW FILES FROM '" + schemaName + "/t'";
+        Path source =
+                writeFile(getPath(0, "t/day=2026-01-01/site=a/0.parquet"), "id,note", ID_AND_NOTE, createRow(1L, "a"));
+        execute(importNew);
+        byte[] content = Files.readAllBytes(source);
+        byte[] crc32cPolynomial = HexFormat.of().parseHex("f176ec0501");
+        for (int index = 0; index < crc32cPolynomial.length; index++) {
+            content[20 + index] ^= crc32cPolynomial[index];
+        }
+        Files.write(source, content);
+        assertThat(catchThrowable(() -> execute(importNew)))
+                .as("the changed file is noticed")
+                .isNotNull();
+    }
+
+    @Test
+    void importNewFilesRemembersTheFilesOfATemporaryTable() throws Exception {
+        String importNew = "ALTER TABLE staged IMPORT NEW FILES FROM '" + schemaName + "/t'";
+        writeOnEveryWorker("t/0.parquet", 1);
+        execute("CREATE TEMP TABLE staged (id bigint, note text)", importNew, importNew);
+        assertThat(query("SELECT id FROM staged")).containsExactly("1");
+    }
+
+    @Test
+    void aRollbackYieldsToASourceThatWasDeliveredAgain() throws Exception {
+        String statement = "ALTER TABLE readings IMPORT FILES FROM '" + schemaName + "/t'";
+        writeOnEveryWorker("t/day=2026-01-01/site=a/0.parquet", 1);
+        execute("BEGIN", statement + " MOVE");
+        writeOnEveryWorker("t/day=2026-01-01/site=a/0.parquet", 1);
+        execute("ROLLBACK");
+        waitUntil("the import succeeds", () -> query(statement).isEmpty());
+        assertThat(query("SELECT id FROM readings")).containsExactly("1");
+    }
+
+    @Test
     void createsATableFromTheFilesOfAllWorkers() throws Exception {
         writeFile(getPath(1, "t/day=2026-01-01/depot=7/0.parquet"), "Id,note", ID_AND_NOTE, createRow(1L, "a"));
         writeFile(
@@ -289,6 +329,14 @@ class ImportFilesTest extends ClientTestBase {
         assertImportFails("conflict", "22000").hasMessageContaining("disagree");
         writeFile(getPath(0, "mixed/day=2026-01-01/0"), "id,site", ID_AND_NOTE, createRow(1L, "a"), createRow(1L, "b"));
         assertImportFails("mixed", "22000").hasMessageContaining("more than one value");
+        execute("CREATE TABLE rates (id int, rate float8) PARTITIONED BY (rate)");
+        writeFile(
+                getPath(0, "zeros"),
+                "id,rate",
+                List.of(DataType.INTEGER, DataType.DOUBLE),
+                createRow(1L, 0.0),
+                createRow(2L, -0.0));
+        assertFails("ALTER TABLE rates IMPORT FILES FROM '" + schemaName + "/zeros'", "22000");
         writeFile(getPath(0, "keyless/day=2026-01-01/0"), "id,note", ID_AND_NOTE, createRow(1L, "a"));
         assertImportFails("keyless", "22000").hasMessageContaining("\"site\"");
         writeFile(getPath(0, "date/day=someday/site=a/0"), "id,note", ID_AND_NOTE, createRow(1L, "a"));

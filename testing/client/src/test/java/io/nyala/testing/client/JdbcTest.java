@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.testing.harness.Await;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
@@ -121,6 +122,26 @@ class JdbcTest extends ClientTestBase {
                     assertThat(rows.getString(1)).isEqualTo(index == 9 ? "1.2345" : "1.23");
                     assertThat((BigDecimal) rows.getObject(3)).isEqualByComparingTo(BigDecimal.valueOf(123, index));
                 }
+            }
+        }
+    }
+
+    @Test
+    void theValueOfAParameterMayChangeTheScaleOfAResult() throws SQLException {
+        execute(
+                "CREATE TABLE t AS SELECT 1.2345::numeric(8,4) AS rate",
+                "PREPARE scaled (integer) AS SELECT rate * $1 FROM t");
+        connection.setAutoCommit(false);
+        try (PreparedStatement select = connection.prepareStatement("SELECT round(rate, ?), rate * ? FROM t")) {
+            for (int index = 0; index < 12; index++) {
+                select.setInt(1, index % 5);
+                select.setInt(2, index * index);
+                try (ResultSet rows = select.executeQuery()) {
+                    assertThat(rows.next()).isTrue();
+                    assertThat(rows.getObject(1))
+                            .isEqualTo(new BigDecimal("1.2345").setScale(index % 5, RoundingMode.HALF_UP));
+                }
+                assertThat(query("EXECUTE scaled (2)")).containsExactly("2.4690");
             }
         }
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.nyala.cli.NyalaCommand;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.vector.type.DataType;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Test;
 
 /** A load stores each row of its input once and in the right columns, or fails. */
 class LoadInputTest extends LoadTestBase {
+    private static final Path RESOURCES = Path.of("src/test/resources");
+
     @Test
     void aConcurrentAlterDoesNotChangeTheMeaningOfColumnNames() throws Exception {
         execute("CREATE TABLE t (note text, origin text, destination text)");
@@ -113,6 +116,65 @@ class LoadInputTest extends LoadTestBase {
         assertThat(query("TABLE t UNION ALL TABLE imported"))
                 .hasSize(2)
                 .containsOnly("[{\"name\":\"a\"}]|{\"k\":{\"name\":\"b\"}}");
+    }
+
+    @Test
+    void refusesTimesThatHaveSeveralMeanings() throws Exception {
+        execute("CREATE TABLE t (at timestamptz, age interval)");
+        for (String text : List.of(
+                "Mon Jan 05 10:00:00 GMT+02:00 2026",
+                "2026-01-05 10:00:00 UTC+2",
+                "2026-01-05 10:00:00 IST",
+                "2026-01-05 10:30.5")) {
+            assertLoadFails(writeText("a.csv", "at\n" + text), text);
+        }
+        assertLoadFails(writeText("a.csv", "at;age\n;1,5 hours"), "1,5 hours");
+        assertLoadSucceeds(writeText(
+                "a.csv",
+                "at\n2026-01-05 08:00 GMT+00:00\n2026-01-05 11:00 Europe/Istanbul\n2026-01-05 09:00:00.0 CET\n"));
+        assertThat(query("SELECT count(*) FROM t WHERE at = '2026-01-05 08:00Z'"))
+                .containsExactly("3");
+    }
+
+    @Test
+    void refusesSpacesThatThePaddingOfTheHeaderDoesNotExplain() throws Exception {
+        execute("CREATE TABLE t (id int, note text)");
+        Path file = writeText("a.csv", "id, note\n1,   indented\n");
+        assertLoadFails(file, "line 2, column note");
+        assertLoadSucceeds(file, "--trim");
+        assertLoadSucceeds(file, "--no-trim");
+        assertLoadSucceeds(writeText("a.csv", "id,    note\n2, aligned  \n"));
+        assertThat(query("TABLE t ORDER BY 1, 2")).containsExactly("1|   indented", "1|indented", "2|aligned");
+    }
+
+    @Test
+    void normalizesJsonbThatAnotherProgramHasRewritten() throws Exception {
+        execute("CREATE TABLE t (details jsonb)");
+        Path tree = Files.createDirectories(
+                cluster.getImportDirectory(cluster.getWorkerNames().getFirst()).resolve(schemaName));
+        assertLoadSucceeds(Files.copy(RESOURCES.resolve("pyarrow-edited-jsonb.parquet"), tree.resolve("a.parquet")));
+        assertThat(query("SELECT count(*) FROM t WHERE details @> '{\"city\": \"München\"}'"))
+                .containsExactly("1");
+        assertFails("ALTER TABLE t IMPORT FILES FROM '" + schemaName + "'", "42804");
+    }
+
+    @Test
+    @KnownBug(id = "load-16", failure = "a duration keeps its unit")
+    void loadsAnArrowDurationAsAnInterval() throws Exception {
+        assertLoadSucceeds(RESOURCES.resolve("pyarrow-duration.parquet"), "--create");
+        assertThat(query("SELECT age::text FROM t"))
+                .as("a duration keeps its unit")
+                .containsExactly("00:01:30");
+    }
+
+    @Test
+    @KnownBug(id = "load-16", failure = "the empty string is stored or refused")
+    void doesNotGuessThatAQuotedEmptyFieldIsNull() throws Exception {
+        execute("CREATE TABLE t (id int, note text)");
+        runLoad(writeText("a.csv", "id,note\n\"1\",\"\"\n"));
+        assertThat(query("SELECT id FROM t WHERE note IS NULL"))
+                .as("the empty string is stored or refused")
+                .isEmpty();
     }
 
     private Path writeMembers(byte[] tail) throws IOException {

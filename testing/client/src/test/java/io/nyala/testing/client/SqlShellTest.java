@@ -93,12 +93,47 @@ class SqlShellTest extends ClientTestBase {
         assertThat(result.exitStatus()).isOne();
     }
 
+    @Test
+    void usesTheTimeZoneOfTheRole() throws SQLException {
+        execute("CREATE ROLE %1$s LOGIN PASSWORD 'secret'; ALTER ROLE %1$s SET TimeZone = 'Pacific/Chatham'"
+                .formatted(schemaName));
+        StringWriter output = new StringWriter();
+        NyalaCommand.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .execute(
+                        "sql",
+                        "--url",
+                        cluster.getSqlUrl(0).replaceFirst("//.*@", "//" + schemaName + ":secret@"),
+                        "-c",
+                        "SHOW TimeZone");
+        assertThat(output.toString()).contains("Pacific/Chatham");
+    }
+
+    @Test
+    void theInteractiveShellCommitsAgainAfterAFailedCommit() throws Exception {
+        execute("CREATE TABLE t (id int)");
+        String input = """
+                SET search_path = %s; SET load_label = 'a'; INSERT INTO t VALUES (1);
+                WITH v AS (SELECT 2) INSERT INTO t TABLE v;
+                RESET load_label; INSERT INTO t VALUES (3);
+                quit;
+                """.formatted(schemaName);
+        ProcessResult result = runScript(input, "NYALA_HISTORY=/dev/null TERM=dumb script -qec \"${*@Q}\" /dev/null");
+        assertThat(result.output()).contains("Connected.", "error 42710");
+        assertThat(query("TABLE t ORDER BY id")).containsExactly("1", "3");
+    }
+
     private ProcessResult runProcess(String redirection, String... arguments) throws Exception {
+        return runScript("", "exec \"$@\" " + redirection, arguments);
+    }
+
+    /** Runs a Bash script whose arguments are the command line of nyala sql. */
+    private ProcessResult runScript(String input, String script, String... arguments) throws Exception {
         Stream<String> command = Stream.of(
-                "sh",
+                "bash",
                 "-c",
-                "exec \"$@\" " + redirection,
-                "sh",
+                script,
+                "bash",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
                 System.getProperty("java.class.path"),
@@ -106,7 +141,7 @@ class SqlShellTest extends ClientTestBase {
                 "sql",
                 "--url",
                 cluster.getSqlUrl(0));
-        return runClient("", Stream.concat(command, Stream.of(arguments)).toArray(String[]::new));
+        return runClient(input, Stream.concat(command, Stream.of(arguments)).toArray(String[]::new));
     }
 
     private static ProcessResult runShell(String... arguments) {

@@ -52,6 +52,35 @@ class ToolSupportTest extends ClientTestBase {
     }
 
     @Test
+    void dumpRestoresUnboundedCharactersJsonNullsAndViewsOnViews() throws Exception {
+        String analyst = schemaName + "_analyst";
+        execute(
+                "CREATE ROLE " + analyst,
+                "GRANT ALL ON SCHEMA %s TO %s".formatted(schemaName, analyst),
+                "CREATE TABLE t AS SELECT coalesce(country, 'XX') AS country, ARRAY[coalesce(country, 'XX')] AS countries,"
+                        + " named_struct('country', coalesce(country, 'XX'), 'a', 'null'::jsonb, 'b', NULL::jsonb,"
+                        + " 'c', ARRAY['null', NULL]::json[]) AS event, map(ARRAY[1, 2], ARRAY['null', NULL]::jsonb[]) AS tags"
+                        + " FROM (VALUES ('NO'::char(2))) AS v (country)",
+                "GRANT SELECT ON t TO " + analyst,
+                "SET ROLE " + analyst,
+                "CREATE VIEW inner_view AS TABLE t",
+                "CREATE VIEW outer_view AS TABLE inner_view",
+                "RESET ROLE");
+        List<String> dump = dumpSchema();
+        execute("DROP SCHEMA " + schemaName + " CASCADE");
+
+        ProcessResult restore = runClient(String.join("\n", dump), "psql", "--no-psqlrc", "--set=ON_ERROR_STOP=on");
+
+        assertThat(restore.exitStatus()).as(restore.output()).isZero();
+        assertThat(query(
+                        "SELECT country, countries, event.country, event.a IS NULL, event.b IS NULL, event.c[1] IS NULL,"
+                                + " event.c[2] IS NULL, tags[1] IS NULL, tags[2] IS NULL FROM outer_view"))
+                .containsExactly("NO|{NO}|NO|f|t|f|t|f|t");
+        execute("REVOKE SELECT ON t FROM " + analyst);
+        assertFails("TABLE outer_view", "42501");
+    }
+
+    @Test
     void archiveOfTheDatabaseOmitsSystemTables(@TempDir Path directory) throws Exception {
         execute("CREATE TABLE t (n int)");
         String archive = directory.resolve("archive").toString();

@@ -7,12 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.cli.NyalaCommand;
 import io.nyala.common.FileTrees;
-import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.testing.harness.LocalCluster;
-import io.nyala.vector.Batch;
-import io.nyala.vector.type.DataType;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
@@ -171,9 +166,9 @@ class ReplicaLifecycleTest {
                 Connection connection = cluster.nodes().openConnection(0);
                 Statement statement = connection.createStatement()) {
             String stoppedName = cluster.getName(2);
-            writeSource(cluster, 0, 1);
-            writeSource(cluster, 2, 1);
-            writeSource(cluster, 2, 10);
+            cluster.writeSource(0, 1);
+            cluster.writeSource(2, 1);
+            cluster.writeSource(2, 10);
             statement.execute("CREATE TABLE t (id bigint)");
             cluster.nodes().killNodes(stoppedName);
             waitUntil(
@@ -269,16 +264,6 @@ class ReplicaLifecycleTest {
                     .hasMessageContaining("is full");
             assertThat(cluster.query("SELECT count(*) FROM shipments")).containsExactly("0");
             cluster.nodes().getWorkerNames().forEach(cluster::waitUntilDiskMatchesMetadata);
-        }
-    }
-
-    private static void writeSource(StorageCluster cluster, int workerIndex, long id) throws IOException {
-        Path tree = Files.createDirectories(
-                cluster.nodes().getImportDirectory(cluster.getName(workerIndex)).resolve("tree"));
-        List<DataType> types = List.of(DataType.BIGINT);
-        try (BatchFileWriter writer = new BatchFileWriter(tree.resolve(id + ".parquet"), List.of("id"), types)) {
-            writer.writeBatch(Batch.fromRows(types, List.of(List.<Object>of(id))));
-            writer.finishFile();
         }
     }
 
