@@ -146,14 +146,22 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
 
     /**
      * Adds to the FileLocks until writeId is closed. A serialization failure if one of the files has left the table, or
-     * another write has locked it.
+     * another write has locked it or is ahead in the queue.
      *
      * @param fileIds empty for all present and future files of the table
      */
     record LockFiles(long writeId, int tableId, List<Long> fileIds) implements Request {}
 
-    /** States, for the detection of deadlocks, that writeId waits for holderWriteId until its next LockFiles. */
-    record AwaitLock(long writeId, long holderWriteId) implements Request {}
+    /** Keeps later requests from overtaking request, until its write's next LockFiles. Needs FeatureLevel.VERIFIED_COMMITS. */
+    record QueueLock(LockFiles request) implements Request {}
+
+    /**
+     * States, for the detection of deadlocks, that writeId waits for holderWriteId until its next LockFiles. With
+     * NO_HOLDER it has stopped waiting, and leaves the queue.
+     */
+    record AwaitLock(long writeId, long holderWriteId) implements Request {
+        public static final long NO_HOLDER = 0;
+    }
 
     /** Compaction: a serialization failure unless every removed file is unlocked and still in the table. Row totals must be equal. */
     record ReplaceFiles(int tableId, List<Long> removedFileIds, List<NewFile> addedFiles) implements Request {}

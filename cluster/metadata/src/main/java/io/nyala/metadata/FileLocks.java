@@ -6,25 +6,41 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * The files that open transactions are rewriting. A lock only keeps compaction and other rewrites from making such a
  * transaction fail; Change.DeleteFiles detects every conflict without it.
+ *
+ * @param queue the requests that wait, oldest first, and at most one per write
  */
-public record FileLocks(List<Change.LockFiles> locks, List<Change.AwaitLock> waits) {
-    public static final FileLocks EMPTY = new FileLocks(List.of(), List.of());
+public record FileLocks(List<Change.LockFiles> locks, List<Change.AwaitLock> waits, List<Change.LockFiles> queue) {
+    public static final FileLocks EMPTY = new FileLocks(List.of(), List.of(), List.of());
 
     /** Returns the id of another write whose lock conflicts with request. */
     public OptionalLong findHolder(Change.LockFiles request) {
-        Set<Long> requestedIds = new HashSet<>(request.fileIds());
-        return locks.stream()
-                .filter(lock -> lock.tableId() == request.tableId() && lock.writeId() != request.writeId())
-                .filter(lock -> requestedIds.isEmpty()
-                        || lock.fileIds().isEmpty()
-                        || lock.fileIds().stream().anyMatch(requestedIds::contains))
-                .mapToLong(Change.LockFiles::writeId)
+        return streamConflicts(locks, request).findFirst();
+    }
+
+    /**
+     * Returns the holder, or else the id of a write whose conflicting request is ahead in the queue. A write overtakes those
+     * that wait for it, directly or not, so the queue causes no deadlock.
+     */
+    public OptionalLong findBlocker(Change.LockFiles request) {
+        OptionalLong holder = findHolder(request);
+        if (holder.isPresent() || queue.isEmpty()) {
+            return holder;
+        }
+        Set<Long> dependentIds = findDependentWrites(request.writeId());
+        return streamEarlierConflicts(request)
+                .filter(writeId -> !dependentIds.contains(writeId))
                 .findFirst();
+    }
+
+    /** Whether a request in the queue conflicts with a lock of writeId, or with its earlier request. */
+    public boolean isAwaited(long writeId) {
+        return queue.stream().anyMatch(request -> isWaitingFor(request, Set.of(writeId)));
     }
 
     public boolean isAnyLocked(int tableId, List<Long> fileIds) {
@@ -42,24 +58,76 @@ public record FileLocks(List<Change.LockFiles> locks, List<Change.AwaitLock> wai
     }
 
     public FileLocks addLock(Change.LockFiles lock) {
+        FileLocks others = removeWait(lock.writeId());
+        return new FileLocks(Stream.concat(locks.stream(), Stream.of(lock)).toList(), others.waits, others.queue);
+    }
+
+    public FileLocks addToQueue(Change.LockFiles request) {
+        FileLocks others = removeWait(request.writeId());
         return new FileLocks(
-                Stream.concat(locks.stream(), Stream.of(lock)).toList(),
-                streamOtherWaits(lock.writeId()).toList());
+                locks,
+                others.waits,
+                Stream.concat(others.queue.stream(), Stream.of(request)).toList());
     }
 
     public FileLocks addWait(Change.AwaitLock wait) {
-        return new FileLocks(
-                locks,
-                Stream.concat(streamOtherWaits(wait.writeId()), Stream.of(wait)).toList());
+        FileLocks others = removeWait(wait.writeId());
+        return wait.holderWriteId() == Change.AwaitLock.NO_HOLDER
+                ? others
+                : new FileLocks(
+                        locks,
+                        Stream.concat(others.waits.stream(), Stream.of(wait)).toList(),
+                        queue);
     }
 
     public FileLocks releaseLocks(long writeId) {
+        FileLocks others = removeWait(writeId);
         return new FileLocks(
-                locks.stream().filter(lock -> lock.writeId() != writeId).toList(),
-                streamOtherWaits(writeId).toList());
+                locks.stream().filter(lock -> lock.writeId() != writeId).toList(), others.waits, others.queue);
     }
 
-    private Stream<Change.AwaitLock> streamOtherWaits(long writeId) {
-        return waits.stream().filter(wait -> wait.writeId() != writeId);
+    private FileLocks removeWait(long writeId) {
+        return new FileLocks(
+                locks,
+                waits.stream().filter(wait -> wait.writeId() != writeId).toList(),
+                queue.stream().filter(request -> request.writeId() != writeId).toList());
+    }
+
+    /** Returns the writes that wait, directly or not, for a lock of writeId. */
+    private Set<Long> findDependentWrites(long writeId) {
+        Set<Long> writeIds = new HashSet<>();
+        if (locks.stream().anyMatch(lock -> lock.writeId() == writeId)) {
+            for (Set<Long> newIds = Set.of(writeId); writeIds.addAll(newIds); ) {
+                newIds = queue.stream()
+                        .filter(request -> !writeIds.contains(request.writeId()) && isWaitingFor(request, writeIds))
+                        .map(Change.LockFiles::writeId)
+                        .collect(Collectors.toSet());
+            }
+        }
+        return writeIds;
+    }
+
+    private boolean isWaitingFor(Change.LockFiles request, Set<Long> writeIds) {
+        return LongStream.concat(streamConflicts(locks, request), streamEarlierConflicts(request))
+                .anyMatch(writeIds::contains);
+    }
+
+    private LongStream streamEarlierConflicts(Change.LockFiles request) {
+        return streamConflicts(
+                queue.stream()
+                        .takeWhile(earlier -> earlier.writeId() != request.writeId())
+                        .toList(),
+                request);
+    }
+
+    /** Returns the other writes whose entry of candidates conflicts with request. */
+    private static LongStream streamConflicts(List<Change.LockFiles> candidates, Change.LockFiles request) {
+        Set<Long> requestedIds = new HashSet<>(request.fileIds());
+        return candidates.stream()
+                .filter(lock -> lock.tableId() == request.tableId() && lock.writeId() != request.writeId())
+                .filter(lock -> requestedIds.isEmpty()
+                        || lock.fileIds().isEmpty()
+                        || lock.fileIds().stream().anyMatch(requestedIds::contains))
+                .mapToLong(Change.LockFiles::writeId);
     }
 }

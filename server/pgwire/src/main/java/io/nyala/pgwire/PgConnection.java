@@ -153,17 +153,35 @@ final class PgConnection {
             writer.writeBackendKey(key);
             protocol.sendReadyForQuery();
             for (boolean isOpen = true; isOpen; ) {
-                FrontendMessage message = messages.takeMessage(() -> isShutdownRequested && protocol.isIdle());
-                if (message == null) {
-                    throw new ConnectionException(
-                            SqlState.ADMIN_SHUTDOWN, "terminating connection because the worker is stopping");
-                }
+                FrontendMessage message = awaitMessage(messages, protocol, openedSession.getIdleTimeoutMillis());
                 isOpen = Futures.awaitResult(CompletableFuture.supplyAsync(
                         () -> handleMessages(message, messages, protocol), requestExecutor));
             }
         } finally {
             registry.releaseSessionPermit(login.role());
         }
+    }
+
+    /** @param timeoutMillis 0 for no limit. It includes THREAD_KEEP_ALIVE, for which handleMessages has waited */
+    private FrontendMessage awaitMessage(MessageQueue messages, QueryProtocol protocol, long timeoutMillis) {
+        CompletableFuture<Boolean> timer = new CompletableFuture<>();
+        if (timeoutMillis > 0) {
+            long remainingMillis = Math.max(0, timeoutMillis - THREAD_KEEP_ALIVE.toMillis());
+            timer.completeOnTimeout(true, remainingMillis, TimeUnit.MILLISECONDS)
+                    .thenRun(messages::wakeConsumer);
+        }
+        FrontendMessage message =
+                messages.takeMessage(() -> timer.isDone() || (isShutdownRequested && protocol.isIdle()));
+        boolean isExpired = !timer.cancel(false);
+        if (message != null) {
+            return message;
+        }
+        throw isExpired
+                ? new ConnectionException(
+                        SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                        "terminating connection due to idle-in-transaction timeout")
+                : new ConnectionException(
+                        SqlState.ADMIN_SHUTDOWN, "terminating connection because the worker is stopping");
     }
 
     /** Handles messages until the client pauses or the worker may stop. Returns false after Terminate. */

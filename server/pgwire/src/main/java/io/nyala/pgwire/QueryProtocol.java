@@ -92,7 +92,7 @@ final class QueryProtocol {
             throw e;
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
             session.failTransaction();
-            writer.writeError("ERROR", toClientError(e));
+            writer.writeError("ERROR", session.qualifyError(toClientError(e)));
             if (!isEndOfRequest) {
                 isSkippingUntilSync = true;
                 writer.flush();

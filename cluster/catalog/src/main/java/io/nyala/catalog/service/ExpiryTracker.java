@@ -47,7 +47,10 @@ final class ExpiryTracker {
                 .max();
     }
 
-    /** Returns the open writes that have timed out, or whose coordinator has restarted since it began them. */
+    /**
+     * Returns the open writes that have timed out, whose coordinator has restarted since it began them, or whose
+     * coordinator is lost while another write waits for their locks.
+     */
     List<Long> findAbandonedWrites(MetadataState state, WorkerRegistry workers) {
         timeoutStartNanosByWriteId.keySet().retainAll(state.getOpenWrites().keySet());
         List<Long> writeIds = new ArrayList<>();
@@ -61,7 +64,9 @@ final class ExpiryTracker {
             long ageNanos =
                     clock.getNanos() - timeoutStartNanosByWriteId.computeIfAbsent(writeId, _ -> clock.getNanos());
             if (ageNanos >= config.writeTimeout().toNanos()
-                    || (worker != null && worker.report().getStartIncarnation() > coordinator.incarnation())) {
+                    || (worker != null && worker.report().getStartIncarnation() > coordinator.incarnation())
+                    || (workers.isLost(coordinator.name())
+                            && state.getFileLocks().isAwaited(writeId))) {
                 writeIds.add(writeId);
             }
         });

@@ -9,8 +9,12 @@ public interface TableHistory {
     /** Throws SNAPSHOT_TOO_OLD if version has expired. */
     void checkRetained(long version);
 
-    /** Returns the last version before the first commit that is later than timeMicros. Throws if it is not known. */
-    long findVersion(long timeMicros);
+    /**
+     * Returns the last version before the first commit that is later than timeMicros. Throws if it is not known.
+     *
+     * @param nowMicros a time after this snapshot was obtained, which exposes commits from a clock that is ahead
+     */
+    long findVersion(long timeMicros, long nowMicros);
 
     /** Returns an existing table with the columns and files that it had at version. Throws if it had none. */
     TableMetadata getTable(int tableId, long version);

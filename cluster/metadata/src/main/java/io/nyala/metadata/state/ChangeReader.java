@@ -100,7 +100,8 @@ public final class ChangeReader {
                 new Change.SetFileAttributes(
                         in.readInt(), in.readList(in::readLong), FileCodec.decodeAttributes(in.readBytes()));
             case DELETE_FILES -> new Change.DeleteFiles(in.readInt(), in.readList(in::readLong));
-            case LOCK_FILES -> new Change.LockFiles(in.readLong(), in.readInt(), in.readList(in::readLong));
+            case LOCK_FILES -> readLock();
+            case QUEUE_LOCK -> new Change.QueueLock(readLock());
             case AWAIT_LOCK -> new Change.AwaitLock(in.readLong(), in.readLong());
             case UNDROP_TABLE -> new Change.UndropTable(in.readInt(), in.readInt(), in.readInt());
             case RECORD_TIME -> new Change.RecordTime(in.readLong());
@@ -144,6 +145,10 @@ public final class ChangeReader {
 
     private Change.OverwritePartitions readOverwrite() {
         return new Change.OverwritePartitions(in.readInt(), readFiles(), readStatistics());
+    }
+
+    private Change.LockFiles readLock() {
+        return new Change.LockFiles(in.readLong(), in.readInt(), in.readList(in::readLong));
     }
 
     private Role readExtendedRole() {

@@ -131,6 +131,8 @@ public final class ChangeWriter {
             case Change.RecordTime c -> List.of(ChangeTag.RECORD_TIME, c.timeMicros());
             case Change.DeleteFiles c -> List.of(ChangeTag.DELETE_FILES, c.tableId(), c.fileIds());
             case Change.LockFiles c -> List.of(ChangeTag.LOCK_FILES, c.writeId(), c.tableId(), c.fileIds());
+            case Change.QueueLock(Change.LockFiles c) ->
+                List.of(ChangeTag.QUEUE_LOCK, c.writeId(), c.tableId(), c.fileIds());
             case Change.AwaitLock c -> List.of(ChangeTag.AWAIT_LOCK, c.writeId(), c.holderWriteId());
             case Change.SetFileAttributes c ->
                 List.of(

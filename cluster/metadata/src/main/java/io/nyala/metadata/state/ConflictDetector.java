@@ -45,7 +45,7 @@ record ConflictDetector(MetadataState state) {
 
     void verifyLock(Change.LockFiles lock) {
         verifyFiles(lock.tableId(), lock.fileIds());
-        if (state.fileLocks.findHolder(lock).isPresent()) {
+        if (state.fileLocks.findBlocker(lock).isPresent()) {
             throw createConflict("a lock of another transaction");
         }
     }

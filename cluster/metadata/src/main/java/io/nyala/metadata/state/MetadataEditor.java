@@ -108,6 +108,10 @@ public final class MetadataEditor {
                 detector.verifyLock(lock);
                 applyOperation(lock);
             }
+            case Change.QueueLock queue -> {
+                checkWriteIsOpen(queue.request().writeId());
+                applyOperation(queue);
+            }
             case Change.AwaitLock wait -> {
                 checkWriteIsOpen(wait.writeId());
                 applyOperation(wait);
@@ -154,7 +158,7 @@ public final class MetadataEditor {
             case Change.RenameRelation rename -> relations.renameRelation(rename);
             case Change.UndropTable undrop -> relations.undropTable(undrop);
             case Change.RecordTime time ->
-                state.undoLog = state.undoLog.addCommitTime(state.version, time.timeMicros());
+                state.undoLog = state.undoLog.addCommitTime(state.version, time.timeMicros(), state.featureLevel);
             case Change.SetOwner setOwner -> relations.setOwner(setOwner);
             case Change.CreateRole create -> roles.createRole(create.role());
             case Change.AlterRole alter -> roles.alterRole(alter.role(), alter.baseRole());
@@ -169,6 +173,7 @@ public final class MetadataEditor {
                         state.getImportedFiles(record.tableId()).appendEntries(record.entries()));
             case Change.SetExtension set -> new ExtensionEditor(state).setExtension(set);
             case Change.LockFiles lock -> state.fileLocks = state.fileLocks.addLock(lock);
+            case Change.QueueLock queue -> state.fileLocks = state.fileLocks.addToQueue(queue.request());
             case Change.AwaitLock wait -> state.fileLocks = state.fileLocks.addWait(wait);
             case Change.AddFiles _,
                     Change.DeleteFiles _,

@@ -28,6 +28,7 @@ final class RootSections {
     private static final int FILE_LOCKS = 10;
     private static final int LOCK_WAITS = 11;
     private static final int UNDO_LOG = 12;
+    private static final int LOCK_QUEUE = 13;
 
     private RootSections() {}
 
@@ -49,12 +50,15 @@ final class RootSections {
                 ChangeWriter.encodeChanges(state.fileLocks.locks()),
                 LOCK_WAITS,
                 ChangeWriter.encodeChanges(state.fileLocks.waits()),
+                LOCK_QUEUE,
+                ChangeWriter.encodeChanges(state.fileLocks.queue()),
                 IMPORTED_FILES,
                 encodeField(collectImportChunkIds(state)));
     }
 
     static void decodeSection(int tag, ByteString section, MetadataState state, Map<BlobId, Blob> blobs) {
         BinaryReader in = new BinaryReader(section);
+        FileLocks locks = state.fileLocks;
         switch (tag) {
             case FEATURE_LEVEL -> new ExtensionEditor(state).raiseFeatureLevel(in.readInt());
             case CLUSTER_EXTENSIONS -> state.clusterExtensions = in.readExtensions();
@@ -69,10 +73,13 @@ final class RootSections {
                         () -> new ImportedFiles(in.readList(() -> Blob.requireBlob(blobs, in.readBlobId())))));
             case FILE_LOCKS ->
                 state.fileLocks =
-                        new FileLocks(decodeChanges(section, Change.LockFiles.class), state.fileLocks.waits());
+                        new FileLocks(decodeChanges(section, Change.LockFiles.class), locks.waits(), locks.queue());
             case LOCK_WAITS ->
                 state.fileLocks =
-                        new FileLocks(state.fileLocks.locks(), decodeChanges(section, Change.AwaitLock.class));
+                        new FileLocks(locks.locks(), decodeChanges(section, Change.AwaitLock.class), locks.queue());
+            case LOCK_QUEUE ->
+                state.fileLocks =
+                        new FileLocks(locks.locks(), locks.waits(), decodeChanges(section, Change.LockFiles.class));
             case UNDO_LOG -> state.undoLog = UndoLog.decode(in, blobs);
             default -> {}
         }

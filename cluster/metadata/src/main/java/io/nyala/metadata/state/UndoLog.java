@@ -5,6 +5,7 @@ import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.format.FeatureLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,7 +16,8 @@ import org.pcollections.TreePMap;
  * What each version after oldestVersion did to tables. An append costs one packed entry: its files are those of the writes
  * that it closed.
  *
- * @param commitTimes the version of each session's commit by its time in microseconds, which never decreases
+ * @param commitTimes the version of each session's commit by its time in microseconds. Below FeatureLevel.VERIFIED_COMMITS
+ *     that is the maximum of all times so far
  * @param closedWrites the version that closed each write, by write id
  */
 record UndoLog(
@@ -91,9 +93,12 @@ record UndoLog(
                         MetadataState.concatenate(entriesByVersion.getOrDefault(version, List.of()), List.of(entry))));
     }
 
-    UndoLog addCommitTime(long version, long timeMicros) {
+    UndoLog addCommitTime(long version, long timeMicros, int featureLevel) {
         KeyLog times = commitTimes.appendKey(
-                Math.max(timeMicros, commitTimes.findLastKey().orElse(timeMicros)), version);
+                featureLevel >= FeatureLevel.VERIFIED_COMMITS
+                        ? timeMicros
+                        : Math.max(timeMicros, commitTimes.findLastKey().orElse(timeMicros)),
+                version);
         return new UndoLog(oldestVersion, times, closedWrites, entriesByVersion).expireOverflow(times);
     }
 

@@ -29,13 +29,9 @@ record UndoReader(MetadataState state) implements TableHistory {
     }
 
     @Override
-    public long findVersion(long timeMicros) {
+    public long findVersion(long timeMicros, long nowMicros) {
         KeyLog times = state.undoLog.commitTimes();
-        long version = times.streamNewestFirst()
-                .takeWhile(commit -> commit.key() > timeMicros)
-                .mapToLong(commit -> commit.version() - 1)
-                .min()
-                .orElse(state.version);
+        long version = CommitTimes.findVersion(times, state.version, timeMicros, nowMicros);
         if (times.chunks().isEmpty() || version < Math.max(times.getFirstVersion(), state.undoLog.oldestVersion())) {
             throw createExpiredError("that time is before the retained history");
         }

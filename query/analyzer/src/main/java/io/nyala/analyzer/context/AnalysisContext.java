@@ -23,7 +23,8 @@ public record AnalysisContext(
         Parameters parameters,
         ColumnAllocator columnAllocator,
         @Nullable EvaluationContext preparationContext,
-        RevocationCheck revocationCheck) {
+        RevocationCheck revocationCheck,
+        VersionLookup versionLookup) {
     /** For a statement that is not prepared, on the latest snapshot. */
     public AnalysisContext(
             MetadataSnapshot snapshot,
@@ -42,6 +43,7 @@ public record AnalysisContext(
                 parameters,
                 columnAllocator,
                 null,
-                RevocationCheck.NONE);
+                RevocationCheck.NONE,
+                timeMicros -> snapshot.getHistory().findVersion(timeMicros, Long.MAX_VALUE));
     }
 }

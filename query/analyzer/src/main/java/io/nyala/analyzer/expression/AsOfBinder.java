@@ -27,7 +27,7 @@ public final class AsOfBinder {
                 throw Errors.createError(
                         SqlState.INVALID_PARAMETER_VALUE, position, "the time of AS OF is in the future");
             }
-            return asOf.isTime() ? context.snapshot().getHistory().findVersion(number) : number;
+            return asOf.isTime() ? context.versionLookup().findVersion(number) : number;
         } else if (scope.state().getParameters().hasValues()) {
             throw Errors.createError(
                     SqlState.INVALID_PARAMETER_VALUE, position, "the argument of AS OF must not be null");

@@ -50,6 +50,12 @@ public interface ClientSession extends AutoCloseable {
     /** Rolls back an implicit transaction, or marks a transaction block as failed. */
     void failTransaction();
 
+    /** Returns the error to report: one with an unknown outcome if error may have interrupted a commit, and else error. */
+    NyalaException qualifyError(NyalaException error);
+
+    /** Returns how long the client may send nothing before its session ends, or 0 for no limit. */
+    long getIdleTimeoutMillis();
+
     TransactionStatus getTransactionStatus();
 
     /** Returns the settings that clients track and that changed since the last call; all of them on the first call. */

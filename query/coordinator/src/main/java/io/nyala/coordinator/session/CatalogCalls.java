@@ -1,6 +1,8 @@
 package io.nyala.coordinator.session;
 
 import io.nyala.common.MonotonicClock;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
@@ -53,6 +55,19 @@ public final class CatalogCalls {
     CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync) {
         Duration remaining = STATEMENT_TIMEOUT.minusNanos(Math.min(waitedNanos, MetadataService.TIMEOUT.toNanos()));
         return metadata.commitChanges(changes, writeIds, sync, findMinimum(remaining, MetadataService.TIMEOUT));
+    }
+
+    /** Turns a failure of this process after a commit was sent, which says nothing about that commit, into 40003. */
+    static NyalaException qualifyLocalFailure(NyalaException error) {
+        if (!(error.getCause() instanceof OutOfMemoryError)
+                && error.getSqlState() != SqlState.STATEMENT_TOO_COMPLEX
+                && (error.getSqlState() != SqlState.INTERNAL_ERROR || error.getCause() == null)) {
+            return error;
+        }
+        return new NyalaException(
+                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                "the commit may or may not take effect, because the worker failed meanwhile: " + error.getMessage(),
+                error);
     }
 
     void beginStatement() {

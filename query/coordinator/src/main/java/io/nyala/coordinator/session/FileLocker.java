@@ -6,6 +6,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.runtime.setting.Setting;
 import java.time.Duration;
@@ -14,9 +15,13 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Acquires FileLocks for a session's transaction, and waits for the transactions that hold them. */
 public final class FileLocker {
+    private static final Logger LOG = LoggerFactory.getLogger(FileLocker.class);
+    private static final Duration WITHDRAWAL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
     /** A waiter repeats its request at this interval, so that it fails like any write if the catalog is unreachable. */
@@ -32,6 +37,9 @@ public final class FileLocker {
     private final Session session;
     private final MetadataService metadata;
     private long awaitedWriteId;
+
+    /** Whether the catalog may have a Change.QueueLock or a Change.AwaitLock of the current request. */
+    private boolean hasAnnouncedWait;
 
     public FileLocker(StatementContext context) {
         this.context = context;
@@ -84,29 +92,60 @@ public final class FileLocker {
     private boolean lockFiles(int tableId, List<Long> fileIds) {
         Change.LockFiles lock = new Change.LockFiles(
                 context.getTransaction().getLockWriteId(session.getCatalogCalls()::beginWrite), tableId, fileIds);
+        awaitedWriteId = 0;
+        hasAnnouncedWait = false;
+        boolean isLocked = false;
+        try {
+            isLocked = awaitLock(lock);
+            return isLocked;
+        } finally {
+            if (!isLocked && hasAnnouncedWait) {
+                withdrawRequest(lock.writeId());
+            }
+        }
+    }
+
+    private boolean awaitLock(Change.LockFiles lock) {
         long startNanos = System.nanoTime();
         long nextRequestNanos = startNanos + REQUEST_INTERVAL.toNanos();
         long checkedVersion = -1;
-        OptionalLong holder = OptionalLong.empty();
+        OptionalLong blocker = OptionalLong.empty();
+        boolean isHeld = false;
         while (true) {
             MetadataSnapshot snapshot = metadata.getSnapshot();
             boolean isNewVersion = snapshot.getVersion() > checkedVersion;
             if (isNewVersion) {
-                if (!containsFiles(snapshot, tableId, fileIds)) {
+                if (!containsFiles(snapshot, lock.tableId(), lock.fileIds())) {
                     return false;
                 }
                 checkedVersion = snapshot.getVersion();
-                holder = snapshot.getFileLocks().findHolder(lock);
+                blocker = snapshot.getFileLocks().findBlocker(lock);
+                isHeld = snapshot.getFileLocks().findHolder(lock).isPresent();
             }
-            if ((isNewVersion && holder.isEmpty()) || System.nanoTime() - nextRequestNanos > 0) {
+            if ((isNewVersion && blocker.isEmpty()) || System.nanoTime() - nextRequestNanos > 0) {
                 if (tryLock(snapshot, lock)) {
                     return true;
                 }
                 nextRequestNanos = System.nanoTime() + REQUEST_INTERVAL.toNanos();
             }
-            holder.ifPresent(holderId -> checkHolder(snapshot, lock.writeId(), holderId));
+            if (!hasAnnouncedWait && snapshot.getFeatureLevel() >= FeatureLevel.VERIFIED_COMMITS) {
+                hasAnnouncedWait = true;
+                commitChange(new Change.QueueLock(lock));
+            } else if (blocker.isPresent()) {
+                checkBlocker(snapshot, lock.writeId(), blocker.getAsLong(), isHeld);
+            }
             checkTimeouts(startNanos);
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+
+    /** A request that cannot be withdrawn ends with its write's next request, or with the transaction. */
+    private void withdrawRequest(long writeId) {
+        try {
+            Change change = new Change.AwaitLock(writeId, Change.AwaitLock.NO_HOLDER);
+            metadata.commitChanges(List.of(change), List.of(), false, WITHDRAWAL_TIMEOUT);
+        } catch (NyalaException e) {
+            LOG.debug("Could not withdraw the lock request of write {}", writeId, e);
         }
     }
 
@@ -126,16 +165,22 @@ public final class FileLocker {
         }
     }
 
-    /** Aborts the holder if its coordinator is dead, and otherwise takes part in the detection of deadlocks. */
-    private void checkHolder(MetadataSnapshot snapshot, long writeId, long holderId) {
-        NodeIdentity coordinator = snapshot.getOpenWrites().get(holderId);
+    /**
+     * Aborts the blocker if its coordinator is dead, and otherwise takes part in the detection of deadlocks.
+     *
+     * @param isHolder false if blockerId is only ahead in the queue, which is never part of a deadlock
+     */
+    private void checkBlocker(MetadataSnapshot snapshot, long writeId, long blockerId, boolean isHolder) {
+        NodeIdentity coordinator = snapshot.getOpenWrites().get(blockerId);
         if (coordinator != null
                 && session.getServices().membership().getView().isDead(coordinator.name(), coordinator.incarnation())) {
-            metadata.abortWrite(holderId);
-        } else if (holderId != awaitedWriteId
+            metadata.abortWrite(blockerId);
+        } else if (isHolder
+                && blockerId != awaitedWriteId
                 && snapshot.getFileLocks().locks().stream().anyMatch(lock -> lock.writeId() == writeId)) {
-            commitChange(new Change.AwaitLock(writeId, holderId));
-            awaitedWriteId = holderId;
+            hasAnnouncedWait = true;
+            commitChange(new Change.AwaitLock(writeId, blockerId));
+            awaitedWriteId = blockerId;
         } else if (snapshot.getFileLocks().isDeadlockVictim(writeId)) {
             throw new NyalaException(SqlState.DEADLOCK_DETECTED, "deadlock detected")
                     .withHint("Transactions wait for each other's data files. This one might succeed if retried.");

@@ -52,6 +52,9 @@ public final class Session implements ClientSession {
     private final PortalRegistry portals = new PortalRegistry();
     private @Nullable Transaction transaction;
 
+    /** Whether a commit may have been sent since the last statement began or was parsed. */
+    private boolean isCommitUnreported;
+
     /** When the last message that names a statement arrived: the value of statement_timestamp, and of now in a new transaction. */
     private long statementMicros = getNowMicros();
 
@@ -182,6 +185,18 @@ public final class Session implements ClientSession {
     }
 
     @Override
+    public NyalaException qualifyError(NyalaException error) {
+        return isCommitUnreported ? CatalogCalls.qualifyLocalFailure(error) : error;
+    }
+
+    @Override
+    public long getIdleTimeoutMillis() {
+        return transaction != null && transaction.isBlock()
+                ? settings.getMillis(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT)
+                : 0;
+    }
+
+    @Override
     public TransactionStatus getTransactionStatus() {
         if (transaction == null || !transaction.isBlock()) {
             return TransactionStatus.IDLE;
@@ -301,12 +316,13 @@ public final class Session implements ClientSession {
                 context.getTrackedQuery();
                 context.flushRows();
             }
-            current.commit(catalogCalls, CompactionReversal.writeCopies(context))
-                    .ifPresent(this::recordCommit);
-        } catch (RuntimeException e) {
-            context.finishStatement(e);
-            current.getWriteQueryIds()
-                    .forEach(queryId -> services.history().recordCommitFailure(queryId, NyalaException.from(e)));
+            CompactionReversal reversal = CompactionReversal.writeCopies(context);
+            isCommitUnreported = !current.getWriteQueryIds().isEmpty();
+            current.commit(catalogCalls, reversal).ifPresent(this::recordCommit);
+        } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
+            NyalaException error = qualifyError(NyalaException.from(e));
+            context.finishStatement(error);
+            current.getWriteQueryIds().forEach(queryId -> services.history().recordCommitFailure(queryId, error));
             rollbackTransaction();
             throw e;
         }
@@ -337,6 +353,7 @@ public final class Session implements ClientSession {
     /** Throws if statement may not run now, and otherwise makes it cancellable. */
     void beginStatement(Statement statement) {
         checkTransactionUsable(statement);
+        isCommitUnreported = false;
         catalogCalls.beginStatement();
         cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT));
     }
@@ -378,7 +395,7 @@ public final class Session implements ClientSession {
             snapshot =
                     Futures.awaitResult(getFence().requestSnapshot(getChannel().getRequestNanos()));
             getFence().recordVersion(snapshot.getVersion());
-            getTransaction().recordSnapshot(snapshot);
+            getTransaction().recordSnapshot(snapshot, statementMicros);
         }
         return snapshot;
     }
@@ -435,6 +452,7 @@ public final class Session implements ClientSession {
 
     /** The memory of the syntax tree stays reserved until the request ends or the next text is parsed. */
     private List<ParsedStatement> parseStatements(String sql) {
+        isCommitUnreported = false;
         memory.reserveStatement(sql, grant -> {
             cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT));
             cancellation.awaitResult(grant);

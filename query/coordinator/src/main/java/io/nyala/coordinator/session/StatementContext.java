@@ -154,7 +154,7 @@ public final class StatementContext {
         }
         long version = snapshot.getVersion();
         session.getFence().recordVersion(version);
-        getTransaction().recordSnapshot(snapshot);
+        getTransaction().recordSnapshot(snapshot, session.getStatementMicros());
         updateInfo(info -> info.setFenceNanos(fenceNanos).setMetadataVersion(version));
         return outcome.get();
     }
@@ -317,13 +317,12 @@ public final class StatementContext {
                     "cannot execute " + commandName + " in a read-only transaction");
         }
         if (!isDescribing()) {
-            SessionSettings settings = session.getSettings();
             ParsedStatement parsed = Objects.requireNonNull(prepared).getParsedStatement();
             WriteStatement statement = new WriteStatement(
                     Objects.requireNonNull(parsed),
                     parameters,
-                    settings.getValue(Setting.LOAD_LABEL),
-                    getLabelSearchPath(),
+                    session.getSettings(),
+                    getUnfencedSnapshot(),
                     readTableIds);
             getTransaction().recordWriteStatement(getTrackedQuery().getQueryId(), statement);
         }
@@ -419,16 +418,6 @@ public final class StatementContext {
         }
     }
 
-    /** Omits "$user" unless that schema exists, so that another user can repeat a labelled statement. */
-    private List<String> getLabelSearchPath() {
-        SessionSettings settings = session.getSettings();
-        String roleName = settings.getValue(Setting.ROLE);
-        String userName = roleName.equals(Setting.ROLE.getDefaultValue())
-                ? settings.getValue(Setting.SESSION_AUTHORIZATION)
-                : roleName;
-        return settings.getSearchPath(getUnfencedSnapshot().findSchema(userName).isPresent() ? userName : "");
-    }
-
     /** Without a scope, the only changes are the files of buffered rows. */
     private ActingRoles getActingRoles() {
         return scope == null
@@ -486,7 +475,8 @@ public final class StatementContext {
                 parameters,
                 allocator,
                 prepared == null ? null : prepared.findPreparationContext(session, evaluationContext),
-                revocationCheck));
+                revocationCheck,
+                timeMicros -> getTransaction().findVersion(catalog.getSnapshot(), timeMicros)));
         return new SnapshotScope(committedSnapshot, catalog, evaluationContext, allocator, analyzer);
     }
 

@@ -67,6 +67,7 @@ public final class Transaction {
     private final RemovalChecks removalChecks = new RemovalChecks();
     private int statementCount;
     private long lockWriteId;
+    private long pinnedMicros;
     private boolean isBlock;
     private boolean isFailed;
     private boolean hasSentNotice;
@@ -222,11 +223,23 @@ public final class Transaction {
         return pinnedSnapshot;
     }
 
-    void recordSnapshot(MetadataSnapshot snapshot) {
+    void recordSnapshot(MetadataSnapshot snapshot, long statementMicros) {
         statementSnapshot = snapshot;
-        if (settings.getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read")) {
+        if (pinnedSnapshot == null
+                && settings.getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read")) {
             pinnedSnapshot = snapshot;
+            pinnedMicros = statementMicros;
         }
+    }
+
+    /** Resolves FOR SYSTEM_TIME AS OF on the snapshot of a statement. */
+    long findVersion(MetadataSnapshot snapshot, long timeMicros) {
+        if (pinnedSnapshot != null && timeMicros > pinnedMicros) {
+            throw new NyalaException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "the time of AS OF is after the snapshot of this REPEATABLE READ transaction");
+        }
+        return snapshot.getHistory().findVersion(timeMicros, Session.getNowMicros());
     }
 
     /** Returns committedSnapshot with this transaction's changes. Throws if they conflict with it. */

@@ -3,11 +3,14 @@ package io.nyala.coordinator.session;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.parser.SourceToken;
 import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
+import io.nyala.runtime.setting.SessionSettings;
+import io.nyala.runtime.setting.Setting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -55,11 +58,12 @@ final class WriteStatement {
     WriteStatement(
             ParsedStatement parsed,
             Parameters parameters,
-            String label,
-            List<String> searchPath,
+            SessionSettings settings,
+            MetadataSnapshot snapshot,
             Set<Integer> readTableIds) {
         Statement statement = parsed.statement();
-        this.label = label;
+        label = settings.getValue(Setting.LOAD_LABEL);
+        List<String> searchPath = getSearchPath(settings, snapshot);
         this.readTableIds = readTableIds;
         kind = findKind(statement);
         createdTableName = statement instanceof Statement.CreateTable create
@@ -90,6 +94,15 @@ final class WriteStatement {
     void addTarget(boolean isTemporary) {
         hasTemporaryTarget |= isTemporary;
         hasPermanentTarget |= !isTemporary;
+    }
+
+    /** Omits "$user" unless that schema exists, so that another user can repeat a labelled statement. */
+    private static List<String> getSearchPath(SessionSettings settings, MetadataSnapshot snapshot) {
+        String roleName = settings.getValue(Setting.ROLE);
+        String userName = roleName.equals(Setting.ROLE.getDefaultValue())
+                ? settings.getValue(Setting.SESSION_AUTHORIZATION)
+                : roleName;
+        return settings.getSearchPath(snapshot.findSchema(userName).isPresent() ? userName : "");
     }
 
     private static Kind findKind(Statement statement) {

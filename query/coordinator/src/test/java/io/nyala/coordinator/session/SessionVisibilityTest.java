@@ -120,6 +120,19 @@ class SessionVisibilityTest {
         assertThat(session.getTransactionStatus()).isEqualTo(ClientSession.TransactionStatus.IDLE);
     }
 
+    @Test
+    void lackOfMemoryDuringACommitLeavesItsOutcomeUnknown() {
+        NyalaException error = NyalaException.from(new OutOfMemoryError("Java heap space"));
+        commitOutcome = () -> {
+            throw error;
+        };
+        assertThatThrownBy(() -> runScript("CREATE TABLE t (a int)")).isSameAs(error);
+        assertThat(session.qualifyError(error).getSqlState()).isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN);
+
+        runScript("SHOW TABLES");
+        assertThat(session.qualifyError(error)).isSameAs(error);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"DROP TABLE IF EXISTS u", "CREATE TABLE IF NOT EXISTS t (a int)"})
     void writeThatChangesNothingIsAcknowledgedOnlyByTheCatalog(String sql) {

@@ -72,7 +72,10 @@ public enum Setting {
     TRANSACTION_TIMEOUT("transaction_timeout", "0", ofFixedValue("0", "0"), "Accepts its default only."),
     SYNCHRONOUS_COMMIT("synchronous_commit", "on", BOOLEAN, "Has no effect, because every commit is durable."),
     IDLE_IN_TRANSACTION_SESSION_TIMEOUT(
-            "idle_in_transaction_session_timeout", "0", ofFixedValue("0", "0"), "Accepts its default only."),
+            "idle_in_transaction_session_timeout",
+            "0",
+            DURATION,
+            "Ends a session, with its transaction and locks, that is idle in a transaction block for this long, or up to a second longer; 0 is no limit."),
     PASSWORD_ENCRYPTION(
             "password_encryption",
             "scram-sha-256",

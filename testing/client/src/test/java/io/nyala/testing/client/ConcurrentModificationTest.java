@@ -117,6 +117,53 @@ class ConcurrentModificationTest extends ClientTestBase {
     }
 
     @Test
+    void aLaterRequestDoesNotOvertakeAWaiter() throws Exception {
+        execute("BEGIN", "UPDATE t SET n = 1 WHERE id = 1");
+        Future<List<String>> update = startBlocked("UPDATE t SET n = n + 10 WHERE id > 1");
+        try (Connection third = openConnection(2, Map.of())) {
+            query(third, "SET lock_timeout = 1000");
+            waitUntil("a request for the free file waits behind the earlier one", () -> {
+                try {
+                    query(third, "BEGIN; UPDATE t SET n = 5 WHERE id = 3");
+                    return false;
+                } catch (SQLException e) {
+                    return e.getSQLState().equals("55P03");
+                } finally {
+                    query(third, "ROLLBACK");
+                }
+            });
+        }
+
+        // The waiter depends on this transaction, which therefore goes ahead of it.
+        execute("UPDATE t SET n = 1 WHERE id = 3", "COMMIT");
+
+        update.get();
+        assertThat(listRows()).containsExactly("1|1", "2|10", "3|11");
+    }
+
+    @Test
+    void aWaitThatHasEndedIsNeitherADeadlockNorInTheQueue() throws SQLException {
+        execute("INSERT INTO t VALUES (4, 0, 3)", "BEGIN", "SET LOCAL lock_timeout = 1500");
+        execute("UPDATE t SET n = 1 WHERE id = 1", "SAVEPOINT s");
+        query(other, "BEGIN; SET LOCAL lock_timeout = 1500; UPDATE t SET n = 2 WHERE id = 3");
+        assertFails("UPDATE t SET n = 1 WHERE id > 2", "55P03");
+        execute("ROLLBACK TO s");
+
+        cluster.executeSql(2, "UPDATE " + schemaName + ".t SET n = 3 WHERE id = 4");
+        assertFails(other, "UPDATE t SET n = 2 WHERE id = 1", "55P03");
+    }
+
+    @Test
+    void anIdleTransactionEndsAfterItsTimeout() throws SQLException {
+        query(other, "BEGIN; UPDATE t SET n = 1 WHERE id = 1; SET idle_in_transaction_session_timeout = '1200ms'");
+
+        execute("UPDATE t SET n = n + 2 WHERE id = 1");
+
+        assertThat(listRows()).containsExactly("1|2", "2|0", "3|0");
+        assertThatThrownBy(() -> query(other, "COMMIT")).isInstanceOf(SQLException.class);
+    }
+
+    @Test
     void concurrentIncrementsAllSucceedAndAllCount() throws Exception {
         List<Callable<Void>> clients = IntStream.range(0, 4)
                 .<Callable<Void>>mapToObj(index -> () -> {

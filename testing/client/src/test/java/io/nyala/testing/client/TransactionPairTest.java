@@ -148,6 +148,7 @@ class TransactionPairTest {
                 Change.RecordTime.class,
                 Change.RecordLabel.class,
                 Change.LockFiles.class,
+                Change.QueueLock.class,
                 Change.AwaitLock.class,
                 Change.ReplaceFiles.class,
                 Change.SetFileAttributes.class,

@@ -96,6 +96,15 @@ class UndoTest extends ClientTestBase {
     }
 
     @Test
+    void repeatableReadRefusesATimeAfterItsSnapshot() throws SQLException {
+        execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "TABLE t");
+        cluster.executeSql(1, "TRUNCATE " + schemaName + ".t");
+
+        assertThat(query("SELECT count(*) FROM t FOR SYSTEM_TIME AS OF now()")).containsExactly("3");
+        assertFails("SELECT count(*) FROM t FOR SYSTEM_TIME AS OF statement_timestamp()", "22023");
+    }
+
+    @Test
     void undropRestoresTheLatestTableOfAName() throws SQLException {
         assertFails("UNDROP TABLE t", "42P01");
         execute(

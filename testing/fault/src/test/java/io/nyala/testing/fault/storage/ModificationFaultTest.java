@@ -5,6 +5,7 @@ import static io.nyala.testing.harness.LocalCluster.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -120,6 +121,20 @@ class ModificationFaultTest {
             assertThatThrownBy(() -> executeSql(connection, "COMMIT")).hasFieldOrPropertyWithValue("SQLState", "40001");
         }
         assertThat(cluster.query("TABLE counter")).containsExactly("1");
+    }
+
+    @Test
+    void aLockEndsWithItsCoordinatorWithoutTheHealthService() throws SQLException {
+        cluster.query("CREATE TABLE orphaned AS SELECT 0 AS n");
+        try (Connection connection = cluster.nodes().openConnection(1)) {
+            executeSql(connection, "BEGIN; UPDATE orphaned SET n = n + 100");
+            cluster.nodes().killNodes(LocalCluster.HEALTH, cluster.getName(1));
+
+            cluster.query("SET lock_timeout = '60s'; UPDATE orphaned SET n = n + 1");
+        } finally {
+            cluster.nodes().startNodes(LocalCluster.HEALTH, cluster.getName(1));
+        }
+        assertThat(cluster.query("TABLE orphaned")).containsExactly("1");
     }
 
     /** Compaction leaves up to three files in each partition. */

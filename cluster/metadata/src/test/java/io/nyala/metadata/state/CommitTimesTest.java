@@ -1,0 +1,81 @@
+package io.nyala.metadata.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.Operation;
+import io.nyala.metadata.TestLog;
+import io.nyala.metadata.format.FeatureLevel;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** All times are in seconds. */
+class CommitTimesTest {
+    private static final long NOW = 1000;
+
+    private final TestLog log = new TestLog();
+    private final long baseVersion = log.commit(new Operation.RaiseFeatureLevel(FeatureLevel.VERIFIED_COMMITS))
+            .state()
+            .getVersion();
+
+    @Test
+    void commitThatWasDelayedCountsFromItsPositionInTheLog() {
+        commitAt(100, 210, 200, 300);
+
+        assertThat(countCommits(205)).isEqualTo(1);
+        assertThat(countCommits(250)).isEqualTo(3);
+    }
+
+    @Test
+    void commitFromTheFutureAffectsOnlyTheTimesBetweenItsNeighbors() {
+        commitAt(100, 200, 1_000_000, 300, 400);
+
+        assertThat(countCommits(150)).isEqualTo(1);
+        assertUnknown(250);
+        assertThat(countCommits(350)).isEqualTo(4);
+        assertThat(countCommits(NOW)).isEqualTo(5);
+    }
+
+    @Test
+    void latestCommitFromAClockThatIsAheadIsNotOmitted() {
+        commitAt(100, NOW + 2);
+
+        assertUnknown(NOW);
+    }
+
+    @Test
+    void timeBetweenClocksThatDisagreeIsUnknown() {
+        commitAt(100, 800, 300, 900);
+
+        assertThat(countCommits(200)).isEqualTo(1);
+        assertUnknown(500);
+        assertThat(countCommits(850)).isEqualTo(3);
+    }
+
+    @Test
+    void earlierFeatureLevelKeepsTheMaximumTime() {
+        TestLog earlierLog = new TestLog();
+        earlierLog.commit(new Change.RecordTime(20));
+        earlierLog.commit(new Change.RecordTime(10));
+
+        assertThat(earlierLog.getState().undoLog.commitTimes().findLastKey()).hasValue(20);
+    }
+
+    private void commitAt(long... times) {
+        for (long time : times) {
+            log.commit(new Change.RecordTime(TimeUnit.SECONDS.toMicros(time)));
+        }
+    }
+
+    private long countCommits(long time) {
+        return log.getState().getHistory().findVersion(TimeUnit.SECONDS.toMicros(time), TimeUnit.SECONDS.toMicros(NOW))
+                - baseVersion;
+    }
+
+    private void assertUnknown(long time) {
+        assertThatThrownBy(() -> countCommits(time))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+    }
+}

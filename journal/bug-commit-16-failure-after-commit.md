@@ -1,0 +1,12 @@
+# commit-16: a lack of memory after a commit was reported as a definite failure
+
+**Found by** a model tester, by reading. 4,500 inserts did not show it, so there is no script.
+
+**Cause.** An `OutOfMemoryError` between sending a commit and writing its command tag became 53200, which says that nothing was changed.
+
+**Fix.** From the commit of a write until the next statement, the session reports a lack of heap, a stack overflow and an unexpected exception
+as 40003 (`Session.qualifyError`). Such an error also ends the transaction.
+
+**Test.** `SessionVisibilityTest.lackOfMemoryDuringACommitLeavesItsOutcomeUnknown`, with an injected error.
+
+**Cost.** Such an error just before the commit is sent is 40003 too.
