@@ -121,9 +121,9 @@ public final class CatalogServer implements AutoCloseable {
         return service.isAwaitingFirstWorker();
     }
 
-    /** Whether this replica has received all that a serving leader had after its start. */
+    /** Whether this replica has applied all that a serving leader had after its start. */
     public boolean isFollowing() {
-        return getVersion() > 0 && log.isCaughtUp();
+        return getVersion() > 0 && log.hasAppliedBacklog();
     }
 
     public RecoveryStatus getRecoveryStatus() {

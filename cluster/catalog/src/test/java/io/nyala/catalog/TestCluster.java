@@ -123,9 +123,13 @@ final class TestCluster implements AutoCloseable {
     }
 
     void startCatalog(int index) throws IOException {
+        startCatalog(index, catalogAddresses);
+    }
+
+    void startCatalog(int index, List<NodeAddress> configuredAddresses) throws IOException {
         CatalogConfig config = new CatalogConfig(
                 getCatalogDirectory(index),
-                catalogAddresses,
+                configuredAddresses,
                 deletionGracePeriod,
                 Duration.ofHours(1),
                 snapshotEntryCount,

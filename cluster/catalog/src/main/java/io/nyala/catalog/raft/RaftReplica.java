@@ -153,6 +153,10 @@ final class RaftReplica implements Closeable {
         return lastEntry != null ? lastEntry : snapshot != null ? snapshot.getTermIndex() : TermIndex.INITIAL_VALUE;
     }
 
+    boolean hasAppliedBacklog() {
+        return barrier.isCaughtUpAt(division.getStateMachine().getLastAppliedTermIndex());
+    }
+
     boolean hasLeader() {
         return division.getInfo().getLeaderId() != null;
     }

@@ -103,6 +103,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 message -> message.respondWhenComplete(CompletableFuture.supplyAsync(
                         () -> getReplica().getStatus(service.isServing()).toBuilder()
                                 .addAllWitnessNames(witnessFile.getNames())
+                                .setAddressIndex(config.replicaAddresses().indexOf(transport.getLocalAddress()))
                                 .build(),
                         executor)));
         for (int messageType :
@@ -161,6 +162,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     public boolean isCaughtUp() {
         RaftReplica current = replica;
         return current != null && current.getBarrier().isCaughtUp();
+    }
+
+    /** Whether this replica has caught up, and has also applied what it received until then. Thread-safe. */
+    public boolean hasAppliedBacklog() {
+        RaftReplica current = replica;
+        return current != null && current.hasAppliedBacklog();
     }
 
     @Override
@@ -369,13 +376,21 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                         STATUS_TIMEOUT)
                 .handle((status, error) -> {
                     clusterMismatches.compute(address, (_, _) -> describeMismatch(address, status, error, peerFilter));
-                    return Optional.ofNullable(status);
+                    return Optional.ofNullable(status).filter(_ -> hasExpectedIndex(address, status));
                 });
     }
 
-    private static @Nullable String describeMismatch(
+    private boolean hasExpectedIndex(NodeAddress address, ReplicaStatus status) {
+        return !status.hasAddressIndex()
+                || status.getAddressIndex() == config.replicaAddresses().indexOf(address);
+    }
+
+    private @Nullable String describeMismatch(
             NodeAddress address, ReplicaStatus status, @Nullable Throwable error, PeerFilter peerFilter) {
-        if (error == null) {
+        if (error == null && !hasExpectedIndex(address, status)) {
+            return "catalog-addresses must have the same order on every replica, but %s is entry %d here and entry %d in its own setting"
+                    .formatted(address, config.replicaAddresses().indexOf(address) + 1, status.getAddressIndex() + 1);
+        } else if (error == null) {
             return peerFilter.acceptsCluster(status.getClusterId())
                     ? null
                     : PeerFilter.describeRefusal(address.toString(), status.getClusterId());

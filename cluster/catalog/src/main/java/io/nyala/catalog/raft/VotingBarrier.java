@@ -137,6 +137,11 @@ public final class VotingBarrier {
         return localState == RecoveryState.CONTINUOUS;
     }
 
+    /** Whether this replica has caught up, and entry is not before the one with which it did so. */
+    synchronized boolean isCaughtUpAt(TermIndex entry) {
+        return isCaughtUp() && (catchUpTarget == null || entry.compareTo(catchUpTarget) >= 0);
+    }
+
     synchronized boolean mayFollow(long leaderTerm) {
         return open && leaderTerm >= term;
     }

@@ -14,6 +14,7 @@ import io.nyala.common.PortReservation;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
@@ -107,6 +108,19 @@ class ReleasedDataTest {
             assertThat(cluster.readLog("catalog-1").contains("recovering from that worker"))
                     .as("whether the catalog needed the workers, as it would if its log had replayed differently")
                     .isEqualTo(source == MetadataSource.WORKERS);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "operations-22", failure = "the log of a worker")
+    void theLogOfATableWithAnArrayPartitionKeyReplaysAsBefore(@TempDir Path root) throws IOException, SQLException {
+        extractArchive(RELEASES.resolveSibling("replay/dbed90a.zip"), root);
+        try (LocalCluster cluster = startOnFreePorts(root);
+                Connection connection = cluster.openConnection(0)) {
+            checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
+            assertThat(cluster.readLog("worker-1"))
+                    .as("the log of a worker")
+                    .doesNotContain("Replacing metadata version");
         }
     }
 

@@ -16,6 +16,7 @@ import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectMapper;
 
 /** Duplicate nodes, copied directories and interrupted commands. */
 @Timeout(240)
@@ -136,6 +139,26 @@ class OperatorMistakeTest {
         } finally {
             cluster.executeSql(0, "CALL system.set_worker_lifecycle('worker-3', 'active')");
         }
+    }
+
+    @Test
+    void aRestartedCatalogReplicaIsHealthyOnlyOnceItHasAppliedTheLog() throws Exception {
+        try (Connection connection = cluster.openConnection(0)) {
+            for (int index = 0; index < 300; index++) {
+                LocalCluster.executeSql(connection, "COMMENT ON SCHEMA public IS '" + index + "'");
+            }
+        }
+        long expectedVersion = (long) cluster.readMetric("worker-1", "nyala_metadata_version");
+        cluster.killNodes("catalog-3");
+        cluster.startNodes("catalog-3");
+
+        waitUntil("the replica is healthy", () -> {
+            JsonNode health = new ObjectMapper().readTree(cluster.fetchPage("catalog-3", "/health"));
+            boolean isHealthy = health.path("status").asString().equals("serving");
+            assertThat(isHealthy ? health.path("metadata_version").asLong() : expectedVersion)
+                    .isGreaterThanOrEqualTo(expectedVersion);
+            return isHealthy;
+        });
     }
 
     private static Daemon createDuplicate(PortReservation ports, Path dataDirectory) {

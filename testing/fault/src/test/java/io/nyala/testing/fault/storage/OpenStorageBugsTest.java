@@ -1,0 +1,69 @@
+package io.nyala.testing.fault.storage;
+
+import static io.nyala.testing.fault.storage.StorageCluster.SUM_QUERY;
+import static io.nyala.testing.harness.Await.waitUntil;
+
+import io.nyala.common.FileTrees;
+import io.nyala.testing.harness.KnownBug;
+import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Defects of balancing and repair that are not fixed. */
+@Timeout(240)
+class OpenStorageBugsTest {
+    private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(10);
+
+    @Test
+    @KnownBug(id = "operations-14", failure = "the added worker holds existing files")
+    void workersThatAreAddedToThreeGetExistingFiles(@TempDir Path root) throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of("repair-delay", "1s"))) {
+            cluster.createShipments();
+            cluster.nodes().addWorkers(1);
+
+            waitUntil(
+                    "the added worker holds existing files",
+                    REPAIR_TIMEOUT,
+                    () -> !cluster.listAssignedFiles("worker-4").isEmpty());
+        }
+    }
+
+    @Test
+    @KnownBug(id = "operations-15", failure = "the failed worker is unhealthy")
+    void aWorkerWhoseFileDirectoryFailsIsUnhealthy(@TempDir Path root) throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of("repair-delay", "1s"))) {
+            cluster.createShipments();
+            FileTrees.deleteTree(cluster.getFileDirectory("worker-3"));
+            Files.createFile(cluster.getFileDirectory("worker-3"));
+            cluster.query(SUM_QUERY);
+            cluster.query("INSERT INTO shipments VALUES (0, '', 0)");
+
+            waitUntil(
+                    "the failed worker is unhealthy",
+                    REPAIR_TIMEOUT,
+                    () -> !cluster.nodes().fetchPage("worker-3", "/health").contains("serving"));
+        }
+    }
+
+    @Test
+    @KnownBug(id = "operations-21", failure = "the remaining worker has the files of the temporary table")
+    void drainingHandsOverTheFilesOfTemporaryTables(@TempDir Path root) throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 1, Map.of());
+                Connection connection = cluster.nodes().openConnection(0)) {
+            LocalCluster.executeSql(connection, "CREATE TEMPORARY TABLE scratch AS SELECT 1 AS id");
+            cluster.nodes().addWorkers(1);
+            cluster.query("CALL system.set_worker_lifecycle('worker-1', 'draining')");
+
+            waitUntil(
+                    "the remaining worker has the files of the temporary table",
+                    REPAIR_TIMEOUT,
+                    () -> !cluster.listStoredFiles("worker-2").isEmpty());
+        }
+    }
+}
