@@ -31,6 +31,8 @@ In another it is on no other witness, and must not be. The read fails. The same 
 With the earlier behavior (`READ_WAITS_FOR_STABLE_COMMITS` disabled), or without provisional epochs, it loses such a row. Two planted defects of
 `LEADER_WAITS_FOR_EVIDENCE` now show only with the new rule disabled too, since it keeps queries from that leader's state.
 
+**Original script.** `known_w2_query_sees_commit_that_disappears.py` exits with 0: the query returns the earlier row.
+
 **Cost.** One small message per commit and witness. A query that meets a commit in progress waits for the witnesses' fsync and two round trips, or about 3 s if
 a majority of them has just stopped. A statement of a pipeline that follows a commit polls the witnesses again. Reads fail in the case above. New message types and optional fields;
 the rule applies once the witnesses and the leader have this release.

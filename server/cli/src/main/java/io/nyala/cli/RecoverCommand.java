@@ -92,7 +92,7 @@ final class RecoverCommand implements Callable<Integer> {
                         answer -> answer.getServing() && !waitsOnlyForPoweredOffWitnesses(answer));
             }
             if (response.getAwaitedWitnessNamesCount() > 0) {
-                printWitnessWait(response.getAwaitedWitnessNamesList());
+                printWitnessWait(response);
                 return poweredOffNames.isEmpty() && !abandonedNames.isEmpty() ? 0 : 1;
             }
             if (response.getServing()) {
@@ -119,20 +119,25 @@ final class RecoverCommand implements Callable<Integer> {
 
     private boolean waitsOnlyForPoweredOffWitnesses(RecoveryResponse response) {
         return response.getAwaitedWitnessNamesCount() > 0
+                && response.getOverrideObstacle().isEmpty()
                 && poweredOffNames.containsAll(response.getAwaitedWitnessNamesList());
     }
 
-    private void printWitnessWait(List<String> names) {
+    private void printWitnessWait(RecoveryResponse response) {
+        List<String> names = response.getAwaitedWitnessNamesList();
         System.out.println(
                 "The catalog serves, but sync writes wait for the witnesses " + String.join(", ", names) + ".");
+        if (!response.getOverrideObstacle().isEmpty()) {
+            System.out.println("They cannot be replaced: " + response.getOverrideObstacle() + ".");
+            return;
+        }
         System.out.println("Start them if you can. Otherwise power them off, and replace them:");
         System.out.println("  nyala recover --config " + configFile + " --powered-off " + String.join(",", names));
         System.out.println(describeStaleReadRisk(names));
     }
 
     private static String describeStaleReadRisk(List<String> names) {
-        return ("If %s still run behind a partition, or are started behind one, their clients may read stale data. Until they have"
-                        + " caught up, their disks count as old ones and can hide later commits, so start them only while the catalog serves.")
+        return "If %s still run behind a partition, their clients may read stale data."
                 .formatted(String.join(", ", names));
     }
 

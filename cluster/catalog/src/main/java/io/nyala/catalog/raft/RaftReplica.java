@@ -30,6 +30,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.ReplicationLevel;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -159,6 +160,12 @@ final class RaftReplica implements Closeable {
 
     boolean hasLeader() {
         return division.getInfo().getLeaderId() != null;
+    }
+
+    CompletableFuture<ByteBuffer> awaitFullReplication() {
+        return submitRequest(
+                RaftClientRequest.watchRequestType(division.getRaftLog().getLastCommittedIndex(), ReplicationLevel.ALL),
+                Message.EMPTY);
     }
 
     ReplicaStatus getStatus(boolean serving) {

@@ -132,6 +132,13 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
 
     @Override
+    public CompletableFuture<Void> awaitFullReplication() {
+        return CompletableFuture.supplyAsync(() -> getReplica().awaitFullReplication(), executor)
+                .thenCompose(Function.identity())
+                .thenAccept(_ -> {});
+    }
+
+    @Override
     public long getLeaderTerm() {
         RaftReplica current = replica;
         return current == null ? 0 : current.getLeaderTerm();

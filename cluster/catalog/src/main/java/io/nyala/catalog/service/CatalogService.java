@@ -267,12 +267,18 @@ public final class CatalogService implements AutoCloseable {
             workers.abandonNodes(Set.copyOf(request.getAbandonedNamesList()));
         }
         List<String> awaitedWitnessNames = leader == null ? List.of() : leader.listAwaitedWitnesses();
-        if (!awaitedWitnessNames.isEmpty() && request.getPoweredOffNamesList().containsAll(awaitedWitnessNames)) {
+        String obstacle = leader == null || awaitedWitnessNames.isEmpty()
+                ? ""
+                : leader.findOverrideObstacle().orElse("");
+        if (!awaitedWitnessNames.isEmpty()
+                && obstacle.isEmpty()
+                && request.getPoweredOffNamesList().containsAll(awaitedWitnessNames)) {
             LOG.warn("An operator states that the witnesses {} are powered off", awaitedWitnessNames);
             workers.markPoweredOff(awaitedWitnessNames);
         }
         message.respond(RecoveryResponse.newBuilder()
                 .addAllAwaitedWitnessNames(awaitedWitnessNames)
+                .setOverrideObstacle(obstacle)
                 .setStatus(getRecoveryStatus())
                 .setServing(leader != null)
                 .setVersion(workers.getConnectedWorkers()

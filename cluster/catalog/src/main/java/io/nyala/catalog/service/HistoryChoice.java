@@ -3,6 +3,7 @@ package io.nyala.catalog.service;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.fence.RecoveryRule;
 import io.nyala.metadata.fence.RecoveryState;
+import io.nyala.metadata.fence.Standbys;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.state.Histories;
@@ -156,10 +157,13 @@ record HistoryChoice(
         };
         return coveredStates.stream()
                 .filter(state -> state == candidate || !Histories.containsState(candidate, state))
-                .flatMap(
-                        state -> RecoveryRule.findAwaitedNodes(
-                                countedReplicas, state.getWitnesses(), witnessStates.andThen(countState))
-                                .stream())
+                .flatMap(state -> RecoveryRule.findAwaitedNodes(
+                        countedReplicas,
+                        state.getWitnesses(),
+                        Standbys.readFrom(state),
+                        witnessStates.andThen(countState),
+                        rules)
+                        .stream())
                 .distinct()
                 .toList();
     }

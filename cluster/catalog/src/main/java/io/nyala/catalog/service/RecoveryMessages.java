@@ -1,8 +1,10 @@
 package io.nyala.catalog.service;
 
+import io.nyala.metadata.fence.OverrideQuorum;
 import io.nyala.metadata.proto.RecoveryStatus;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 
 /** The explanations of a waiting catalog replica, for errors, logs and /health. */
 final class RecoveryMessages {
@@ -44,6 +46,20 @@ final class RecoveryMessages {
     private static String describeWitnessOverride(List<String> awaitedNames) {
         return "Start them, or power them off and run \"nyala recover --powered-off %s\""
                 .formatted(String.join(",", awaitedNames));
+    }
+
+    static String describeRefusedOverride(
+            List<String> holderNames, List<OverrideQuorum> quorums, int runningReplicaCount, long runningWorkerCount) {
+        return ("a later recovery could miss the replacement of the witnesses. It needs %s of the workers %s, but the running nodes are %d and %d."
+                        + " Start lost nodes under their names and addresses, with an empty data directory if a disk is lost")
+                .formatted(
+                        quorums.stream()
+                                .map(quorum -> "%d of the catalog replicas and %d"
+                                        .formatted(quorum.replicaCount(), quorum.workerCount()))
+                                .collect(Collectors.joining(", or ")),
+                        holderNames,
+                        runningReplicaCount,
+                        runningWorkerCount);
     }
 
     static RecoveryStatus createCatalogForkStatus(long version) {

@@ -44,6 +44,9 @@ public interface ReplicatedLog {
     /** Call when this replica starts to serve. */
     void markCaughtUp();
 
+    /** Completes once every replica has every entry that was committed before this call, and fails after a timeout. */
+    CompletableFuture<Void> awaitFullReplication();
+
     /** Keeps state on this replica's disk, and raises an alert. Call before an entry replaces it by another history. */
     CompletableFuture<Void> archiveState(MetadataState state);
 

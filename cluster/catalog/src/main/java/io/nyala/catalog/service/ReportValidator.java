@@ -1,7 +1,9 @@
 package io.nyala.catalog.service;
 
 import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.fence.Standbys;
 import io.nyala.metadata.proto.WorkerReport;
+import io.nyala.metadata.state.MetadataState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +79,11 @@ final class ReportValidator {
                         runtime.transport().getControlLoop());
     }
 
+    /** A standby counts too, since its reports can confirm an override. */
     private boolean isWitness(WorkerRegistry.Worker worker) {
-        return runtime.store().getState().getWitnesses().includesWorker(worker.getName());
+        MetadataState state = runtime.store().getState();
+        Standbys standbys = Standbys.readFrom(state);
+        return standbys.listHolders(state.getWitnesses()).contains(worker.getName())
+                || standbys.listPreviousHolders(state.getWitnesses()).contains(worker.getName());
     }
 }

@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.fence.Standbys;
 import io.nyala.metadata.proto.AdmissionRequest;
 import io.nyala.metadata.proto.AdmissionResponse;
 import io.nyala.metadata.proto.CommitRequest;
@@ -20,6 +21,7 @@ import io.nyala.metadata.state.WitnessSet;
 import io.nyala.rpc.ControlLoop;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -66,7 +68,7 @@ final class ServingLeader {
         this.workers = workers;
         this.controlLoop = runtime.transport().getControlLoop();
         this.validator = new ReportValidator(runtime, workers, announcer);
-        this.syncTracker = new SyncTracker(runtime.store(), workers, validator, runtime.rules());
+        this.syncTracker = new SyncTracker(runtime, workers, validator);
         this.stability = new StabilityMonitor(runtime, workers, announcer, syncTracker);
         this.expiryTracker = new ExpiryTracker(config, controlLoop);
         this.stager = new BulkStager(runtime, workers, blobServer);
@@ -263,6 +265,10 @@ final class ServingLeader {
         return syncTracker.findBlockingWitnesses(runtime.store().getState());
     }
 
+    Optional<String> findOverrideObstacle() {
+        return syncTracker.findOverrideObstacle();
+    }
+
     /** Returns the witnesses whose unresponsiveness would block the acknowledgement of request. */
     private List<String> findBlockingWitnesses(CommitRequest request) {
         return isDurabilityRequired(request) ? listAwaitedWitnesses() : List.of();
@@ -342,21 +348,27 @@ final class ServingLeader {
         WitnessSet witnesses = state.getWitnesses();
         if (!witnesses.previousNames().isEmpty()) {
             if (syncTracker.isChangeApplied(state)) {
-                changeWitnesses(new Operation.ConfirmWitnesses(witnesses.sinceVersion()));
+                changeWitnesses(List.of(new Operation.ConfirmWitnesses(witnesses.sinceVersion())));
             }
             return;
         }
         List<String> names = WitnessPlanner.chooseWitnesses(state, workers);
-        if (!names.equals(witnesses.names())
+        List<String> standbyNames = WitnessPlanner.chooseStandbys(state, workers, names);
+        if (!(names.equals(witnesses.names())
+                        && standbyNames.equals(Standbys.readFrom(state).names()))
                 && (syncTracker.canApplyChange(state)
                         || !runtime.rules().contains(FenceRule.OLD_SET_CONFIRMS_CHANGE))) {
-            LOG.info("Changing the witnesses from {} to {}", witnesses.names(), names);
-            changeWitnesses(new Operation.SetWitnesses(names));
+            LOG.info(
+                    "Changing the witnesses from {} to {}, with the standbys {}",
+                    witnesses.names(),
+                    names,
+                    standbyNames);
+            changeWitnesses(Standbys.createChanges(state, names, standbyNames));
         }
     }
 
-    private void changeWitnesses(Operation operation) {
-        runningWitnessChange = runtime.log().appendOperations(List.of(operation));
+    private void changeWitnesses(List<Change> changes) {
+        runningWitnessChange = runtime.log().appendOperations(changes);
         runningWitnessChange.thenRunAsync(this::updateWitnesses, controlLoop);
     }
 

@@ -9,9 +9,11 @@ import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.WitnessSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -24,15 +26,17 @@ final class SyncTracker {
     private final WorkerRegistry workers;
     private final ReportValidator validator;
     private final Set<FenceRule> rules;
+    private final OverrideTracker overrides;
     private final NavigableMap<Long, CompletableFuture<Void>> waitersByVersion = new TreeMap<>();
     private CompletableFuture<Void> nextOutage = new CompletableFuture<>();
     private long visibleVersion;
 
-    SyncTracker(CatalogStore store, WorkerRegistry workers, ReportValidator validator, Set<FenceRule> rules) {
-        this.store = store;
+    SyncTracker(CatalogRuntime runtime, WorkerRegistry workers, ReportValidator validator) {
+        this.store = runtime.store();
+        this.overrides = new OverrideTracker(runtime, workers);
         this.workers = workers;
         this.validator = validator;
-        this.rules = rules;
+        this.rules = runtime.rules();
     }
 
     /** Completes once every later query on every coordinator sees version. */
@@ -76,16 +80,25 @@ final class SyncTracker {
 
     /** Whether the responsive witnesses suffice for {@link #isChangeApplied}. */
     boolean canApplyChange(MetadataState state) {
-        return findBlockingWitnesses(state).stream().allMatch(name -> isPoweredOff(state, name));
+        List<String> blockingNames = findBlockingWitnesses(state);
+        return blockingNames.isEmpty()
+                || (blockingNames.stream().allMatch(name -> isPoweredOff(state, name))
+                        && findOverrideObstacle().isEmpty());
     }
 
-    /** Whether a majority of the previous witnesses, or all that are not powered off, have applied the change of the set. */
+    /** Returns why the witnesses cannot be replaced without their majority, even if they are powered off. */
+    Optional<String> findOverrideObstacle() {
+        return overrides.findObstacle(store.getState());
+    }
+
+    /** Whether a majority of the previous witnesses, or all that are not powered off and an OverrideQuorum, have applied the change of the set. */
     boolean isChangeApplied(MetadataState state) {
         WitnessSet witnesses = state.getWitnesses();
-        return witnesses.previousNames().stream()
-                        .allMatch(name ->
-                                isPoweredOff(state, name) || getDurableVersion(state, name) >= witnesses.sinceVersion())
+        Predicate<String> holdsChange = name -> getDurableVersion(state, name) >= witnesses.sinceVersion();
+        return witnesses.previousNames().isEmpty()
                 || getQuorumVersion(state, witnesses.previousNames()) >= witnesses.sinceVersion()
+                || (witnesses.previousNames().stream().allMatch(holdsChange.or(name -> isPoweredOff(state, name)))
+                        && overrides.isHeldByQuorum(state, holdsChange))
                 || !rules.contains(FenceRule.OLD_SET_CONFIRMS_CHANGE);
     }
 

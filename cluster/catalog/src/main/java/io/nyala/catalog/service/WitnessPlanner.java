@@ -1,6 +1,7 @@
 package io.nyala.catalog.service;
 
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.fence.Standbys;
 import io.nyala.metadata.state.MetadataState;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Chooses five responsive workers that are unlikely to fail together: in different racks first, and then in different
@@ -20,6 +22,8 @@ import java.util.TreeSet;
  */
 final class WitnessPlanner {
     private static final int TARGET_COUNT = 5;
+
+    private static final int STANDBY_COUNT = 10;
     /**
      * A lost witness without a replacement stays to complete this size, since a set of two survives no failure. It does
      * not stay beside a single responsive witness, which would be no majority.
@@ -54,6 +58,29 @@ final class WitnessPlanner {
                 .limit(chosen.size() == MIN_COUNT - 1 ? 1 : 0)
                 .forEach(names::add);
         return chosen.isEmpty() ? current : List.copyOf(names);
+    }
+
+    /** Keeps each standby until it is lost or becomes a witness, and spreads new ones as the witnesses are spread. */
+    static List<String> chooseStandbys(MetadataState state, WorkerRegistry workers, List<String> witnessNames) {
+        List<String> names = Standbys.readFrom(state).names().stream()
+                .filter(name -> state.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE
+                        && !workers.isLost(name)
+                        && !witnessNames.contains(name))
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (names.size() < STANDBY_COUNT) {
+            WitnessPlanner planner = new WitnessPlanner();
+            planner.collectCandidates(state, workers);
+            planner.candidates
+                    .keySet()
+                    .removeIf(
+                            name -> names.contains(name) || witnessNames.contains(name) || !workers.isResponsive(name));
+            while (names.size() < STANDBY_COUNT && !planner.candidates.isEmpty()) {
+                List<String> chosen = planner.chooseCandidates();
+                chosen.forEach(planner.candidates::remove);
+                chosen.stream().limit(STANDBY_COUNT - names.size()).forEach(names::add);
+            }
+        }
+        return List.copyOf(names);
     }
 
     private void collectCandidates(MetadataState state, WorkerRegistry workers) {

@@ -35,7 +35,7 @@ final class FenceRound {
     private final ControlLoop controlLoop;
     private final Set<FenceRule> rules;
     private final boolean recovering;
-    private final WitnessSet firstWitnesses;
+    private final MetadataState firstState;
     private final Set<String> polledNames = new HashSet<>();
     private final Set<String> pendingNames = new HashSet<>();
     private final Map<String, WitnessReply> replies = new HashMap<>();
@@ -48,7 +48,7 @@ final class FenceRound {
         this.controlLoop = controlLoop;
         this.rules = rules;
         this.recovering = recovering;
-        this.firstWitnesses = environment.getState().getWitnesses();
+        this.firstState = environment.getState();
     }
 
     /** The result completes on the control loop. */
@@ -73,6 +73,10 @@ final class FenceRound {
         MetadataState state = environment.getState();
         getWitnesses(state).names().forEach(this::pollWitness);
         getWitnesses(state).previousNames().forEach(this::pollWitness);
+        if (replies.values().stream().anyMatch(reply -> !reply.getCaughtUp())) {
+            getStandbys(state).listHolders(getWitnesses(state)).forEach(this::pollWitness);
+            getStandbys(state).listPreviousHolders(getWitnesses(state)).forEach(this::pollWitness);
+        }
         if (!pendingNames.isEmpty()
                 && polledNames.size() - pendingNames.size()
                         < WitnessSet.getReadQuorum(getWitnesses(state).names())) {
@@ -108,7 +112,15 @@ final class FenceRound {
     }
 
     private WitnessSet getWitnesses(MetadataState state) {
-        return rules.contains(FenceRule.REPEAT_POLL_ON_NEW_SET) ? state.getWitnesses() : firstWitnesses;
+        return selectPolledState(state).getWitnesses();
+    }
+
+    private Standbys getStandbys(MetadataState state) {
+        return Standbys.readFrom(selectPolledState(state));
+    }
+
+    private MetadataState selectPolledState(MetadataState state) {
+        return rules.contains(FenceRule.REPEAT_POLL_ON_NEW_SET) ? state : firstState;
     }
 
     private LogPosition getPosition(String name) {
@@ -138,8 +150,8 @@ final class FenceRound {
         if (silentNames.isEmpty() && !replies.isEmpty() && !rules.contains(FenceRule.FENCE_COUNTS_SILENT_REPLICAS)) {
             return List.of();
         }
-        List<String> awaitedNames =
-                RecoveryRule.findAwaitedNodes(environment.getReplicaStates(), witnesses, witnessStates);
+        List<String> awaitedNames = RecoveryRule.findAwaitedNodes(
+                environment.getReplicaStates(), witnesses, getStandbys(state), witnessStates, rules);
         // Witnesses that were all paused may have been replaced as powered off meanwhile, and then hold no later
         // commit.
         boolean allWerePaused = witnesses.names().stream()

@@ -39,6 +39,8 @@ public enum FenceRule {
     REMOVED_WITNESS_MAY_RUN,
     /** A leader discards the reports that precede a witness's restart, or its answer to a recovering node. */
     RECOVERY_INVALIDATES_REPORTS,
+    /** A recovery that rests on restarted witnesses also hears from the nodes that would hold their replacement by an operator. */
+    RECOVERY_HEARS_OVERRIDE_HOLDERS,
     /** A query reads only commits that a majority of the witnesses has fsynced. */
     READ_WAITS_FOR_STABLE_COMMITS,
     /** Until a majority of the witnesses has its epoch, a leader takes no commit, and adopts one that a witness has gained. */

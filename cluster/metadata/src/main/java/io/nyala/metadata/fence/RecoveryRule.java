@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -42,28 +43,95 @@ public final class RecoveryRule {
                         .toList();
     }
 
+    /** As the other form. If the witnesses may have been declared powered off, every OverrideQuorum must give evidence too. */
+    public static List<String> findAwaitedNodes(
+            Map<String, RecoveryState> replicaStates,
+            WitnessSet witnesses,
+            Standbys standbys,
+            Function<String, RecoveryState> workerStates,
+            Set<FenceRule> rules) {
+        List<String> awaitedNames = findAwaitedNodes(replicaStates, witnesses, workerStates);
+        if (!awaitedNames.isEmpty() || !rules.contains(FenceRule.RECOVERY_HEARS_OVERRIDE_HOLDERS)) {
+            return awaitedNames;
+        }
+        return Stream.of(
+                        findOverrideHolders(
+                                replicaStates, witnesses.names(), standbys.listHolders(witnesses), workerStates),
+                        findOverrideHolders(
+                                replicaStates,
+                                witnesses.previousNames(),
+                                standbys.listPreviousHolders(witnesses),
+                                workerStates))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+    }
+
     /** The weakest members of each group form the set of holders with the least evidence, so only it is checked. */
     private static List<String> findAwaitedNodes(
             Map<String, RecoveryState> replicaStates,
             List<String> witnessNames,
             Function<String, RecoveryState> witnessStates) {
-        List<RecoveryState> holders = new ArrayList<>(selectWeakestMajority(replicaStates.values()));
-        holders.addAll(
-                selectWeakestMajority(witnessNames.stream().map(witnessStates).toList()));
-        if (holders.contains(RecoveryState.CONTINUOUS)
-                || Collections.frequency(holders, RecoveryState.RESTARTED) > TOLERATED_OLD_DISK_COUNT
-                || !holders.contains(RecoveryState.SILENT)) {
+        return hasEvidence(
+                        selectWeakestMajorities(replicaStates, witnessNames, witnessStates), TOLERATED_OLD_DISK_COUNT)
+                ? List.of()
+                : listSilentNodes(replicaStates, witnessNames, witnessStates);
+    }
+
+    /** An override is on a majority of the replicas and on every witness that ran, so CONTINUOUS ones would show it. */
+    private static List<String> findOverrideHolders(
+            Map<String, RecoveryState> replicaStates,
+            List<String> witnessNames,
+            List<String> holderNames,
+            Function<String, RecoveryState> workerStates) {
+        if (witnessNames.isEmpty()
+                || selectWeakestMajorities(replicaStates, witnessNames, workerStates)
+                        .contains(RecoveryState.CONTINUOUS)) {
             return List.of();
         }
+        int answeringReplicaCount =
+                replicaStates.size() - Collections.frequency(replicaStates.values(), RecoveryState.SILENT);
+        for (OverrideQuorum quorum : OverrideQuorum.listQuorums(replicaStates.size(), holderNames.size())) {
+            List<RecoveryState> holders = new ArrayList<>(selectWeakest(replicaStates.values(), quorum.replicaCount()));
+            holders.addAll(selectWeakest(holderNames.stream().map(workerStates).toList(), quorum.workerCount()));
+            // Two workers without two replicas cannot outnumber two old disks, and a cluster without any override would
+            // wait too.
+            int toleratedCount = quorum.workerCount() == 2 && answeringReplicaCount < 2 ? 1 : TOLERATED_OLD_DISK_COUNT;
+            if (!hasEvidence(holders, toleratedCount)) {
+                return listSilentNodes(replicaStates, holderNames, workerStates);
+            }
+        }
+        return List.of();
+    }
+
+    private static boolean hasEvidence(List<RecoveryState> holders, int toleratedOldDiskCount) {
+        return holders.contains(RecoveryState.CONTINUOUS)
+                || Collections.frequency(holders, RecoveryState.RESTARTED) > toleratedOldDiskCount
+                || !holders.contains(RecoveryState.SILENT);
+    }
+
+    private static List<String> listSilentNodes(
+            Map<String, RecoveryState> replicaStates,
+            List<String> workerNames,
+            Function<String, RecoveryState> workerStates) {
         return Stream.concat(
                         replicaStates.keySet().stream().filter(name -> replicaStates.get(name) == RecoveryState.SILENT),
-                        witnessNames.stream().filter(name -> witnessStates.apply(name) == RecoveryState.SILENT))
+                        workerNames.stream().filter(name -> workerStates.apply(name) == RecoveryState.SILENT))
                 .toList();
     }
 
-    private static List<RecoveryState> selectWeakestMajority(Collection<RecoveryState> states) {
-        List<RecoveryState> sortedStates = new ArrayList<>(states);
-        Collections.sort(sortedStates);
-        return sortedStates.subList(0, Math.min(states.size(), states.size() / 2 + 1));
+    private static List<RecoveryState> selectWeakestMajorities(
+            Map<String, RecoveryState> replicaStates,
+            List<String> witnessNames,
+            Function<String, RecoveryState> witnessStates) {
+        List<RecoveryState> holders =
+                new ArrayList<>(selectWeakest(replicaStates.values(), replicaStates.size() / 2 + 1));
+        holders.addAll(
+                selectWeakest(witnessNames.stream().map(witnessStates).toList(), WitnessSet.getMajority(witnessNames)));
+        return holders;
+    }
+
+    private static List<RecoveryState> selectWeakest(Collection<RecoveryState> states, int count) {
+        return states.stream().sorted().limit(count).toList();
     }
 }

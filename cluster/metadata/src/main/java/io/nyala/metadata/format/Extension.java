@@ -14,6 +14,7 @@ public enum Extension {
     CLUSTER_IDENTITY(6),
     TABLE_BOUND_COLUMNS(7),
     ROLE_DEFAULT_PRIVILEGES(20),
+    CLUSTER_STANDBYS(30),
     /** See ForkHolds. */
     CLUSTER_FORK_HOLDS(22),
     /** See RestoredState.isCopyWithSourceId. */

@@ -147,7 +147,8 @@ final class MetadataReplica implements TopicSource {
         do {
             versions.add(MetadataEditor.applyDelta(newState, deltas.next(), externalBlobs));
             newState = versions.getLast().state();
-            isWitness |= newState.getWitnesses().includesWorker(workerName);
+            isWitness |= newState.getWitnesses().includesWorker(workerName)
+                    || newState.getWitnesses().sinceVersion() == newState.getVersion();
         } while (deltas.hasNext() && Blob.getThreadCreatedBytes() < endCreatedBytes);
         versions.forEach(this::appendToRecentLog);
         publishState(newState);

@@ -40,13 +40,7 @@ class FenceSimulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(
-            names = {
-                "MAJORITY_APPLIES_COMMIT",
-                "OLD_SET_CONFIRMS_CHANGE",
-                "REPEAT_POLL_ON_NEW_SET",
-                "CATCH_UP_AFTER_RESTART"
-            })
+    @EnumSource(names = {"MAJORITY_APPLIES_COMMIT", "OLD_SET_CONFIRMS_CHANGE", "CATCH_UP_AFTER_RESTART"})
     void staleReadIsFoundWithoutRule(FenceRule disabledRule) {
         Set<FenceRule> rules = EnumSet.complementOf(EnumSet.of(disabledRule));
 

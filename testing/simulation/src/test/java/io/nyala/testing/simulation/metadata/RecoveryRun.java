@@ -196,6 +196,14 @@ final class RecoveryRun implements AutoCloseable {
         addPartition(names.toString(), (sender, receiver) -> names.contains(sender) != names.contains(receiver));
     }
 
+    /** Replaces all partitions by the isolation of names, without a moment in between. */
+    void regroupNodes(Collection<String> names) {
+        List<Registration> earlierPartitions = List.copyOf(partitions);
+        partitions.clear();
+        isolateNodes(names);
+        earlierPartitions.forEach(Registration::close);
+    }
+
     void healNetwork() {
         recordStep("heal", partitions.size());
         partitions.forEach(Registration::close);

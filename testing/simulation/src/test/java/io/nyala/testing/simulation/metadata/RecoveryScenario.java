@@ -29,6 +29,7 @@ enum RecoveryScenario {
     FOREIGN_WORKER_WITHOUT_ID(1, 3, run -> startForeignWorker(run, Disk.FOREIGN_WITHOUT_ID)),
     ONE_OF_THREE_FROZEN_WITNESSES_REMOVED(3, 5, run -> RemovalSchedules.removeFrozenWitnesses(run, 1)),
     ALL_THREE_FROZEN_WITNESSES_REMOVED(3, 5, run -> RemovalSchedules.removeFrozenWitnesses(run, 3)),
+    FORMER_WITNESSES_FORM_A_READ_QUORUM(3, 8, RemovalSchedules::isolateFormerWitnesses),
     ISOLATED_WITNESS_REMOVED(3, 5, RecoveryScenario::removeIsolatedWitness),
     ISOLATED_READ_QUORUM_REMOVED(
             3, 5, run -> RemovalSchedules.removeIsolatedWitnesses(run, 3, RemovalSchedules.Order.SEQUENTIAL)),

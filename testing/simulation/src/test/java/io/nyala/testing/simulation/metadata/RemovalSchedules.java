@@ -67,6 +67,21 @@ final class RemovalSchedules {
         } else if (!isAcknowledged && run.simulator.getRandom().nextBoolean()) {
             run.killNodes(removedNames);
             run.declarePoweredOff(removedNames);
+            int workerCount = run.cluster.getWorkerNames().size();
+            if (workerCount > 3
+                    && removedCount == workerCount - 1
+                    && order != Order.WITH_REPLACEMENT
+                    && order != Order.DURING_REPLACEMENT) {
+                assertThat(run.waitFor(run.workload.startAppend(coordinatorName, true)))
+                        .as("a write after a refused --powered-off")
+                        .isFalse();
+            }
+            if (workerCount > 3 && removedCount == workerCount - 1) {
+                run.runClients(RECOVERY_TIME);
+                removedNames.forEach(name -> run.replaceDisk(name, RecoveryRun.Disk.EMPTY));
+                run.healNetwork();
+                run.startNodes(removedNames);
+            }
             assertThat(run.waitFor(run.workload.startAppend(coordinatorName, true)))
                     .as("a write after --powered-off")
                     .isTrue();
@@ -101,6 +116,20 @@ final class RemovalSchedules {
         assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isTrue();
         run.startNodes(READ_QUORUM_NAMES);
         run.runClients(RECOVERY_TIME);
+    }
+
+    /** Two witnesses miss their replacement. A third knows it, but misses a later commit, and then joins them. */
+    static void isolateFormerWitnesses(RecoveryRun run) {
+        List<String> formerNames = run.getWitnessNames().subList(0, 3);
+        run.isolateNodes(formerNames.subList(0, 2));
+        run.simulator.runFor(RECOVERY_TIME);
+        run.isolateNodes(formerNames.subList(2, 3));
+        assertThat(run.waitFor(run.workload.startAppend(
+                        run.listOtherWorkers(formerNames).getFirst(), true)))
+                .isTrue();
+        run.simulator.runFor(RECOVERY_TIME);
+        run.regroupNodes(formerNames);
+        run.waitFor(run.workload.startRead(formerNames.getFirst()));
     }
 
     /** The dead witness must not stay in a set of two, of which it would be a read quorum. */

@@ -129,6 +129,12 @@ final class SimulatedRaft implements ReplicatedLog {
     }
 
     @Override
+    public CompletableFuture<Void> awaitFullReplication() {
+        int entryCount = appliedCount;
+        return waitUntil(() -> followers.values().stream().allMatch(follower -> follower.matchCount >= entryCount));
+    }
+
+    @Override
     public long getLeaderTerm() {
         return leading && disk.getTermBefore(appliedCount) == disk.term ? disk.term : 0;
     }
