@@ -37,9 +37,15 @@ final class CompactionPlanner {
     private record Candidate(DataFile file, boolean isUnsorted) {}
 
     private Map<Integer, Observation> observationsByTableId = Map.of();
+    private final LongSet excludedIds = new LongOpenHashSet();
 
     /** A group of files of one partition, in the order in which they were written. */
     record Merge(int tableId, List<DataFile> files) {}
+
+    /** Plans no further merge of files, whose merge has exceeded a limit and would do so in every round. */
+    void excludeFiles(List<DataFile> files) {
+        files.forEach(file -> excludedIds.add(file.fileId()));
+    }
 
     /** @param tables all that this worker is responsible for */
     List<Merge> planRound(List<TableMetadata> tables) {
@@ -58,8 +64,9 @@ final class CompactionPlanner {
             for (List<Candidate> partition : findCandidates(table, order)) {
                 partition.forEach(candidate -> candidateIds.add(candidate.file.fileId()));
                 List<Candidate> oldCandidates = partition.stream()
-                        .filter(candidate ->
-                                previous != null && previous.candidateIds.contains(candidate.file.fileId()))
+                        .filter(candidate -> previous != null
+                                && previous.candidateIds.contains(candidate.file.fileId())
+                                && !excludedIds.contains(candidate.file.fileId()))
                         .toList();
                 for (List<Candidate> group : groupCandidates(oldCandidates, order == null ? 1 : SORTED_GROUP_FACTOR)) {
                     merges.add(new Merge(

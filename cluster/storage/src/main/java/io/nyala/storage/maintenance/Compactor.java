@@ -2,6 +2,7 @@ package io.nyala.storage.maintenance;
 
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.column.Column;
@@ -51,6 +52,9 @@ final class Compactor {
             try {
                 snapshot.findTable(merge.tableId()).ifPresent(table -> mergeFiles(snapshot, table, merge.files()));
             } catch (NyalaException e) {
+                if (e.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+                    planner.excludeFiles(merge.files());
+                }
                 LOG.info(
                         "Could not merge {} files of table {}: {}",
                         merge.files().size(),
@@ -67,35 +71,38 @@ final class Compactor {
             return;
         }
         long writeId = services.metadata().beginWrite();
-        List<NewFile> merged;
+        Change.ReplaceFiles change;
         try {
-            merged = SortOrder.of(table).findColumns(table.getColumns()).isEmpty()
-                    ? List.of(writeMergedFile(snapshot, table, files, FileIds.createFileId(writeId, 0)))
-                    : writeSortedFiles(snapshot, table, files, writeId);
+            change = SortOrder.of(table).findColumns(table.getColumns()).isEmpty()
+                    ? writeMergedFile(snapshot, table, files, FileIds.createFileId(writeId, 0))
+                    : new Change.ReplaceFiles(
+                            table.getId(), fileIds, writeSortedFiles(snapshot, table, files, writeId));
         } catch (IOException | RuntimeException e) {
             services.metadata().abortWrite(writeId);
             throw StorageErrors.convertWriteError(e);
         }
-
-        services.metadata()
-                .commitChanges(
-                        List.of(new Change.ReplaceFiles(table.getId(), fileIds, merged)), List.of(writeId), true);
-        mergedFileCount.add(files.size());
+        services.metadata().commitChanges(List.of(change), List.of(writeId), true);
+        mergedFileCount.add(change.removedFileIds().size());
     }
 
-    private NewFile writeMergedFile(MetadataSnapshot snapshot, TableMetadata table, List<DataFile> files, long fileId)
-            throws IOException {
+    /** Merges as many of the first files as one footer can describe. */
+    private Change.ReplaceFiles writeMergedFile(
+            MetadataSnapshot snapshot, TableMetadata table, List<DataFile> files, long fileId) throws IOException {
         WriteLayout layout = WriteLayout.of(table);
         List<Column> columns = layout.getStoredColumns();
         PendingFile output = new PendingFile(store.createTemporaryPath(), layout);
         try (MergedRows rows = new MergedRows(table, columns, files, file -> openFile(snapshot, file))) {
             // Opening a file may wait for its download, so it happens on this thread.
-            while (rows.hasNext()) {
+            while (!output.isFooterFull() && rows.hasNext()) {
                 Futures.awaitResult(CompletableFuture.runAsync(() -> copyRows(rows, output), store.getFileExecutor()));
+            }
+            if (rows.getOpenedFileCount() == 1) {
+                throw new NyalaException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED, "the rows of one file fill the footer of the merged file");
             }
             WrittenFile content = output.finishFile();
             List<String> workerNames = Futures.awaitResult(store.storeFile(fileId, output.getPath(), content));
-            return new NewFile(
+            NewFile merged = new NewFile(
                     fileId,
                     content.sizeBytes(),
                     content.rowCount(),
@@ -104,6 +111,13 @@ final class Compactor {
                     layout.getMapping(),
                     files.getFirst().partitionValues(),
                     output.getBounds());
+            return new Change.ReplaceFiles(
+                    table.getId(),
+                    files.stream()
+                            .limit(rows.getOpenedFileCount())
+                            .map(DataFile::fileId)
+                            .toList(),
+                    List.of(merged));
         } finally {
             output.discardFile();
         }

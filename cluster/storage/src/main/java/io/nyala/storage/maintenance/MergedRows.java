@@ -38,6 +38,9 @@ final class MergedRows implements Iterator<Batch>, AutoCloseable {
     @GuardedBy("this")
     private @Nullable Batch nextBatch;
 
+    @GuardedBy("this")
+    private int openedFileCount;
+
     MergedRows(TableMetadata table, List<Column> columns, List<DataFile> files, Function<DataFile, OpenFile> opener) {
         this.table = table;
         this.columns = columns;
@@ -63,6 +66,11 @@ final class MergedRows implements Iterator<Batch>, AutoCloseable {
         return Objects.requireNonNull(pollBatch());
     }
 
+    /** Returns how many of the files have been opened. */
+    synchronized int getOpenedFileCount() {
+        return openedFileCount;
+    }
+
     /** Returns null at the end of the current file. Unlike hasNext it opens no file, so it never waits for another worker. */
     synchronized @Nullable Batch pollBatch() {
         Batch batch = nextBatch == null ? reader.get() : nextBatch;
@@ -82,6 +90,7 @@ final class MergedRows implements Iterator<Batch>, AutoCloseable {
     private void openFile(DataFile file) {
         close();
         OpenFile opened = opener.apply(file);
+        openedFileCount++;
         input = opened;
         ColumnMapping mapping = table.getColumnMapping(file.columnMappingId());
         List<ColumnReader> readers = new ArrayList<>();

@@ -1,12 +1,12 @@
 package io.nyala.storage.transfer;
 
 import io.nyala.common.Futures;
+import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.file.FileIds;
-import io.nyala.rpc.ConnectionClosedException;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.StorageErrors;
@@ -14,9 +14,12 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -34,9 +37,15 @@ public final class FileReplicator {
     private final ClusterServices services;
     private final ReplicaDirectory directory;
     private final ReplicaCopier copier;
+    private final StalledTargets stalledTargets;
     private final Semaphore permits = new Semaphore(MAX_CONCURRENT_FILES, true);
 
     public FileReplicator(ClusterServices services, ReplicaDirectory directory, ReplicaCopier copier) {
+        this(services, directory, copier, MonotonicClock.SYSTEM);
+    }
+
+    FileReplicator(ClusterServices services, ReplicaDirectory directory, ReplicaCopier copier, MonotonicClock clock) {
+        stalledTargets = new StalledTargets(services.membership(), clock);
         this.services = services;
         this.directory = directory;
         this.copier = copier;
@@ -52,6 +61,7 @@ public final class FileReplicator {
             List<String> holderNames = addHolders(
                     startIndex,
                     List.of(),
+                    file.sizeBytes(),
                     target -> copier.requestCopies(
                             target, List.of(file), List.of(services.getLocalName()), CopyMode.WRITE));
             if (!holderNames.contains(services.getLocalName())) {
@@ -73,46 +83,84 @@ public final class FileReplicator {
                                 holderNames.getFirst(),
                                 HashCommon.murmurHash3(files.getFirst().fileId())),
                 holderNames,
+                files.stream()
+                        .mapToLong(file -> file.sizeBytes() + Throttle.FILE_OVERHEAD_BYTES)
+                        .sum(),
                 target -> copier.requestCopies(target, files, holderNames, CopyMode.WRITE));
     }
 
+    /** A stalled target is replaced too. It is used, and awaited, only if the file would otherwise have too few replicas. */
     private List<String> addHolders(
-            long startIndex, List<String> initialNames, Function<String, CompletableFuture<?>> copyRequester) {
+            long startIndex,
+            List<String> initialNames,
+            long sizeBytes,
+            Function<String, CompletableFuture<?>> copyRequester) {
         List<String> holderNames = new ArrayList<>(initialNames);
         Map<String, NyalaException> failures = new LinkedHashMap<>();
+        Map<String, CompletableFuture<?>> stalledCopies = new LinkedHashMap<>();
         while (true) {
             ReplicaPlacement placement = services.createPlacement();
-            List<String> targetNames = placement.chooseWorkers(startIndex, holderNames, failures.keySet());
-            long slowFailureCount = failures.values().stream()
-                    .filter(failure -> failure.getSqlState() != SqlState.DISK_FULL)
-                    .count();
+            Set<String> triedNames = new HashSet<>(failures.keySet());
+            triedNames.addAll(stalledCopies.keySet());
+            Set<String> avoidedNames = new HashSet<>(stalledTargets.listNames());
+            avoidedNames.addAll(triedNames);
+            List<String> targetNames = placement.chooseWorkers(startIndex, holderNames, avoidedNames);
+            if (holderNames.size() + targetNames.size() < placement.getMinimumCount()) {
+                targetNames = placement.chooseWorkers(startIndex, holderNames, triedNames);
+            }
+            long slowFailureCount = stalledCopies.size()
+                    + failures.values().stream()
+                            .filter(failure -> failure.getSqlState() != SqlState.DISK_FULL)
+                            .count();
             if (targetNames.isEmpty()
                     || slowFailureCount >= MAX_FAILURE_COUNT
                     || isPartitioned(holderNames, failures)) {
+                while (holderNames.size() < placement.getMinimumCount() && !stalledCopies.isEmpty()) {
+                    Futures.awaitResult(
+                            CompletableFuture.anyOf(stalledCopies.values().toArray(CompletableFuture[]::new))
+                                    .handle((_, _) -> true));
+                    for (String name : List.copyOf(stalledCopies.keySet())) {
+                        if (Objects.requireNonNull(stalledCopies.get(name)).isDone()) {
+                            recordResult(
+                                    name, Objects.requireNonNull(stalledCopies.remove(name)), holderNames, failures);
+                        }
+                    }
+                }
                 checkReplicaCount(holderNames.size(), placement.getMinimumCount(), failures);
                 return List.copyOf(holderNames);
             }
             List<CompletableFuture<?>> copies =
                     targetNames.stream().map(copyRequester).toList();
             for (int index = 0; index < copies.size(); index++) {
-                try {
-                    Futures.awaitResult(copies.get(index));
-                    holderNames.add(targetNames.get(index));
-                } catch (NyalaException e) {
-                    if (e.getSqlState() == SqlState.QUERY_CANCELED) {
-                        throw e;
-                    }
-                    failures.put(targetNames.get(index), e);
+                if (stalledTargets.awaitCopy(targetNames.get(index), copies.get(index), sizeBytes)) {
+                    recordResult(targetNames.get(index), copies.get(index), holderNames, failures);
+                } else {
+                    stalledCopies.put(targetNames.get(index), copies.get(index));
                 }
             }
         }
     }
 
+    /** Waits for copy, and adds targetName to holderNames or to failures. */
+    private static void recordResult(
+            String targetName,
+            CompletableFuture<?> copy,
+            List<String> holderNames,
+            Map<String, NyalaException> failures) {
+        try {
+            Futures.awaitResult(copy);
+            holderNames.add(targetName);
+        } catch (NyalaException e) {
+            if (e.getSqlState() == SqlState.QUERY_CANCELED) {
+                throw e;
+            }
+            failures.put(targetName, e);
+        }
+    }
+
     private boolean isPartitioned(List<String> holderNames, Map<String, NyalaException> failures) {
         long silentCount = failures.entrySet().stream()
-                .filter(failure -> failure.getValue() instanceof ConnectionClosedException closed
-                        && closed.getReason() == ConnectionClosedException.Reason.SILENCE
-                        && !isDead(failure.getKey()))
+                .filter(failure -> StalledTargets.isSilence(failure.getValue()) && !isDead(failure.getKey()))
                 .count();
         return silentCount >= MAX_SILENT_COUNT && holderNames.stream().allMatch(services.getLocalName()::equals);
     }

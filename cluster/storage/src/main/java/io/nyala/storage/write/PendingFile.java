@@ -1,8 +1,11 @@
 package io.nyala.storage.write;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.bounds.BoundsCollector;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.FileAttributes;
+import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.parquet.write.PageCompression;
 import io.nyala.parquet.write.WrittenFile;
@@ -23,6 +26,7 @@ public final class PendingFile {
     private static final long TARGET_ROW_COUNT = 8L * BatchFileWriter.ROW_GROUP_ROW_COUNT;
 
     private static final long TARGET_SIZE_BYTES = 128L << 20;
+    private static final long TARGET_FOOTER_BYTES = FooterParser.MAX_METADATA_BYTES / 4;
 
     private final Path path;
     private final BatchFileWriter writer;
@@ -62,11 +66,25 @@ public final class PendingFile {
     }
 
     boolean isFull() {
-        return rowCount >= TARGET_ROW_COUNT || writer.getWrittenBytes() >= TARGET_SIZE_BYTES;
+        return rowCount >= TARGET_ROW_COUNT || writer.getWrittenBytes() >= TARGET_SIZE_BYTES || isFooterFull();
     }
 
+    /** Whether the file should take no further rows, so that its footer stays far below the size that readers accept. */
+    public boolean isFooterFull() {
+        return writer.estimateFooterBytes() >= TARGET_FOOTER_BYTES;
+    }
+
+    /** Throws PROGRAM_LIMIT_EXCEEDED for a file that no scan could open. */
     public WrittenFile finishFile() throws IOException {
-        return writer.finishFile();
+        WrittenFile content = writer.finishFile();
+        if (writer.getFooterBytes() > FooterParser.MAX_METADATA_BYTES) {
+            throw new NyalaException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "the footer of a data file would have %d bytes, but the limit is %d"
+                                    .formatted(writer.getFooterBytes(), FooterParser.MAX_METADATA_BYTES))
+                    .withHint("Use fewer struct fields, or shorter names for deeply nested ones.");
+        }
+        return content;
     }
 
     public FileAttributes getBounds() {

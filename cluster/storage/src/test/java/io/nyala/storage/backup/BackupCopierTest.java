@@ -12,6 +12,7 @@ import io.nyala.storage.proto.BackupRequest;
 import io.nyala.storage.proto.BackupResponse;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.CopyMode;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -85,7 +86,8 @@ class BackupCopierTest {
                 .setDirectory(backup.root().toString())
                 .build();
         ClusterServices services = workers.getWorker("b").services();
-        try (FileChannel _ = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        try (FileChannel _ = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE);
+                Closeable _ = () -> Files.delete(pipe)) {
             for (int index = 0; index < 2 * Runtime.getRuntime().availableProcessors(); index++) {
                 services.sendRequest(
                         "a", ClusterServices.BACKUP_MESSAGE, request, BackupResponse.parser(), Duration.ofMinutes(2));
@@ -94,7 +96,6 @@ class BackupCopierTest {
             // This request follows the others on their connection, and runs on a virtual thread.
             assertThat(workers.getWorker("b").copier().requestCopies("a", List.of(), List.of(), CopyMode.WRITE))
                     .succeedsWithin(Duration.ofMinutes(1));
-            Files.delete(pipe);
         }
     }
 }

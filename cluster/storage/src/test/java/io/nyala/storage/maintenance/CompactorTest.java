@@ -15,10 +15,12 @@ import io.nyala.storage.write.TableWriter;
 import io.nyala.vector.Batch;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -86,6 +88,30 @@ class CompactorTest {
         compactor.runRound();
         assertThat(listFiles()).isEqualTo(files);
         assertThat(workers.getState().isWriteClosed(writeId)).isTrue();
+    }
+
+    /** The paths of the added columns have 74 MB. */
+    @Test
+    void neverCommitsAFileWhoseFooterNoScanAccepts() {
+        DataType type = DataType.ofStruct(
+                IntStream.range(0, 1600).mapToObj(index -> "f" + index).toList(),
+                Collections.nCopies(1600, DataType.INTEGER));
+        for (int depth = 0; depth < 60; depth++) {
+            type = DataType.ofStruct(List.of("n".repeat(63)), List.of(type));
+        }
+        for (int columnId = 2; columnId < 14; columnId++) {
+            workers.commit(new Change.AddColumn(TestWorkers.TABLE_ID, columnId, "c" + columnId, type, false));
+        }
+
+        compactor.runRound();
+        compactor.runRound();
+
+        assertThat(readIds()).containsExactlyInAnyOrder(0L, 1L, 2L, 3L);
+        long nextWriteId = workers.getState().getNextWriteId();
+        compactor.runRound();
+        assertThat(workers.getState().getNextWriteId())
+                .as("after a round that repeats no merge")
+                .isEqualTo(nextWriteId);
     }
 
     private Compactor createCompactor() {

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.SqlState;
+import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.rpc.config.TransportConfig;
+import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.FileIdentity;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +70,32 @@ class FileReplicatorTest {
     void failsForAnAbortedWrite() {
         workers.getWorker("a").services().metadata().abortWrite(writeId);
         assertThatThrownBy(this::replicateFile).hasFieldOrPropertyWithValue("sqlState", SqlState.QUERY_CANCELED);
+    }
+
+    /** Workers b and c accept requests and never answer, as with blocked disks. */
+    @Test
+    void waitsForAStalledTargetOnlyOnce() {
+        AtomicInteger stalledRequestCount = new AtomicInteger();
+        try (NettyTransport stalled = NettyTransport.start(TransportConfig.forLoopback("stalled"))) {
+            stalled.registerHandler(ClusterServices.COPY_MESSAGE, _ -> stalledRequestCount.incrementAndGet());
+            for (String name : List.of("b", "c")) {
+                workers.putInfo(WorkerInfo.createAlive(
+                        name, stalled.getLocalIdentity().incarnation(), stalled.getLocalAddress(), name));
+            }
+            TestWorkers.Worker source = workers.getWorker("a");
+
+            AtomicLong nowNanos = new AtomicLong();
+            FileReplicator replicator = new FileReplicator(
+                    source.services(),
+                    source.directory(),
+                    source.copier(),
+                    () -> nowNanos.addAndGet(StalledTargets.STALL_TIMEOUT.toNanos() / 10));
+            List<FileIdentity> files = List.of(new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()));
+
+            assertThat(replicator.completeReplicas(files, List.of("a"))).containsExactly("a", "d");
+            assertThat(replicator.completeReplicas(files, List.of("a"))).containsExactly("a", "d");
+            assertThat(stalledRequestCount).hasValue(2);
+        }
     }
 
     private void closeTransport(String workerName) {

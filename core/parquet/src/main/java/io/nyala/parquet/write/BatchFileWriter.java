@@ -47,6 +47,9 @@ public final class BatchFileWriter implements Closeable {
     private static final long MAX_PAGE_BYTES = 2 << 20;
     private static final long MAX_VALUE_BYTES = 128 << 20;
     private static final long MAX_ROW_GROUP_BYTES = 96L << 20;
+    /** No memory budget covers the row group of a compaction or an export, so it takes only a share of the heap. */
+    private static final long MAX_RETAINED_BYTES = Runtime.getRuntime().maxMemory() / 10;
+
     private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
 
     private final int topLevelCount;
@@ -59,6 +62,9 @@ public final class BatchFileWriter implements Closeable {
     private final List<WrittenChunk> chunks = new ArrayList<>();
     private int bufferedRowCount;
     private long bufferedBytes;
+    private long retainedBytes;
+    private long pathBytesPerRowGroup;
+    private long footerBytes;
     private long rowCount;
 
     /** Writes a file that every Parquet reader can open. */
@@ -81,6 +87,9 @@ public final class BatchFileWriter implements Closeable {
         for (int index = 0; index < topLevelCount; index++) {
             for (StoredColumn column : FileSchemas.createColumns(columnNames.get(index), types.get(index))) {
                 columns.add(column);
+                pathBytesPerRowGroup += column.path().stream()
+                        .mapToLong(element -> element.getName().getBytes(StandardCharsets.UTF_8).length + 1)
+                        .sum();
                 buffers.add(new ColumnBuffer(column, index));
             }
         }
@@ -98,7 +107,9 @@ public final class BatchFileWriter implements Closeable {
             for (ColumnBuffer buffer : buffers) {
                 buffer.appendRows(buffer.column.selectLeaf(slice.getColumn(buffer.batchColumnIndex)));
             }
-            if (bufferedRowCount == ROW_GROUP_ROW_COUNT || bufferedBytes >= MAX_ROW_GROUP_BYTES) {
+            if (bufferedRowCount == ROW_GROUP_ROW_COUNT
+                    || bufferedBytes >= MAX_ROW_GROUP_BYTES
+                    || retainedBytes >= MAX_RETAINED_BYTES) {
                 flushRowGroup();
             }
         }
@@ -133,6 +144,7 @@ public final class BatchFileWriter implements Closeable {
         rowCount += bufferedRowCount;
         bufferedRowCount = 0;
         bufferedBytes = 0;
+        retainedBytes = 0;
     }
 
     /** Returns the size of the flushed row groups. */
@@ -143,6 +155,16 @@ public final class BatchFileWriter implements Closeable {
     /** Estimates the heap bytes of the metadata that finishFile will write. */
     public long getMetadataBytes() {
         return (long) METADATA_BYTES_PER_CHUNK * (columns.size() + chunks.size());
+    }
+
+    /** Returns more than the bytes that the flushed row groups add to the footer, which repeats each column's path. */
+    public long estimateFooterBytes() {
+        return (long) METADATA_BYTES_PER_CHUNK * chunks.size() + pathBytesPerRowGroup * rowGroups.size();
+    }
+
+    /** Returns the size of the footer after finishFile. */
+    public long getFooterBytes() {
+        return footerBytes;
     }
 
     public WrittenFile finishFile() throws IOException {
@@ -156,9 +178,10 @@ public final class BatchFileWriter implements Closeable {
                 .setCreated_by("nyala version 0.1.0 (build unknown)");
         long footerPosition = output.getPosition();
         Util.writeFileMetaData(footer, output);
+        footerBytes = output.getPosition() - footerPosition;
         output.write(ByteBuffer.allocate(Integer.BYTES)
                 .order(ByteOrder.LITTLE_ENDIAN)
-                .putInt((int) (output.getPosition() - footerPosition))
+                .putInt(Math.toIntExact(footerBytes))
                 .array());
         output.write(MAGIC);
         output.close();
@@ -232,6 +255,7 @@ public final class BatchFileWriter implements Closeable {
             } else {
                 pages.add(page);
                 bufferedBytes += sizeBytes;
+                retainedBytes += page.getRetainedBytes();
             }
         }
     }

@@ -64,6 +64,13 @@ record PageContent(
         return byteCount;
     }
 
+    /** Includes the unused capacity of the arrays. */
+    long getRetainedBytes() {
+        long levelCount = (repetitionLevels == null ? 0L : repetitionLevels.length)
+                + (definitionLevels == null ? 0L : definitionLevels.length);
+        return Long.BYTES * levelCount + values.getRetainedBytes();
+    }
+
     static FlatVector toPhysical(DataType type, FlatVector values) {
         if (values instanceof LongVector || (values instanceof BytesVector && type.kind() != TypeKind.UUID)) {
             return values;

@@ -45,6 +45,9 @@ public final class QuerySupervisor implements AutoCloseable {
     private static final long PROFILE_WAIT_NANOS = 500_000_000;
     private static final double MAX_HEDGING_TAIL_FACTOR = 4;
 
+    /** How many attempts that met a missing or corrupt replica do not count toward max_query_attempts. */
+    private static final int MAX_DAMAGED_REPLICA_COUNT = 100;
+
     private record PendingRetry(long dueNanos, NyalaException cause) {}
 
     private final AttemptRuntime runtime;
@@ -62,6 +65,7 @@ public final class QuerySupervisor implements AutoCloseable {
     private long profileDeadlineNanos;
     private boolean isHedgingDisabled;
     private int attemptCount;
+    private int damagedReplicaCount;
     private int nodeCount;
     private long lastSilenceNanos;
     private long lastStartNanos;
@@ -185,8 +189,15 @@ public final class QuerySupervisor implements AutoCloseable {
         if (!attempts.isEmpty()) {
             return;
         }
+        // Each such failure excludes another replica, and an attempt stops at its first one.
+        if (failure.getKind() == Failure.Kind.REPLICA
+                && error.getSqlState() == SqlState.DATA_CORRUPTED
+                && request.options().maxAttemptCount() > 1
+                && damagedReplicaCount < MAX_DAMAGED_REPLICA_COUNT) {
+            damagedReplicaCount++;
+        }
         if (failure.getKind() == Failure.Kind.STATEMENT
-                || attemptCount >= request.options().maxAttemptCount()
+                || attemptCount - damagedReplicaCount >= request.options().maxAttemptCount()
                 || isPartitioned(failure)) {
             throw error;
         }
@@ -204,8 +215,11 @@ public final class QuerySupervisor implements AutoCloseable {
         try {
             startAttempt(createSchedule());
         } catch (NyalaException retryError) {
+            // A file counts as corrupt only if none of its other holders is merely down.
+            SqlState state =
+                    cause.getSqlState() == SqlState.DATA_CORRUPTED ? retryError.getSqlState() : cause.getSqlState();
             throw new NyalaException(
-                    cause.getSqlState(), cause.getMessage() + "; cannot retry: " + retryError.getMessage(), retryError);
+                    state, cause.getMessage() + "; cannot retry: " + retryError.getMessage(), retryError);
         }
     }
 

@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.state.RestoredState;
 import io.nyala.runtime.cache.FileAffinity;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -279,8 +280,13 @@ final class ReplicaChooser {
     }
 
     private NyalaException createUnavailableError(String tableName, DataFile file) {
+        List<String> workerNames = input.replicaSets().apply(file.replicaSetId()).stream()
+                .filter(name -> !name.equals(RestoredState.BACKUP_MEMBER_NAME))
+                .toList();
+        boolean isLost = !workerNames.isEmpty()
+                && workerNames.stream().allMatch(name -> input.exclusions().isReplicaExcluded(name, file.fileId()));
         return new NyalaException(
-                SqlState.CANNOT_CONNECT_NOW,
+                isLost ? SqlState.DATA_CORRUPTED : SqlState.CANNOT_CONNECT_NOW,
                 "no usable replica of data file %016x.parquet of table %s: it is stored on %s"
                         .formatted(
                                 file.fileId(),

@@ -2,6 +2,7 @@ package io.nyala.testing.fault.storage;
 
 import static io.nyala.testing.fault.storage.StorageCluster.SUM_QUERY;
 import static io.nyala.testing.harness.Await.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.FileTrees;
 import io.nyala.testing.harness.KnownBug;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Defects of balancing and repair that are not fixed. */
+/** Defects of background work that are not fixed. */
 @Timeout(240)
 class OpenStorageBugsTest {
     private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(10);
@@ -64,6 +65,26 @@ class OpenStorageBugsTest {
                     "the remaining worker has the files of the temporary table",
                     REPAIR_TIMEOUT,
                     () -> !cluster.listStoredFiles("worker-2").isEmpty());
+        }
+    }
+
+    @Test
+    @KnownBug(id = "runtime-8", failure = "the metadata bytes after the ALTER")
+    void aChangeOfTheSortOrderSendsNoDataPerFile(@TempDir Path root) throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 1, Map.of("compaction-delay", "1s"))) {
+            cluster.query("CREATE TABLE events (id integer, day integer) PARTITIONED BY (day)");
+            cluster.query("INSERT INTO events SELECT i, i FROM generate_series(1, 100) AS i");
+            String series = "nyala_topic_received_bytes_total{topic=\"metadata\"}";
+            double initialBytes = cluster.nodes().readMetric("worker-1", series);
+
+            cluster.query("ALTER TABLE events SORT BY (id)");
+            waitUntil(
+                    "all files are sorted",
+                    () -> cluster.nodes().readMetric("worker-1", "nyala_merged_files_total") >= 100);
+
+            assertThat(cluster.nodes().readMetric("worker-1", series) - initialBytes)
+                    .as("the metadata bytes after the ALTER")
+                    .isLessThan(2000);
         }
     }
 }

@@ -1,0 +1,86 @@
+package io.nyala.storage.transfer;
+
+import io.nyala.common.Futures;
+import io.nyala.common.MonotonicClock;
+import io.nyala.common.NyalaException;
+import io.nyala.health.MembershipService;
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.rpc.ConnectionClosedException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The workers that have stopped answering copy requests although the membership lists them, as with a blocked disk. One
+ * file waits for such a worker, and later ones avoid it. Thread-safe.
+ */
+final class StalledTargets {
+    /** A target that completes no copy for this long, plus the time for the bytes of the request, is stalled. */
+    static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final long MIN_BYTES_PER_SECOND = 2 << 20;
+    private static final Duration FAILURE_MEMORY = Duration.ofSeconds(30);
+    private static final long POLL_MILLIS = 200;
+
+    /** @param copy the stall lasts while it runs, and for FAILURE_MEMORY after sinceNanos if it has failed */
+    private record Stall(long incarnation, CompletableFuture<?> copy, long sinceNanos) {}
+
+    private final MembershipService membership;
+    private final MonotonicClock clock;
+    private final Map<String, Stall> stallsByName = new ConcurrentHashMap<>();
+    private final Map<String, Long> successNanosByName = new ConcurrentHashMap<>();
+
+    StalledTargets(MembershipService membership, MonotonicClock clock) {
+        this.membership = membership;
+        this.clock = clock;
+    }
+
+    Set<String> listNames() {
+        MembershipView view = membership.getView();
+        stallsByName.entrySet().removeIf(entry -> hasEnded(view, entry.getKey(), entry.getValue()));
+        return Set.copyOf(stallsByName.keySet());
+    }
+
+    /** Blocks until copy is done, and returns false if targetName stalls first. */
+    boolean awaitCopy(String targetName, CompletableFuture<?> copy, long sizeBytes) {
+        WorkerInfo target = membership.getView().findWorker(targetName);
+        long incarnation = target == null ? 0 : target.incarnation();
+        long timeoutNanos =
+                STALL_TIMEOUT.plusSeconds(sizeBytes / MIN_BYTES_PER_SECOND).toNanos();
+        long startNanos = clock.getNanos();
+        CompletableFuture<Boolean> done = copy.handle((_, error) -> {
+            if (error == null) {
+                successNanosByName.put(targetName, clock.getNanos());
+                stallsByName.remove(targetName);
+            } else if (isSilence(NyalaException.from(error))) {
+                stallsByName.put(targetName, new Stall(incarnation, copy, clock.getNanos()));
+            }
+            return true;
+        });
+        while (!Futures.awaitResult(done.copy().completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS))) {
+            long nowNanos = clock.getNanos();
+            if (nowNanos - startNanos > timeoutNanos
+                    && nowNanos - successNanosByName.getOrDefault(targetName, startNanos) > timeoutNanos) {
+                stallsByName.put(targetName, new Stall(incarnation, copy, nowNanos));
+                return false;
+            }
+        }
+        return true;
+    }
+
+    static boolean isSilence(NyalaException error) {
+        return error instanceof ConnectionClosedException closed
+                && closed.getReason() == ConnectionClosedException.Reason.SILENCE;
+    }
+
+    private boolean hasEnded(MembershipView view, String name, Stall stall) {
+        return view.isDead(name, stall.incarnation)
+                || stall.copy.state() == Future.State.SUCCESS
+                || (stall.copy.isDone() && clock.getNanos() - stall.sinceNanos > FAILURE_MEMORY.toNanos());
+    }
+}
