@@ -13,7 +13,7 @@ of the membership file ends with a CRC32C; a file that does not match it is igno
 **Tests.** `WorkerStorageFaultTest.workerCopiesTheMetadataAfterAFlippedBlobCountInItsCheckpoint`, and `FileViewStoreTest`, which
 flips every bit. Both failed before the fix.
 
-**Original scripts.** Not run yet.
+**Original scripts.** `worker_does_not_recover_from_flipped_bit.py` and `damaged_membership_file_adds_worker.py` exit with 0.
 
 **Cost.** A new format version of `membership`: delete that file to run an earlier release on the directory. A flipped format version
 in a pack still stops the worker, with an error that names the file, because it may be a later release's.

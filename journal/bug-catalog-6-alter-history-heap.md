@@ -26,7 +26,7 @@ garbage at the next one, so ordinary loads would have caused more snapshots of t
 
 **Tests.** The two undo cases of `LargeDefinitionsTest`, and `UndoExpiryTest`, failed before the fix. `MappedBlobsTest` checks the
 heap after appends and after a replay; it uses a new method, and was not run before the fix. `MetadataLimitsTest` renames columns
-of an 8 MiB definition on real workers. Cause 4 has `CatchUpHeapTest`.
+of an 8 MiB definition on real workers. `CatchUpHeapTest`, for cause 4, failed before the fix.
 
 **Original scripts.** `alter_table_history_exhausts_worker_heap.py` and `catch_up_batch_exhausts_worker_heap.py` exit with 0.
 

@@ -28,8 +28,7 @@ start, without an alert. Once it was elected, all writes failed.
 `StorageWatchdog` restarts a running server whose term stays unstored for 5 s, or which cannot send its entries or its snapshot. A
 failed snapshot raises an alert, and is repeated after 30 s.
 
-**Tests.** `CatalogStorageFaultTest`, on real replicas. 14 of its 15 cases failed on 6b86ebf8. The fifteenth, a stale segment,
-used an empty file, which Ratis deletes; it now uses a real segment, and was not run on the old code again.
+**Tests.** `CatalogStorageFaultTest`, on real replicas. All 15 cases failed on 6b86ebf8.
 
 **Original scripts.** These exit with 0: `catalog_stays_down_after_full_disk.py` with one and three replicas, and both variants
 of `transient_read_error_deletes_raft_segment.py`, `snapshot_error_breaks_next_catalog_start.py` and

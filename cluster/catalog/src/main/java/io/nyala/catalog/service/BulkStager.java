@@ -12,7 +12,6 @@ import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.protocol.BlobClient;
 import io.nyala.metadata.protocol.BlobServer;
 import io.nyala.metadata.protocol.MetadataMessages;
-import io.nyala.metadata.state.ChangeReader;
 import io.nyala.metadata.state.Delta;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
@@ -48,14 +47,12 @@ final class BulkStager {
     }
 
     /** Never fails: an invalid request is rejected by its commit. */
-    CompletableFuture<?> stageRequest(CommitRequest request) {
+    CompletableFuture<?> stageRequest(CommitRequest request, List<Change> changes) {
         if (request.getChanges().size() <= Delta.MAX_INLINE_MANIFEST_BYTES) {
             return CompletableFuture.completedFuture(null);
         }
-        return CompletableFuture.supplyAsync(
-                        () -> ChangeReader.decodeChanges(request.getChanges()), runtime.backgroundExecutor())
-                .thenCompose(changes -> registerReplicaSets(changes)
-                        .thenApplyAsync(_ -> buildManifests(changes), runtime.backgroundExecutor()))
+        return registerReplicaSets(changes)
+                .thenApplyAsync(_ -> buildManifests(changes), runtime.backgroundExecutor())
                 .thenComposeAsync(blobIds -> new Distribution(blobIds).start(), controlLoop)
                 .exceptionally(_ -> null);
     }

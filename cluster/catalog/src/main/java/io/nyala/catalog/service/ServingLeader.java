@@ -47,7 +47,7 @@ final class ServingLeader {
     private final SyncTracker syncTracker;
     private final StabilityMonitor stability;
     private final ExpiryTracker expiryTracker;
-    private final BulkStager stager;
+    private final CommitPreparer preparer;
     private final ReplicaClock clock;
     private final BulkCommitQueue bulkQueue = new BulkCommitQueue(MAX_PENDING_COMMIT_BYTES);
     private final DurablePrefix prefix;
@@ -71,7 +71,7 @@ final class ServingLeader {
         this.syncTracker = new SyncTracker(runtime, workers, validator);
         this.stability = new StabilityMonitor(runtime, workers, announcer, syncTracker);
         this.expiryTracker = new ExpiryTracker(config, controlLoop);
-        this.stager = new BulkStager(runtime, workers, blobServer);
+        this.preparer = new CommitPreparer(runtime, workers, blobServer);
         this.prefix = new DurablePrefix(this::appendEmptyCommit, controlLoop);
     }
 
@@ -166,8 +166,7 @@ final class ServingLeader {
         return (request.getCommitId() == 0 || isUnsynchronizedLifecycleChange(request)
                         ? CompletableFuture.<Void>completedFuture(null)
                         : stability.waitUntilEpochIsConfirmed())
-                .thenCompose(_ -> stager.stageRequest(request))
-                .thenCompose(_ -> appendBeforeDeadline(request))
+                .thenCompose(_ -> preparer.prepareAndAppend(request, () -> appendBeforeDeadline(request)))
                 .whenCompleteAsync(
                         (_, _) -> {
                             pendingCommitBytes -= sizeBytes;
@@ -372,18 +371,15 @@ final class ServingLeader {
         runningWitnessChange.thenRunAsync(this::updateWitnesses, controlLoop);
     }
 
-    /** A commit that can never fit is rejected permanently, unless another leader may have applied an earlier copy. */
     private static CommitResponse createSizeRefusal(CommitRequest request) {
-        CommitResponse refusal = createRefusal(
-                "the commit has %d bytes of metadata, and the heap of the catalog allows %d bytes at a time"
-                        .formatted(request.getChanges().size(), MAX_PENDING_COMMIT_BYTES));
-        return request.getRetry() || request.getChanges().size() <= MAX_PENDING_COMMIT_BYTES
-                ? refusal
-                : refusal.toBuilder()
-                        .setOutcome(CommitResponse.Outcome.OUTCOME_REJECTED)
-                        .setSqlState(SqlState.PROGRAM_LIMIT_EXCEEDED.getCode())
-                        .setHint("Commit fewer files at a time, or give the catalog a larger heap.")
-                        .build();
+        String message = "the commit has %d bytes of metadata, and the heap of the catalog allows %d bytes at a time"
+                .formatted(request.getChanges().size(), MAX_PENDING_COMMIT_BYTES);
+        return request.getChanges().size() <= MAX_PENDING_COMMIT_BYTES
+                ? createRefusal(message)
+                : CommitPreparer.createLimitResponse(
+                        request,
+                        new NyalaException(SqlState.PROGRAM_LIMIT_EXCEEDED, message)
+                                .withHint("Commit fewer files at a time, or give the catalog a larger heap."));
     }
 
     private static boolean hasOperation(CommitRequest request, Class<? extends Operation> type) {

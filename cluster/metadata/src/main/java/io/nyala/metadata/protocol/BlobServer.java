@@ -1,5 +1,6 @@
 package io.nyala.metadata.protocol;
 
+import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.blob.Blob;
@@ -56,12 +57,7 @@ public final class BlobServer implements AutoCloseable {
         transport.registerHandler(
                 messageType,
                 message -> CompletableFuture.runAsync(
-                                () -> {
-                                    MetadataState state = source.get();
-                                    state.forEachBlob(this::offerBlob);
-                                    message.respond(Payloads.wrap(StateCodec.encodeRoot(state)));
-                                },
-                                executor)
+                                () -> message.respond(Payloads.wrap(offerState(source.get()))), executor)
                         .exceptionally(error -> {
                             message.respondWithError(NyalaException.from(error));
                             return null;
@@ -80,6 +76,12 @@ public final class BlobServer implements AutoCloseable {
     @Override
     public void close() {
         expiryTimer.close();
+    }
+
+    /** Returns the root. Encodes one at a time, since all workers of a restored cluster ask at once. */
+    private synchronized ByteString offerState(MetadataState state) {
+        state.forEachBlob(this::offerBlob);
+        return StateCodec.encodeRoot(state);
     }
 
     private BlobResponse readBlobs(List<BlobId> blobIds) {
