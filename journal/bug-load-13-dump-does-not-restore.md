@@ -16,5 +16,6 @@ not work for arrays and maps. So the JSON null is written as `null` and a tab: e
 of nested values.
 
 **Test.** `ToolSupportTest.dumpRestoresUnboundedCharactersJsonNullsAndViewsOnViews` failed before the fix.
+The original script passes.
 
 **Cost.** The text of a nested value with a JSON null has a tab more.

@@ -12,5 +12,6 @@ partitions apart by their text, which also works for `json` keys. An import comp
 
 **Test.** `LoadInputTest.normalizesJsonbThatAnotherProgramHasRewritten` and
 `ExportTest.keepsPartitionValuesApartThatCompareAsEqual`.
+Both failed before the fix, and both original scripts pass.
 
 **Cost.** A load parses each `jsonb` value. The export runs one `SELECT DISTINCT` over the key. Not measured.

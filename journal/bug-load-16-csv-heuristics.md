@@ -15,5 +15,6 @@ with a missing text. Durations need a reader of the Arrow schema, and files that
 
 **Test.** `LoadInputTest.refusesSpacesThatThePaddingOfTheHeaderDoesNotExplain`. Two cases of that class are expected to fail.
 There is no original script.
+The first test failed before the fix.
 
 **Cost.** A file with a narrow header and aligned text needs `--trim`.

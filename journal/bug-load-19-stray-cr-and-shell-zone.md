@@ -13,5 +13,6 @@ is unreachable.
 **Test.** `CopyTest.refusesAStrayCarriageReturn` and `SqlShellTest.usesTheTimeZoneOfTheRole`.
 `CopyTest.followsPostgresqlTextAndCsvRules` ended one row with a lone CR, which PostgreSQL refuses, and now ends it with LF. There
 is no original script.
+Both new tests failed before the fix.
 
 **Cost.** None.

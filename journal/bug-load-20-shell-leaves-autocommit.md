@@ -11,5 +11,6 @@ leaves it off.
 **Fix.** The shell commits first, and prints OK after that.
 
 **Test.** `SqlShellTest.theInteractiveShellCommitsAgainAfterAFailedCommit` failed before the fix.
+The original script passes.
 
 **Cost.** None.

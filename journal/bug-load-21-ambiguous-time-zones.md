@@ -10,5 +10,6 @@ day and five hours.
 **Fix.** Without `--allow-rounding` they are refused, as are `CST` and `AST`.
 
 **Test.** `LoadInputTest.refusesTimesThatHaveSeveralMeanings`.
+It failed before the fix, and the original script passes.
 
 **Cost.** North American files with `CST` or `AST` need `--allow-rounding`.

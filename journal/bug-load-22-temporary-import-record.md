@@ -9,5 +9,6 @@
 **Fix.** `TemporaryRelations` keeps it, and charges it to the memory of the session.
 
 **Test.** `ImportFilesTest.importNewFilesRemembersTheFilesOfATemporaryTable`.
+It failed before the fix, and the original script passes.
 
 **Cost.** None.

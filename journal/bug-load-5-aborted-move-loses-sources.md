@@ -13,6 +13,7 @@ same bytes again is deleted.
 
 **Test.** `ImportFilesTest.returnsTheSourcesOfAnAbortedMoveOnceAnIoErrorHasEnded` failed before the fix. The original script
 passes.
+So does its variant without descriptors.
 
 **Cost.** The file `paths` has version 2, with a checksum. Version 1 is still read.
 

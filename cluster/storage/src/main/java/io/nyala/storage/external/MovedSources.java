@@ -79,14 +79,13 @@ public final class MovedSources {
     @GuardedBy("this")
     private final Map<Thread, Path> listedRoots = new HashMap<>();
 
-    public MovedSources(Path importDirectory, ClusterServices services) throws IOException {
+    @GuardedBy("this")
+    private boolean hasLoadedWrites;
+
+    /** Does no I/O, since a worker serves queries without its import directory. */
+    public MovedSources(Path importDirectory, ClusterServices services) {
         this.importDirectory = importDirectory;
         this.services = services;
-        for (StagingDirectory directory : StagingDirectory.listDirectories(importDirectory, services.getLocalName())) {
-            rootsByWriteId.put(
-                    directory.writeId(),
-                    importDirectory.resolve(directory.readPaths().rootPath()));
-        }
     }
 
     /**
@@ -94,6 +93,12 @@ public final class MovedSources {
      * repeats what fails.
      */
     public synchronized void finishClosedWrites() {
+        try {
+            loadWrites();
+        } catch (NyalaException e) {
+            LOG.debug("Each import reports this error", e);
+            return;
+        }
         updateOutcomes();
         Map.copyOf(outcomesByWriteId).forEach((writeId, outcome) -> {
             if (outcome.durability.isCompletedExceptionally()) {
@@ -164,6 +169,25 @@ public final class MovedSources {
         }
     }
 
+    /** Finds the writes of earlier processes. Until it has succeeded, no tree counts as settled. */
+    private synchronized void loadWrites() {
+        if (hasLoadedWrites) {
+            return;
+        }
+        try {
+            for (StagingDirectory directory :
+                    StagingDirectory.listDirectories(importDirectory, services.getLocalName())) {
+                rootsByWriteId.put(
+                        directory.writeId(),
+                        importDirectory.resolve(directory.readPaths().rootPath()));
+            }
+            hasLoadedWrites = true;
+        } catch (IOException e) {
+            throw new NyalaException(
+                    SqlState.IO_ERROR, "could not look for the sources of an unfinished MOVE: " + e, e);
+        }
+    }
+
     private synchronized void addListing(Path root) {
         listedRoots.put(Thread.currentThread(), root);
     }
@@ -191,6 +215,7 @@ public final class MovedSources {
     }
 
     private synchronized boolean runIfSettled(Path root, Runnable action) {
+        loadWrites();
         for (Map.Entry<Long, Path> write : rootsByWriteId.entrySet()) {
             Outcome outcome = outcomesByWriteId.get(write.getKey());
             if (isOverlapping(root, write.getValue()) && (outcome == null || !outcome.isCommitted)) {
@@ -238,7 +263,7 @@ public final class MovedSources {
             } else if (!directory.returnSources()) {
                 LOG.error(
                         "Sources of an aborted import remain in {}, as other files have their paths",
-                        directory.getPath());
+                        directory.getKeptPath());
             }
             return true;
         } catch (IOException | UncheckedIOException e) {

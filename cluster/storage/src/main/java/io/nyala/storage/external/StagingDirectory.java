@@ -11,6 +11,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +49,10 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
 
     Path getPath() {
         return importDirectory.resolve(NAME_PREFIX + workerName).resolve("%02d".formatted(writeId));
+    }
+
+    Path getKeptPath() {
+        return getPath().resolveSibling("kept-" + writeId);
     }
 
     void createDirectory(SourcePaths paths) throws IOException {
@@ -98,7 +103,7 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
 
     /**
      * Moves the sources back, and deletes the directory. It can be repeated after an error. It never replaces a file: it
-     * returns false if a source stays because its path has other content now.
+     * returns false if a source stays, in getKeptPath, because its path has other content now.
      */
     boolean returnSources() throws IOException {
         boolean isComplete = true;
@@ -121,7 +126,11 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
         for (Path parent : parents) {
             DurableFiles.syncPath(parent);
         }
-        if (isComplete && FileLookups.exists(getPath())) {
+        if (!isComplete) {
+            // If each worker returned its replica at its next start, the rows would be imported once per worker.
+            Files.move(getPath(), getKeptPath(), StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.syncPath(getKeptPath().resolve(".."));
+        } else if (FileLookups.exists(getPath())) {
             if (!listNames(getPath(), "[0-9]*").isEmpty()) {
                 throw new IOException(getPath() + " has sources that its file " + PATHS_FILE_NAME + " does not list");
             }

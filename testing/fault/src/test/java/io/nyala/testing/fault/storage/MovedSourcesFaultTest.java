@@ -2,6 +2,7 @@ package io.nyala.testing.fault.storage;
 
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ class MovedSourcesFaultTest {
                     () -> cluster.nodes().readLog("catalog-1").contains("Raising the feature level"));
             checkCommitDuringOutageOfHolder(cluster);
             checkDeathOfCoordinator(cluster);
+            checkRestartWithDisplacedSource(cluster);
         }
     }
 
@@ -51,6 +53,34 @@ class MovedSourcesFaultTest {
             }
         });
         assertThat(source).doesNotExist();
+    }
+
+    /** The worker also cannot look up its staged sources when it starts. */
+    private static void checkRestartWithDisplacedSource(StorageCluster cluster) throws Exception {
+        String holderName = cluster.getName(2);
+        String importNew = MOVE.replace("FILES", "NEW FILES");
+        Path source = cluster.writeSource(2, 3);
+        try (Connection connection = cluster.nodes().openConnection(1)) {
+            LocalCluster.executeSql(connection, "BEGIN; " + importNew);
+            Files.move(cluster.writeSource(2, 4), source);
+        }
+        waitUntil("the import succeeds", () -> cluster.query(1, importNew).isEmpty());
+
+        cluster.nodes().killNodes(holderName);
+        Path staging = cluster.nodes().getImportDirectory(holderName).resolve(".moving-" + holderName);
+        Path savedStaging = Files.move(staging, staging.resolveSibling("saved"));
+        Files.createSymbolicLink(staging, staging);
+        cluster.nodes().startNodes(holderName);
+        waitUntil(
+                "imports report the error",
+                () -> String.valueOf(catchThrowable(() -> cluster.query(2, importNew)))
+                        .contains("unfinished MOVE"));
+        cluster.nodes().killNodes(holderName);
+        Files.delete(staging);
+        Files.move(savedStaging, staging);
+        cluster.nodes().startNodes(holderName);
+        waitUntil("the import succeeds", () -> cluster.query(2, importNew).isEmpty());
+        assertThat(cluster.query(2, "TABLE t ORDER BY id")).containsExactly("2", "4");
     }
 
     private static void checkDeathOfCoordinator(StorageCluster cluster) throws Exception {
