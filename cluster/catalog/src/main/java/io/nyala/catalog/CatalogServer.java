@@ -7,6 +7,7 @@ import io.nyala.catalog.service.CatalogRuntime;
 import io.nyala.catalog.service.CatalogService;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.common.FileLookups;
+import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
@@ -19,7 +20,6 @@ import io.nyala.metadata.state.RestoredState;
 import io.nyala.metadata.store.StateArchive;
 import io.nyala.rpc.RpcTransport;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -100,7 +100,7 @@ public final class CatalogServer implements AutoCloseable {
                     "this node's address " + transport.getLocalAddress() + " is not among the catalog replicas "
                             + config.replicaAddresses());
         }
-        Files.createDirectories(config.dataDirectory());
+        FileTrees.createPrivateDirectory(config.dataDirectory());
         transport.getClusterIdentity().bindDirectory(config.dataDirectory());
         CatalogServer server = new CatalogServer(config, transport);
         server.log.start(server.service, server.peerFilter);
@@ -171,7 +171,7 @@ public final class CatalogServer implements AutoCloseable {
     }
 
     private static void writeSeed(Path dataDirectory, MetadataState state) throws IOException {
-        Files.createDirectories(dataDirectory);
+        FileTrees.createPrivateDirectory(dataDirectory);
         StateArchive.writeArchive(dataDirectory.resolve(SEED_FILE_NAME), state);
     }
 }

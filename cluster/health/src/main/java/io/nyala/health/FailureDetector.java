@@ -211,6 +211,10 @@ final class FailureDetector {
         return workers.values().stream().map(worker -> worker.member).toList();
     }
 
+    void clearLoads() {
+        workers.values().forEach(worker -> worker.load = 0);
+    }
+
     /** Returns the load codes in name order. */
     ByteString getLoadCodes() {
         return encodeFigures(worker -> worker.load);

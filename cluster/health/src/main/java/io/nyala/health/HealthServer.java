@@ -55,6 +55,7 @@ public final class HealthServer implements AutoCloseable {
     private final Map<String, Member> changedMembers = new LinkedHashMap<>();
     private final List<Registration> timers = new ArrayList<>();
     private ByteString publishedLoadCodes = ByteString.EMPTY;
+    private long lastLoadReadNanos;
     private ByteString publishedCalibrationCodes = ByteString.EMPTY;
     private volatile MembershipView view = new MembershipView(List.of());
 
@@ -63,6 +64,7 @@ public final class HealthServer implements AutoCloseable {
         this.transport = transport;
         this.config = config;
         ControlLoop controlLoop = transport.getControlLoop();
+        this.lastLoadReadNanos = controlLoop.getNanos();
         this.detector = new FailureDetector(config, controlLoop, random, new DetectorOutput());
         this.publisher =
                 new TopicPublisher(transport, Topic.MEMBERSHIP, new Source(random.nextLong(1, Long.MAX_VALUE)));
@@ -118,16 +120,34 @@ public final class HealthServer implements AutoCloseable {
         }
     }
 
+    /** Subscribers let loads expire, so unchanged ones are repeated unless all are 0. */
     private void publishDigest() {
+        if (hasLoad(publishedLoadCodes)) {
+            publishedLoadCodes = ByteString.EMPTY;
+        }
         if (changedMembers.isEmpty()) {
             publishDelta();
         }
     }
 
+    /** The loads from before a pause of this process are outdated, and must not be published again. */
+    private ByteString readLoadCodes() {
+        long nowNanos = transport.getControlLoop().getNanos();
+        if (nowNanos - lastLoadReadNanos > WorkerFigures.LOAD_LIFETIME.toNanos()) {
+            detector.clearLoads();
+        }
+        lastLoadReadNanos = nowNanos;
+        return detector.getLoadCodes();
+    }
+
+    private static boolean hasLoad(ByteString loadCodes) {
+        return IntStream.range(0, loadCodes.size()).anyMatch(index -> loadCodes.byteAt(index) != 0);
+    }
+
     private void publishDelta() {
         transport.getControlLoop().checkInLoop();
         MemberList.Builder delta = MemberList.newBuilder().addAllMembers(changedMembers.values());
-        ByteString loadCodes = detector.getLoadCodes();
+        ByteString loadCodes = readLoadCodes();
         if (!loadCodes.equals(publishedLoadCodes)) {
             publishedLoadCodes = loadCodes;
             delta.setLoadCodes(loadCodes);
@@ -206,7 +226,7 @@ public final class HealthServer implements AutoCloseable {
         public TopicSnapshot getSnapshot() {
             MemberList members = MemberList.newBuilder()
                     .addAllMembers(detector.getMembers())
-                    .setLoadCodes(detector.getLoadCodes())
+                    .setLoadCodes(readLoadCodes())
                     .setCalibrationCodes(detector.getCalibrationCodes())
                     .build();
             return new TopicSnapshot(log.getLastVersion(), members.toByteString());

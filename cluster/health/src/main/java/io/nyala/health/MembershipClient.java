@@ -24,10 +24,10 @@ import io.nyala.topic.TopicSnapshot;
 import io.nyala.topic.TopicSubscriber;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +63,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private final PeerMonitor peerMonitor;
     private final SilenceReporter silenceReporter;
     private final NameGuard nameGuard;
+    private final WorkerFigures figures;
     private final CompletableFuture<Boolean> firstSnapshot = new CompletableFuture<>();
     private final List<Consumer<MembershipView>> listeners = new CopyOnWriteArrayList<>();
     /** The records of all workers other than the local one. */
@@ -70,8 +71,6 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     /** The service's list, which the load codes follow. */
     private final SortedMap<String, Member> publishedMembers = new TreeMap<>();
 
-    private ByteString loadCodes = ByteString.EMPTY;
-    private ByteString calibrationCodes = ByteString.EMPTY;
     private @Nullable Connection serviceConnection;
     private Registration heartbeatTimer = () -> {};
     private boolean joined;
@@ -91,6 +90,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
                 new SilenceReporter(transport, name -> sendReport(HealthMessageTypes.SILENCE_REPORT, name));
         this.nameGuard = new NameGuard(transport);
         this.controlLoop = transport.getControlLoop();
+        this.figures = new WorkerFigures(controlLoop, () -> view = buildView());
         this.config = config;
         this.store = store;
         this.localName = transport.getLocalIdentity().name();
@@ -259,6 +259,9 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
                             .setLoad(loadSupplier.getAsInt())
                             .setCalibrationMicros(calibrationSupplier.getAsInt())
                             .build());
+            if (!serviceConnected) {
+                peerMonitor.probeNextPeer();
+            }
         }
         seedService(connection);
     }
@@ -382,7 +385,9 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     }
 
     private MembershipView buildView() {
-        Map<String, Integer> loads = decodeFigures(loadCodes);
+        // The last digest before an outage may show congestion, for which queries would be refused until it ends.
+        Set<String> publishedNames = serviceConnected ? publishedMembers.keySet() : Set.of();
+        Map<String, Integer> loads = figures.decodeLoads(publishedNames);
         List<WorkerInfo> workers = new ArrayList<>(members.size() + 1);
         for (Member member : members.values()) {
             String name = member.getName();
@@ -395,18 +400,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
             Member localMember = getLocalMember().toBuilder().setSlow(slow).build();
             workers.add(WorkerInfo.createFrom(localMember, loads.getOrDefault(localName, 0), true));
         }
-        return new MembershipView(workers, decodeFigures(calibrationCodes));
-    }
-
-    private Map<String, Integer> decodeFigures(ByteString codes) {
-        Map<String, Integer> figures = HashMap.newHashMap(publishedMembers.size());
-        // The last digest before an outage may show congestion, for which queries would be refused until it ends.
-        if (serviceConnected && codes.size() == publishedMembers.size()) {
-            for (String name : publishedMembers.keySet()) {
-                figures.put(name, Members.decodeLoad(codes.byteAt(figures.size())));
-            }
-        }
-        return figures;
+        return new MembershipView(workers, figures.decodeCalibrations(publishedNames));
     }
 
     private final class MonitorOwner implements PeerMonitor.Owner {
@@ -485,12 +479,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
                     putMember(member);
                 }
             }
-            if (!list.getLoadCodes().isEmpty()) {
-                loadCodes = list.getLoadCodes();
-            }
-            if (!list.getCalibrationCodes().isEmpty()) {
-                calibrationCodes = list.getCalibrationCodes();
-            }
+            figures.applyMemberList(list);
             return list.getMembersCount() > 0;
         }
     }

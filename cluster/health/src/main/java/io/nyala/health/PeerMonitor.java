@@ -55,10 +55,12 @@ final class PeerMonitor {
     private final Map<String, Peer> peers = new HashMap<>();
     private final Set<Peer> pendingPeers = new LinkedHashSet<>();
     private boolean tickScheduled;
+    private int nextProbeIndex;
 
     PeerMonitor(RpcTransport transport, Owner owner) {
         this.transport = transport;
         this.owner = owner;
+        nextProbeIndex = transport.getLocalIdentity().name().hashCode();
     }
 
     boolean isReachable(String name) {
@@ -94,6 +96,19 @@ final class PeerMonitor {
     /** Call when the health service is lost: from then on only a hello tells a worker that it was declared dead. */
     void probeDeadPeers() {
         peers.values().stream().filter(peer -> Members.isDead(peer.member)).forEach(this::enqueuePeer);
+    }
+
+    /**
+     * Sends a PeerHello to one peer that is not dead, in turn. Without the health service, only the answer tells this worker that
+     * it was declared dead, since peers that have the service send a dead worker nothing.
+     */
+    void probeNextPeer() {
+        List<Peer> candidates = peers.values().stream()
+                .filter(peer -> !Members.isDead(peer.member))
+                .toList();
+        if (!candidates.isEmpty()) {
+            enqueuePeer(candidates.get(Math.floorMod(nextProbeIndex++, candidates.size())));
+        }
     }
 
     private void enqueuePeer(Peer peer) {

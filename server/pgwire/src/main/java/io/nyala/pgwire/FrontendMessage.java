@@ -4,15 +4,24 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.format.Utf8Validator;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A message from the client, with a read position in its body. Reading past the end is a protocol violation. */
 final class FrontendMessage {
     private final char type;
     private final ByteBuffer body;
+    private @Nullable NyalaException failure;
 
     FrontendMessage(char type, byte[] body) {
         this.type = type;
         this.body = ByteBuffer.wrap(body);
+    }
+
+    /** Returns a message whose body was discarded. Reading it throws failure. */
+    static FrontendMessage ofFailure(char type, NyalaException failure) {
+        FrontendMessage message = new FrontendMessage(type, new byte[0]);
+        message.failure = failure;
+        return message;
     }
 
     /** Returns a message with the same body, and a read position of its own. */
@@ -75,6 +84,9 @@ final class FrontendMessage {
     }
 
     private void checkRemaining(int byteCount) {
+        if (failure != null) {
+            throw failure;
+        }
         if (byteCount < 0 || byteCount > body.remaining()) {
             throw new NyalaException(SqlState.PROTOCOL_VIOLATION, "insufficient data left in message");
         }

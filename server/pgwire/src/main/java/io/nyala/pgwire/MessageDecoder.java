@@ -37,13 +37,20 @@ final class MessageDecoder {
         return new FrontendMessage('p', readBody(readBodyLength(MAX_STARTUP_MESSAGE_BYTES)));
     }
 
-    /** @param lengthListener called before a body other than CopyData is read */
+    /** @param lengthListener called before a body other than CopyData is read. Its error becomes that of the message */
     FrontendMessage readMessage(int maxByteCount, IntConsumer lengthListener) throws IOException {
         if (remainingCopyBytes == 0) {
             char type = (char) input.readUnsignedByte();
             if (type != 'd') {
                 int length = readBodyLength(maxByteCount);
-                lengthListener.accept(length);
+                try {
+                    lengthListener.accept(length);
+                } catch (ConnectionException e) {
+                    throw e;
+                } catch (NyalaException e) {
+                    input.skipNBytes(length);
+                    return FrontendMessage.ofFailure(type, e);
+                }
                 return new FrontendMessage(type, readBody(length));
             }
             remainingCopyBytes = readBodyLength(Integer.MAX_VALUE);

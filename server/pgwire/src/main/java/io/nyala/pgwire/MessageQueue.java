@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's messages, for one consumer at a time. A consumer that polls reads the socket itself, which saves a thread
  * switch per request. Otherwise a virtual thread reads ahead, up to a bounded size: while the connection is idle, during
- * COPY, and during a long statement, so that a disconnect cancels it.
+ * COPY, and during a long statement, so that a disconnect cancels it. While it may not read on, it probes the client.
  */
 final class MessageQueue {
     private static final int MAX_QUEUED_BYTES = 512 << 10;
     private static final int MESSAGE_OVERHEAD_BYTES = 128;
     static final Duration READ_AHEAD_DELAY = Duration.ofMillis(100);
+    private static final Duration MAX_PROBE_INTERVAL = Duration.ofSeconds(5);
 
     /** Which thread may read the socket. */
     private enum Owner {
@@ -32,6 +33,7 @@ final class MessageQueue {
 
     private final MessageReceiver receiver;
     private final SharedTimer readAheadTimer;
+    private final Runnable prober;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition consumerCondition = lock.newCondition();
     private final Condition readerCondition = lock.newCondition();
@@ -42,11 +44,17 @@ final class MessageQueue {
     /** Whether the consumer has read the socket since the last run of readAheadTimer. */
     private boolean hasRecentRead;
 
+    private boolean isConsumerWaiting;
+
     private @Nullable ConnectionException failure;
     private volatile long requestNanos;
 
-    /** @param readAheadTimer has the interval READ_AHEAD_DELAY */
-    MessageQueue(MessageReceiver receiver, SharedTimer readAheadTimer) {
+    /**
+     * @param readAheadTimer has the interval READ_AHEAD_DELAY
+     * @param prober writes to the client, and throws a ConnectionException if that fails
+     */
+    MessageQueue(MessageReceiver receiver, SharedTimer readAheadTimer, Runnable prober) {
+        this.prober = prober;
         this.readAheadTimer = readAheadTimer;
         this.receiver = receiver;
     }
@@ -86,11 +94,13 @@ final class MessageQueue {
                     return null;
                 }
                 owner = Owner.READER;
+                isConsumerWaiting = true;
                 readerCondition.signal();
                 consumerCondition.awaitUninterruptibly();
             }
             return removeFirst();
         } finally {
+            isConsumerWaiting = false;
             lock.unlock();
         }
     }
@@ -107,6 +117,8 @@ final class MessageQueue {
                     return null;
                 }
                 owner = Owner.READER_UNTIL_MESSAGE;
+                isConsumerWaiting = true;
+                readerCondition.signal();
             }
             if (!arrivals.isEmpty()) {
                 return removeFirst();
@@ -115,6 +127,7 @@ final class MessageQueue {
         } catch (InterruptedException e) {
             throw ConnectionException.ofLostConnection();
         } finally {
+            isConsumerWaiting = false;
             lock.unlock();
         }
         return readDirectly(timeout);
@@ -144,7 +157,8 @@ final class MessageQueue {
         MessageReceiver.Arrival arrival = arrivals.removeFirst();
         boolean wasAboveHalf = queuedBytes > MAX_QUEUED_BYTES / 2;
         queuedBytes -= arrival.message().getLength() + MESSAGE_OVERHEAD_BYTES;
-        if (wasAboveHalf && queuedBytes <= MAX_QUEUED_BYTES / 2) {
+        if ((wasAboveHalf && queuedBytes <= MAX_QUEUED_BYTES / 2)
+                || arrival.message().getType() == 'X') {
             readerCondition.signal();
         }
         requestNanos = arrival.receivedNanos();
@@ -155,7 +169,7 @@ final class MessageQueue {
     private @Nullable FrontendMessage readDirectly(Duration timeout) {
         FrontendMessage message = null;
         if (receiver.awaitInput(timeout)) {
-            MessageReceiver.Arrival arrival = receiver.receiveMessage();
+            MessageReceiver.Arrival arrival = receiver.receiveMessage(() -> {});
             requestNanos = arrival.receivedNanos();
             message = arrival.message();
         }
@@ -166,11 +180,11 @@ final class MessageQueue {
         return message;
     }
 
-    /** Ends at Terminate, so that the disconnect that follows it cancels none of the requests before it. */
+    /** Reads nothing after Terminate: a client that has closed only its output still gets its results. */
     private void readAhead() {
         for (char type = 0; type != 'X'; ) {
             awaitReaderTurn();
-            MessageReceiver.Arrival arrival = receiver.receiveMessage();
+            MessageReceiver.Arrival arrival = receiver.receiveMessage(this::awaitIdleConsumer);
             type = arrival.message().getType();
             runLocked(() -> {
                 arrivals.addLast(arrival);
@@ -178,6 +192,39 @@ final class MessageQueue {
                 owner = owner == Owner.READER_UNTIL_MESSAGE ? Owner.NOBODY : owner;
                 consumerCondition.signal();
             });
+        }
+        runLocked(() -> probeWhile(() -> !arrivals.isEmpty()));
+    }
+
+    /** A large message that was read ahead would hold its quota for as long as the statement before it waits. */
+    private void awaitIdleConsumer() {
+        runLocked(() -> probeWhile(() -> !isConsumerWaiting || !arrivals.isEmpty()));
+    }
+
+    /**
+     * Waits while isBlocked is true, and throws if the connection fails. A client that sends COPY data reads nothing, so
+     * probes would fill its socket. The caller holds the lock once.
+     */
+    private void probeWhile(BooleanSupplier isBlocked) {
+        long intervalNanos = READ_AHEAD_DELAY.toNanos();
+        try {
+            while (failure == null && isBlocked.getAsBoolean()) {
+                if (readerCondition.awaitNanos(intervalNanos) <= 0
+                        && (arrivals.isEmpty() || arrivals.getFirst().message().getType() != 'd')) {
+                    intervalNanos = Math.min(intervalNanos + intervalNanos / 4, MAX_PROBE_INTERVAL.toNanos());
+                    lock.unlock();
+                    try {
+                        prober.run();
+                    } finally {
+                        lock.lock();
+                    }
+                }
+            }
+        } catch (InterruptedException e) {
+            throw ConnectionException.ofLostConnection();
+        }
+        if (failure != null) {
+            throw failure;
         }
     }
 
@@ -187,12 +234,7 @@ final class MessageQueue {
             if (!isReaderOwner()) {
                 awaitOwnership();
             }
-            while (failure == null && queuedBytes > MAX_QUEUED_BYTES) {
-                readerCondition.await();
-            }
-            if (failure != null) {
-                throw failure;
-            }
+            probeWhile(() -> queuedBytes > MAX_QUEUED_BYTES);
         } catch (InterruptedException e) {
             throw ConnectionException.ofLostConnection();
         } finally {

@@ -52,9 +52,11 @@ final class MessageReceiver {
         }
     }
 
-    Arrival receiveMessage() {
+    /** @param largeMessageGate runs before memory is reserved for a large message, and may block */
+    Arrival receiveMessage(Runnable largeMessageGate) {
         try {
-            FrontendMessage message = decoder.readMessage(MessageDecoder.MAX_MESSAGE_BYTES, this::reserveBody);
+            FrontendMessage message = decoder.readMessage(
+                    MessageDecoder.MAX_MESSAGE_BYTES, length -> reserveBody(length, largeMessageGate));
             if (MessageMemory.isCounted(message.getLength())) {
                 setReadTimeout(Duration.ZERO);
             }
@@ -66,8 +68,9 @@ final class MessageReceiver {
         }
     }
 
-    private void reserveBody(int length) {
+    private void reserveBody(int length, Runnable gate) {
         if (MessageMemory.isCounted(length)) {
+            gate.run();
             memory.reserveMessage(length);
             setReadTimeout(LARGE_MESSAGE_SILENCE_TIMEOUT);
         }

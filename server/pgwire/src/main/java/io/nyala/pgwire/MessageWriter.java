@@ -13,12 +13,14 @@ import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** Encodes backend messages into a buffer, which is sent by flush or when result rows fill it. */
 final class MessageWriter {
     private static final int FLUSH_THRESHOLD_BYTES = 128 << 10;
 
     private final OutputStream socketOutput;
+    private final ReentrantLock socketLock = new ReentrantLock();
     private final OutputBuffer buffer = new OutputBuffer();
     private int lengthOffset;
     /** The end of the last complete message. What follows it is left over from an encoding error. */
@@ -163,12 +165,31 @@ final class MessageWriter {
     }
 
     private void sendBuffer() {
+        socketLock.lock();
         try {
             socketOutput.write(buffer.getArray(), 0, completeLength);
         } catch (IOException e) {
             throw ConnectionException.ofLostConnection();
+        } finally {
+            socketLock.unlock();
         }
         completeLength = 0;
+    }
+
+    /**
+     * Sends a message without effect, so that a later call throws if the client has closed its socket. Unlike the other
+     * methods, any thread may call it. It does nothing during another write, which would fail itself.
+     */
+    void sendProbe() {
+        if (socketLock.tryLock()) {
+            try {
+                MessageWriter probe = new MessageWriter(socketOutput);
+                probe.writeParameterStatus("server_encoding", "UTF8");
+                probe.flush();
+            } finally {
+                socketLock.unlock();
+            }
+        }
     }
 
     private void beginReport(char type, String severity, String sqlStateCode, String message) {

@@ -77,7 +77,10 @@ final class PgConnection {
                 if (login.isPresent()) {
                     runSession(
                             login.get(),
-                            new MessageQueue(new MessageReceiver(request.socket(), messageMemory), readAheadTimer),
+                            new MessageQueue(
+                                    new MessageReceiver(request.socket(), messageMemory),
+                                    readAheadTimer,
+                                    writer::sendProbe),
                             writer);
                 }
             } catch (RuntimeException e) {
@@ -91,7 +94,6 @@ final class PgConnection {
         } finally {
             authentication.complete(false);
             closeSocket();
-            messageMemory.close();
             registry.removeConnection(key);
         }
     }
@@ -100,6 +102,7 @@ final class PgConnection {
         ClientSession currentSession = session;
         if (currentSession != null) {
             currentSession.cancelStatement();
+            messageMemory.cancelWait();
         }
     }
 
@@ -111,6 +114,7 @@ final class PgConnection {
 
     void closeSocket() {
         Optional.ofNullable(queue).ifPresent(messages -> messages.failQueue(ConnectionException.ofLostConnection()));
+        messageMemory.close();
         try {
             plainSocket.close();
         } catch (IOException e) {
@@ -147,8 +151,9 @@ final class PgConnection {
         try (ClientSession openedSession =
                 sessionProvider.openSession(login.role().name(), login.parameters(), channel)) {
             session = openedSession;
+            messageMemory.setTimeout(openedSession::getStatementTimeoutMillis);
             messages.startReading(openedSession::cancelSession);
-            QueryProtocol protocol = new QueryProtocol(openedSession, writer);
+            QueryProtocol protocol = new QueryProtocol(openedSession, writer, messageMemory);
             protocol.sendChangedSettings();
             writer.writeBackendKey(key);
             protocol.sendReadyForQuery();
@@ -193,7 +198,7 @@ final class PgConnection {
                 return false;
             }
             protocol.handleMessage(message);
-            messageMemory.releaseMessage(message);
+            messageMemory.releaseMessage();
             if (isShutdownRequested && protocol.isIdle()) {
                 break;
             }

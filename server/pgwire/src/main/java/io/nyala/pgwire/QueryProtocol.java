@@ -26,13 +26,15 @@ final class QueryProtocol {
 
     private final ClientSession session;
     private final MessageWriter writer;
+    private final MessageMemory messageMemory;
     private boolean isSkippingUntilSync;
     private boolean isReadyForQuery;
 
     /** Whether the unnamed statement has been parsed, but neither analyzed nor acknowledged. */
     private boolean isParsePending;
 
-    QueryProtocol(ClientSession session, MessageWriter writer) {
+    QueryProtocol(ClientSession session, MessageWriter writer, MessageMemory messageMemory) {
+        this.messageMemory = messageMemory;
         this.session = session;
         this.writer = writer;
     }
@@ -125,6 +127,9 @@ final class QueryProtocol {
         String sql = message.readString();
         message.checkEnd();
         List<Portal> portals = session.openScript(sql);
+        // The session has charged the text. A statement that waits for a lock must not delay the messages of its
+        // holder.
+        messageMemory.releaseMessage();
         if (portals.isEmpty()) {
             session.commitImplicitTransaction();
             writer.writeEmptyMessage('I');

@@ -43,6 +43,7 @@ class UploadStreamTest {
                 .hasMessage("Input/output error");
     }
 
+    @SuppressWarnings("InputStreamSlowMultibyteRead") // The stream has 20,000 bytes.
     private static InputStream createFailingOnce() {
         return new InputStream() {
             private int readCount;

@@ -22,6 +22,8 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
     /** The most structs, arrays and maps that may enclose a scalar. */
     public static final int MAX_NESTING_DEPTH = 64;
 
+    private static final int MAX_NODE_COUNT = 100_000;
+
     public static final int MAX_FIELD_COUNT = 1600;
 
     public static final DataType BOOLEAN = of(TypeKind.BOOLEAN);
@@ -67,7 +69,7 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
     }
 
     public static DataType ofArray(DataType elementType) {
-        return new DataType(TypeKind.ARRAY, 0, 0, List.of(elementType)).checkDepth();
+        return new DataType(TypeKind.ARRAY, 0, 0, List.of(elementType)).checkSize();
     }
 
     public static DataType ofRecord(List<DataType> fieldTypes) {
@@ -85,7 +87,7 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
             throw new NyalaException(
                     SqlState.DUPLICATE_COLUMN, "struct field \"" + repeatedName + "\" specified more than once");
         }
-        return new DataType(TypeKind.STRUCT, 0, 0, List.copyOf(fieldTypes), List.copyOf(fieldNames)).checkDepth();
+        return new DataType(TypeKind.STRUCT, 0, 0, List.copyOf(fieldTypes), List.copyOf(fieldNames)).checkSize();
     }
 
     /** Throws unless canBeMapKey(keyType). */
@@ -94,7 +96,7 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
             throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "the keys of a map cannot have type " + keyType);
         }
         DataType entryType = new DataType(TypeKind.STRUCT, 0, 0, List.of(keyType, valueType), List.of("key", "value"));
-        return new DataType(TypeKind.MAP, 0, 0, List.of(entryType)).checkDepth();
+        return new DataType(TypeKind.MAP, 0, 0, List.of(entryType)).checkSize();
     }
 
     /** Returns this type with other element, entry or field types. */
@@ -230,13 +232,27 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
         return kind.getSqlName() + "(" + precision + (kind == TypeKind.NUMERIC ? "," + scale : "") + ")";
     }
 
-    private DataType checkDepth() {
+    private DataType checkSize() {
+        if (countNodes() > MAX_NODE_COUNT) {
+            throw new NyalaException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a type has more than " + MAX_NODE_COUNT + " fields and elements on all its levels");
+        }
         if (computeDepth() > MAX_NESTING_DEPTH) {
             throw new NyalaException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a type is nested more than " + MAX_NESTING_DEPTH + " levels deep");
         }
         return this;
+    }
+
+    /** Stops counting above MAX_NODE_COUNT. A type that repeats another can double in size at each level. */
+    private int countNodes() {
+        int count = 1;
+        for (int index = 0; index < children.size() && count <= MAX_NODE_COUNT; index++) {
+            count += children.get(index).countNodes();
+        }
+        return count;
     }
 
     private int computeDepth() {

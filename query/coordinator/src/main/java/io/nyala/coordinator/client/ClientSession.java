@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The state of one client: settings, transaction, prepared statements and portals. Only the two cancel methods are
- * thread-safe. After any method of a session or of its portals throws, the caller must call failTransaction.
+ * The state of one client: settings, transaction, prepared statements and portals. Only the two cancel methods and
+ * getStatementTimeoutMillis are thread-safe. After any method of a session or of its portals throws, the caller must call failTransaction.
  */
 public interface ClientSession extends AutoCloseable {
     enum TransactionStatus {
@@ -65,6 +65,9 @@ public interface ClientSession extends AutoCloseable {
 
     /** Cancels the running statement, if there is one. */
     void cancelStatement();
+
+    /** Returns 0 if there is no timeout. Thread-safe. */
+    long getStatementTimeoutMillis();
 
     /** Cancels the running statement and every later one with reason. */
     void cancelSession(NyalaException reason);

@@ -218,6 +218,11 @@ public final class Session implements ClientSession {
     }
 
     @Override
+    public long getStatementTimeoutMillis() {
+        return settings.getMillis(Setting.STATEMENT_TIMEOUT);
+    }
+
+    @Override
     public void cancelStatement() {
         cancellation.cancelStatement("user request");
     }

@@ -100,10 +100,20 @@ record CatalogFunctions(CatalogView catalog) {
             case "pg_database_size" -> getDatabaseSize();
             case "pg_terminate_backend" -> catalog.getVisibleQueries().terminateBackend((int) oid);
             case "pg_cancel_backend" -> catalog.getVisibleQueries().cancelBackend((int) oid);
-            case "has_load_label" ->
-                LoadLabels.hasLabelOrMarker(catalog.getSnapshot(), (int) oid, (String) arguments.getLast());
+            case "has_load_label" -> hasLoadLabel((int) oid, (String) arguments.getLast());
             default -> throw createUnknownFunctionError(name);
         };
+    }
+
+    private boolean hasLoadLabel(int tableId, String label) {
+        catalog.getSnapshot()
+                .findRelation(tableId)
+                .filter(relation -> !catalog.hasAnyPrivilege(relation))
+                .ifPresent(relation -> {
+                    throw new NyalaException(
+                            SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + relation.getName());
+                });
+        return LoadLabels.hasLabelOrMarker(catalog.getSnapshot(), tableId, label);
     }
 
     private @Nullable Object invokeWithText(String name, String text, List<Object> arguments) {

@@ -21,6 +21,7 @@ import java.util.function.IntUnaryOperator;
 record FrameBound(WindowInput input, WindowCall.Frame frame, boolean isStart) {
     int[] computePositions(int firstRow, int rowCount) {
         WindowCall.Bound bound = isStart ? frame.start() : frame.end();
+        int[] positions = new int[rowCount];
         IntUnaryOperator position = switch (bound.kind()) {
             case UNBOUNDED_PRECEDING -> input.partitions()::getStart;
             case UNBOUNDED_FOLLOWING -> input.partitions()::getEnd;
@@ -29,13 +30,17 @@ record FrameBound(WindowInput input, WindowCall.Frame frame, boolean isStart) {
                 FlatVector values = input.sliceColumn(Objects.requireNonNull(bound.value()), firstRow, rowCount);
                 if (frame.unit() == FrameUnit.RANGE) {
                     int keyIndex = input.getColumnIndex(Objects.requireNonNull(frame.rangeKey()));
-                    yield row -> findRangeBound(keyIndex, row, values, row - firstRow);
+                    yield row -> findRangeBound(
+                            keyIndex,
+                            row,
+                            values,
+                            row - firstRow,
+                            row == firstRow ? row : positions[row - firstRow - 1]);
                 }
                 int sign = bound.kind() == BoundKind.PRECEDING ? -1 : 1;
                 yield row -> moveBound(row, sign * getOffset((LongVector) values, row - firstRow) + (isStart ? 0 : 1));
             }
         };
-        int[] positions = new int[rowCount];
         for (int index = 0; index < rowCount; index++) {
             positions[index] = position.applyAsInt(firstRow + index);
         }
@@ -69,7 +74,7 @@ record FrameBound(WindowInput input, WindowCall.Frame frame, boolean isStart) {
     }
 
     /** Returns the first row of the partition that sorts after the bound, or for a start, at or after it. */
-    private int findRangeBound(int keyIndex, int row, FlatVector bounds, int boundIndex) {
+    private int findRangeBound(int keyIndex, int row, FlatVector bounds, int boundIndex, int previousBound) {
         IndexedRows.Page page = input.rows().getPage(row);
         if (page.batch().getColumn(keyIndex).isNull(row - page.firstRow())) {
             return getPeerBound(row);
@@ -77,11 +82,11 @@ record FrameBound(WindowInput input, WindowCall.Frame frame, boolean isStart) {
         if (bounds.isNull(boundIndex)) {
             throw createOffsetError(SqlState.NULL_VALUE_NOT_ALLOWED, "null");
         }
-        // Bounds are usually near the row, so the search gallops outward from it before it bisects.
+        // A bound is near that of the previous row, so the search gallops outward from there and touches few pages.
         int low = input.partitions().getStart(row);
         int high = input.partitions().getEnd(row);
         long step = 1;
-        for (long probe = row; probe >= low && probe < high; step *= 2) {
+        for (long probe = Math.clamp(previousBound, low, high - 1); probe >= low && probe < high; step *= 2) {
             if (precedesBound(keyIndex, (int) probe, bounds, boundIndex)) {
                 low = (int) probe + 1;
                 probe += step;

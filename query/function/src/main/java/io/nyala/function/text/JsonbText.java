@@ -67,11 +67,13 @@ public final class JsonbText {
                     : container.equals(value);
         }
         List<Member> candidates = JsonText.listMembers(container);
-        return JsonText.listMembers(value).stream()
-                .allMatch(member -> candidates.stream()
-                        .anyMatch(candidate ->
-                                (typeName.equals("array") || candidate.key().equals(member.key()))
-                                        && matchesValue(candidate.json(), member.json())));
+        return JsonText.listMembers(value).stream().allMatch(member -> {
+            EvaluationBudget.checkCancellation(container.length());
+            return candidates.stream()
+                    .anyMatch(candidate ->
+                            (typeName.equals("array") || candidate.key().equals(member.key()))
+                                    && matchesValue(candidate.json(), member.json()));
+        });
     }
 
     private static List<Member> listNormalizedMembers(String json) {

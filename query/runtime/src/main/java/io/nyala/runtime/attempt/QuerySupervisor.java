@@ -239,6 +239,10 @@ public final class QuerySupervisor implements AutoCloseable {
             exclusions.excludeReplica(failure.getWorkerName(), failure.getFileId());
             // A worker that has lost one file has often lost more.
             exclusions.avoidWorker(failure.getWorkerName());
+            if (failure.getAfterSilence()) {
+                // The reader has tried every replica, so its own connections are the likelier fault.
+                exclusions.avoidWorker(reporter.name());
+            }
             return;
         }
         // Either end of a broken link may be at fault. One is excluded, so they are not paired again; both are avoided.

@@ -17,6 +17,7 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.vector.codec.BatchCodec;
 import io.nyala.worker.proto.Credit;
 import io.nyala.worker.proto.Frame;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,10 +29,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes the frames and credits of all attempts on this worker. */
 public final class ExchangeService {
-    /** How long rows wait for their start message, and how long a late message finds its attempt marked as ended. */
+    /** How long rows wait for their start message. */
     private static final Duration RETENTION = Duration.ofSeconds(30);
 
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
+
+    /** A sender's first frame can follow the end of its receiver by the run time of a query. */
+    private static final int MAX_ENDED_ID_COUNT = 100_000;
 
     private static final long MIN_WINDOW_BYTES = 128 << 10;
     private static final long MAX_WINDOW_BYTES = 4 << 20;
@@ -50,6 +54,10 @@ public final class ExchangeService {
 
     @GuardedBy("this")
     private final Map<Long, AttemptInboxes> attempts = new HashMap<>();
+
+    /** Oldest first. */
+    @GuardedBy("this")
+    private final LongLinkedOpenHashSet endedIds = new LongLinkedOpenHashSet();
 
     private final Map<StreamKey, RemoteStream> remoteStreams = new ConcurrentHashMap<>();
 
@@ -80,6 +88,9 @@ public final class ExchangeService {
             AttemptInboxes attempt = getAttempt(attemptId);
             attempt.isEnded = true;
             attempt.isStarted = false;
+            if (endedIds.add(attemptId) && endedIds.size() > MAX_ENDED_ID_COUNT) {
+                endedIds.removeFirstLong();
+            }
             attempt.idleSweepCount = 0;
             inboxes = List.copyOf(attempt.inboxes.values());
             attempt.inboxes.clear();
@@ -202,7 +213,9 @@ public final class ExchangeService {
 
     @GuardedBy("this")
     private AttemptInboxes getAttempt(long attemptId) {
-        return attempts.computeIfAbsent(attemptId, _ -> new AttemptInboxes());
+        AttemptInboxes attempt = attempts.computeIfAbsent(attemptId, _ -> new AttemptInboxes());
+        attempt.isEnded |= endedIds.contains(attemptId);
+        return attempt;
     }
 
     /** Counts sweeps instead of time, so that a pause of this process expires nothing. */

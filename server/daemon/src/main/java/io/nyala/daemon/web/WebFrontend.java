@@ -116,10 +116,15 @@ public final class WebFrontend {
 
     /** Fails if the worker that holds the login does not confirm, because a copy of the cookie would remain valid. */
     private HttpResponse logOut(HttpRequest request) {
-        readCookie(request)
-                .ifPresent(user -> findIssuer(user)
-                        .ifPresent(
-                                worker -> requestFromWorker(worker, WebMessageTypes.LOGOUT, user, WebUser.parser())));
+        readCookie(request).ifPresent(user -> {
+            if (view.get().findWorker(user.getWorkerName()) == null) {
+                throw new NyalaException(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "this node does not know the worker that holds the login; try again");
+            }
+            findIssuer(user)
+                    .ifPresent(worker -> requestFromWorker(worker, WebMessageTypes.LOGOUT, user, WebUser.parser()));
+        });
         return setCookie(createJson(200, Map.of()), "; Max-Age=0");
     }
 

@@ -74,6 +74,29 @@ class LoginTest extends ClientTestBase {
     }
 
     @Test
+    void droppedRoleCannotFetchFromItsCursor() throws SQLException {
+        execute("CREATE USER " + schemaName + " PASSWORD 'secret'");
+        try (Connection user = openConnection(0, Map.of("user", schemaName, "password", "secret"))) {
+            query(user, "DECLARE c CURSOR WITH HOLD FOR SELECT generate_series(1, 3)");
+            assertThat(query(user, "FETCH c")).containsExactly("1");
+            execute("DROP ROLE " + schemaName);
+            assertThatThrownBy(() -> query(user, "FETCH c")).isInstanceOf(SQLException.class);
+        }
+    }
+
+    @Test
+    void testingALoadLabelNeedsAPrivilegeOnTheTable() throws SQLException {
+        String sql = "SELECT has_load_label('t', 'monday')";
+        execute(
+                "CREATE TABLE t (n int)",
+                "CREATE ROLE " + schemaName,
+                "GRANT USAGE ON SCHEMA %1$s TO %1$s".formatted(schemaName));
+        assertFails("SET ROLE " + schemaName + "; " + sql, "42501");
+        execute("RESET ROLE", "GRANT INSERT ON t TO " + schemaName, "SET ROLE " + schemaName);
+        assertThat(query(sql)).containsExactly("f");
+    }
+
+    @Test
     void workersSendOneSaltForAnUnknownUser() throws IOException {
         assertThat(readSalt(0, "absent"))
                 .isEqualTo(readSalt(1, "absent"))

@@ -120,10 +120,14 @@ final class WireClient implements AutoCloseable {
         return readSummaries('Z').getLast();
     }
 
+    /** Skips the probes for a disconnect, which depend on timing. */
     Message readMessage() throws IOException {
         Message message = new Message((char) input.readUnsignedByte(), input.readNBytes(input.readInt() - 4));
+        boolean isProbe = backendKey.length > 0
+                && message.type() == 'S'
+                && new String(message.body(), UTF_8).startsWith("server_encoding");
         backendKey = message.type() == 'K' ? message.body() : backendKey;
-        return message;
+        return isProbe ? readMessage() : message;
     }
 
     /** Returns once the server has processed the request, and closed its connection. */

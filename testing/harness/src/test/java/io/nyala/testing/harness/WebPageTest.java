@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.nyala.cli.cluster.ClusterDirectory;
+import io.nyala.daemon.proto.WebUser;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,6 +98,21 @@ class WebPageTest {
         assertThat(web.post("page", "page=overview", adminCookie).statusCode()).isEqualTo(401);
         cluster.executeSql(1, "ALTER ROLE visitor PASSWORD 'second'");
         assertThat(web.post("page", "page=overview", cookie).statusCode()).isEqualTo(401);
+    }
+
+    @Test
+    void logoutFailsOnANodeThatDoesNotKnowTheIssuer() throws Exception {
+        WebUser user = WebUser.newBuilder()
+                .setUserName("analyst")
+                .setWorkerName("worker-99")
+                .build();
+        assertThat(web.post(
+                                "catalog-1",
+                                "logout",
+                                "",
+                                "nyala_login=" + HexFormat.of().formatHex(user.toByteArray()))
+                        .statusCode())
+                .isEqualTo(503);
     }
 
     @Test

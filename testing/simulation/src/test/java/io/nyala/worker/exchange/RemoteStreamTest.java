@@ -36,8 +36,8 @@ class RemoteStreamTest {
     private final SimulatedNetwork network = new SimulatedNetwork(simulator);
     private final ExchangeService sender = new ExchangeService(network.startProcess("sender"));
     private final SimulatedTransport receiver = network.startProcess("receiver");
-    private final ExchangeSource inbox =
-            new ExchangeService(receiver).openSource(ATTEMPT_ID, FRAGMENT_ID, 1, FileTally.EMPTY);
+    private final ExchangeService receiverExchange = new ExchangeService(receiver);
+    private final ExchangeSource inbox = receiverExchange.openSource(ATTEMPT_ID, FRAGMENT_ID, 1, FileTally.EMPTY);
     private final List<Frame> inlineFrames = new ArrayList<>();
     private final List<String> failedReceiverNames = new ArrayList<>();
 
@@ -112,6 +112,17 @@ class RemoteStreamTest {
         assertThat(outbox.isAbandoned()).isTrue();
         assertThat(failedReceiverNames).isEmpty();
         assertThat(sender.getOpenStreamCount()).isZero();
+    }
+
+    @Test
+    void receiverThatEndedLongAgoStopsTheStreamAtOnce() {
+        receiverExchange.endAttempt(ATTEMPT_ID);
+        simulator.runFor(Duration.ofMinutes(10));
+        Outbox outbox = openOutbox(false, false);
+        outbox.sendBatch(0, LARGE_BATCH);
+        deliverMessages();
+        assertThat(outbox.isAbandoned()).isTrue();
+        assertThat(receiverExchange.getOpenStreamCount()).isZero();
     }
 
     @Test

@@ -21,6 +21,7 @@ public record FetchCommand(Statement.Fetch fetch) implements Command {
 
     @Override
     public CommandResult execute(StatementContext context) {
+        context.checkRoleExists();
         RowSource rows = getCursor(context).getResult().rows();
         long distance = switch (fetch.direction()) {
             case FORWARD, RELATIVE -> fetch.rowCount();

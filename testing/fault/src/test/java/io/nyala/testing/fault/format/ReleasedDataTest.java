@@ -23,6 +23,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -81,6 +82,14 @@ class ReleasedDataTest {
             try (Connection connection = cluster.openConnection(0)) {
                 LocalCluster.executeSql(connection, "SET TIME ZONE 'UTC'");
                 checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
+            }
+            if (source == MetadataSource.BACKUP) {
+                // The data directories existed with wider permissions, and these two hold the password verifiers.
+                for (String directory : List.of("catalog-1/catalog")) {
+                    assertThat(Files.getPosixFilePermissions(
+                                    root.resolve("data").resolve(directory)))
+                            .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+                }
             }
             if (hasLinkedReplicas) {
                 waitUntilEachReplicaIsACopy(cluster, linkedReplicas);

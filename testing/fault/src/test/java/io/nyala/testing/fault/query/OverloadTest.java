@@ -231,6 +231,18 @@ class OverloadTest {
         }
     }
 
+    /** A search for each bound from its own row would read pages of the spill file for every row, and take hours. */
+    @Test
+    void aWideRangeFrameOverASpilledPartitionFinishes() throws SQLException {
+        cluster.executeSql(0, "ALTER ROLE analyst SET max_query_memory = '24MB'");
+        try (Connection analyst = logInAnalyst()) {
+            LocalCluster.executeSql(analyst, "SET statement_timeout = '100s'");
+            assertThat(queryValue(analyst, """
+                    SELECT count(*) FILTER (WHERE row_count = least(id, 400001))
+                    FROM (SELECT id, count(note) OVER (ORDER BY id RANGE 400000 PRECEDING) AS row_count FROM facts) AS frames""")).isEqualTo("1000000");
+        }
+    }
+
     /** The pages of one scan instance fit the role's limit, and those of two do not. */
     @Test
     void aScanWithLargePagesContinuesWithFewerInstances() throws SQLException {

@@ -11,6 +11,7 @@ import static io.nyala.testing.fault.query.QueryCluster.runQuery;
 import static io.nyala.testing.fault.query.QueryCluster.startQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.testing.fault.network.LinkProxy.Link;
 import io.nyala.testing.fault.query.QueryCluster.Fault;
 import io.nyala.testing.fault.query.QueryCluster.Result;
 import io.nyala.testing.harness.Await;
@@ -54,6 +55,34 @@ class QueryFaultTest {
     @AfterAll
     static void stopCluster() throws IOException {
         cluster.close();
+    }
+
+    /** One worker reaches the coordinator and sends heartbeats, but cannot fetch the small table of a join. */
+    @Test
+    void writeAvoidsAWorkerThatCannotReachTheReplicasOfATable() throws SQLException {
+        cluster.nodes.executeSql(0, """
+                CREATE TABLE regions AS SELECT id AS part, id % 7 AS region FROM generate_series(0, 29) AS series (id);
+                CREATE TABLE region_totals (total bigint)""");
+        String holders = cluster.nodes
+                .executeSql(0, "SELECT replicas FROM system.files WHERE table_name = 'regions'")
+                .toString();
+        List<String> names = cluster.nodes.getWorkerNames();
+        List<String> otherNames =
+                names.stream().filter(name -> !holders.contains(name)).toList();
+        List<Link> links = names.stream()
+                .filter(holders::contains)
+                .map(name -> new Link(otherNames.getLast(), name))
+                .toList();
+        try (Connection connection = cluster.openSession(names.indexOf(otherNames.getFirst()))) {
+            cluster.proxy.blockLinks(links);
+            LocalCluster.executeSql(
+                    connection,
+                    "INSERT INTO region_totals SELECT sum(region) FROM facts JOIN regions USING (part) WHERE id > 0");
+            assertThat(LocalCluster.executeSql(connection, "SELECT total FROM region_totals"))
+                    .containsExactly(List.of("1020000"));
+        } finally {
+            cluster.proxy.unblockLinks(links);
+        }
     }
 
     /** The first query is running when the fault begins, and the others start before anyone has noticed it. */

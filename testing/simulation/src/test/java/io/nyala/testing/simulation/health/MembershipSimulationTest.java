@@ -174,6 +174,49 @@ class MembershipSimulationTest {
         assertThat(observer.getView().findWorker("worker-7").load()).isEqualTo(640);
     }
 
+    /** The connection stays open for longer than the pause, and the last digest shows congestion. */
+    @Test
+    void loadsExpireEarlyInAPauseOfTheService() {
+        MembershipScenario scenario = new MembershipScenario(0, WORKER_COUNT, DEFAULT);
+        scenario.cluster.getClient("worker-7").setLoadSupplier(() -> 640);
+        MembershipClient observer = scenario.cluster.getClient("worker-19");
+        scenario.simulator.runFor(Duration.ofSeconds(3));
+        for (int step = 0; step < 100; step++) {
+            scenario.simulator.runFor(Duration.ofMillis(100));
+            assertThat(observer.getView().findWorker("worker-7").load()).isEqualTo(640);
+        }
+        scenario.network.getProcess(HEALTH).pauseProcess();
+        scenario.cluster.getClient("worker-7").setLoadSupplier(() -> 0);
+        scenario.simulator.runFor(Duration.ofSeconds(3));
+        for (int step = 0; step < 150; step++) {
+            assertThat(observer.getView().findWorker("worker-7").load())
+                    .as("step %d", step)
+                    .isZero();
+            scenario.simulator.runFor(Duration.ofMillis(100));
+            if (step == 70) {
+                scenario.network.getProcess(HEALTH).resumeProcess();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void deadWorkerRejoinsWithoutALinkToTheService(long seed) {
+        MembershipScenario scenario = new MembershipScenario(seed, WORKER_COUNT, DEFAULT);
+        scenario.network.addPartition(
+                (sender, receiver) -> List.of(sender, receiver).containsAll(List.of("worker-0", HEALTH)));
+        scenario.simulator.runFor(SETTLING_TIME);
+        scenario.network.getProcess("worker-0").pauseProcess();
+        scenario.awaitDeath(List.of("worker-0"), SETTLING_TIME);
+        scenario.network.getProcess("worker-0").resumeProcess();
+        scenario.awaitConvergence();
+        long incarnation =
+                scenario.network.getProcess("worker-0").getLocalIdentity().incarnation();
+        scenario.simulator.runFor(Duration.ofSeconds(60));
+        assertThat(scenario.network.getProcess("worker-0").getLocalIdentity().incarnation())
+                .isEqualTo(incarnation);
+    }
+
     @Test
     void thousandWorkersLoseARackAndSurviveAServicePause() {
         MembershipScenario scenario = new MembershipScenario(0, 1000, DEFAULT);

@@ -11,6 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -100,13 +101,35 @@ class ExpressionLimitTest {
                 "strpos(repeat('a', 2000000), repeat('a', 1000000) || 'ba') > 0",
                 "btrim(repeat('a', 1000000), repeat('b', 1000000) || 'a') = ''",
                 "string_to_array(repeat('a', 2000000), repeat('a', 1000000) || 'ba') IS NULL",
+                "('[' || repeat('0,', 100000) || '1]')::jsonb @> ('[' || repeat('1,', 100000) || '1]')::jsonb",
                 "(SELECT count(*) > 0 FROM generate_series(1, 100000000) AS i WHERE repeat('ab', 2000000) ~ ('(.{99}){99}c' || i))",
                 "(SELECT count(factorial(32000 + i % 2) % 7) > 0 FROM generate_series(1, 100000000) AS i)"
             })
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void longComputationEndsWithItsStatement(String condition) throws SQLException {
         cluster.executeSql(0, "CREATE TABLE IF NOT EXISTS results (result boolean)");
         assertFails("SET statement_timeout = 300; SELECT " + condition, "57014");
         assertFails("SET statement_timeout = 300; INSERT INTO results VALUES (" + condition + ")", "57014");
+    }
+
+    /** Each level doubles the size of the expression or of its type. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '¦',
+            quoteCharacter = '"',
+            value = {
+                "((@, i) < (i > 2, 3)) ¦ i > 1 ¦ SELECT @ FROM generate_series(1, 3) AS i ¦ 54001",
+                "((CASE WHEN @ THEN now() END, interval '1 day') OVERLAPS (now(), now())) ¦ i > 1 ¦ SELECT @ FROM generate_series(1, 3) AS i ¦ 54001",
+                "(SELECT named_struct('x', i, 'y', i) AS i FROM @ AS s) ¦ (SELECT 1 AS i) ¦ SELECT i FROM @ AS s ¦ 54000"
+            })
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void exponentialStatementIsRefused(String template, String innermost, String statement, String expectedState) {
+        String text = innermost;
+        for (int level = 0; level < 40; level++) {
+            text = template.replace("@", text);
+        }
+        String sql = statement.replace("@", text);
+        assertThatThrownBy(() -> cluster.executeSql(0, sql)).hasFieldOrPropertyWithValue("SQLState", expectedState);
     }
 
     /** The JVM's own OutOfMemoryError has the same SQLSTATE, so the message must name a limit. */
