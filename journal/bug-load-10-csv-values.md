@@ -15,3 +15,5 @@ column without a fraction, and in a semicolon-separated file also for a scale be
 The original script passes.
 
 **Cost.** One more library. A gzip file with trailing zero bytes is refused.
+
+**Directories.** A model tester of this fix saw `n=25.000` load as 25. Directory values now get the same check.

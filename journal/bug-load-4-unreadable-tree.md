@@ -14,6 +14,3 @@ that are computed again keep the lenient call, and so does the lookup of `root.c
 So does its variant with EIO.
 
 **Cost.** None.
-
-**Regression.** A model tester of this fix found that a worker no longer started if it could not read its import directory. It now
-looks for staged sources in the background, and fails imports until that succeeds. `MovedSourcesFaultTest` covers it.

@@ -21,8 +21,3 @@ original scripts pass.
 
 **Cost.** 16 bytes of metadata for good per `MOVE` statement, from feature level 3 on. Below that level a write is still known
 only by its files. One more round trip per `MOVE`. Sources stay staged while the catalog or the witnesses are unreachable.
-
-**A gap.** A model tester of this fix found a third way. A source whose path had been given other content stayed staged, but
-returned at the next start of each worker, so a rolling restart stored it three times. Its directory is now renamed to
-`kept-WRITE`, which is never read. A directory that an earlier release left behind looks like an unfinished write, and still
-returns once. `MovedSourcesFaultTest` covers it.

@@ -18,3 +18,8 @@ The original script passes.
 modifier of such a column follows the value of the parameter. A prepared statement with parameters now reports no modifier for its
 computed columns, as PostgreSQL does for most, so a driver cannot keep a wrong one.
 `JdbcTest.theValueOfAParameterMayChangeTheScaleOfAResult` covers it.
+
+**Parameters.** The same tester saw a prepared `INSERT` round a struct field to its former type. A statement with an inferred
+nested parameter is now described again at each Bind, and fails with 0A000 if the types have changed.
+`NestedFilesTest.aPreparedInsertFollowsAWidenedField` failed before that. The cost is two more analyses per execution of such a
+statement. SQL `EXECUTE` keeps the types of its `PREPARE`.

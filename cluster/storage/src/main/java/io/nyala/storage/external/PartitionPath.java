@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.column.Column;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -76,7 +77,8 @@ public final class PartitionPath {
     }
 
     private static @Nullable Object parseValue(Column column, @Nullable String text, ValueParser parser) {
-        if (text == null || (!column.type().kind().isCharacter() && (text.equals("NULL") || text.isEmpty()))) {
+        boolean isText = column.type().kind().isCharacter() || column.type().kind() == TypeKind.INTERNAL_CHAR;
+        if (text == null || (!isText && (text.equals("NULL") || text.isEmpty()))) {
             return null;
         }
         try {

@@ -17,6 +17,7 @@ import io.nyala.storage.transfer.ReplicaCopier;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -46,7 +47,9 @@ record LinkedReplicaCopier(ClusterServices services, ReplicaDirectory directory,
     private void copyCommittedFiles() {
         MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
         IntSet setIds = FileLists.findSetIds(snapshot, services.getLocalName());
-        for (Manifest manifest : FileLists.listManifests(snapshot)) {
+        List<Manifest> manifests = new ArrayList<>(FileLists.listManifests(snapshot));
+        manifests.addAll(snapshot.getRetiredManifests());
+        for (Manifest manifest : manifests) {
             List<DataFile> files = FileLists.findFiles(manifest, setIds, this::mayBeHardLinked);
             FileLists.groupBySetId(files)
                     .forEach((setId, setFiles) -> setFiles.stream()

@@ -35,10 +35,7 @@ final class ColumnConversion {
             return compileNested(source, target, (from, to) -> compileRounding(from, to, context));
         }
         checkConvertible(source, target);
-        if (source.kind() == TypeKind.JSONB && source.equals(target)) {
-            // A program that edits an export keeps the mark of jsonb, but not its normal form.
-            return compileRounding(DataType.of(TypeKind.JSON), target, context);
-        } else if (source.equals(target)) {
+        if (source.equals(target)) {
             return UnaryOperator.identity();
         }
         Expression.Column operand = new Expression.Column(0, "value", source);

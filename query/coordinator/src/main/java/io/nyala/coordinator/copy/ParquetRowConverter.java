@@ -20,6 +20,7 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,8 +112,8 @@ final class ParquetRowConverter implements AutoCloseable {
         UnaryOperator<Vector> conversion;
         try {
             conversion = options.allowsRounding()
-                    ? ColumnConversion.compileRounding(readType, column.type(), context)
-                    : ColumnConversion.compileExact(readType, column.type());
+                    ? ColumnConversion.compileRounding(replaceJsonb(readType), column.type(), context)
+                    : ColumnConversion.compileExact(replaceJsonb(readType), column.type());
         } catch (NyalaException e) {
             throw ColumnMatcher.addColumnName(column.name(), e);
         }
@@ -126,6 +127,15 @@ final class ParquetRowConverter implements AutoCloseable {
                     }
                 }));
         return batch -> batch.getColumn(readerIndex);
+    }
+
+    /** A program that edits an export keeps the mark of jsonb, but not its normal form, so the values count as json. */
+    private static DataType replaceJsonb(DataType type) {
+        if (type.children().isEmpty()) {
+            return type.kind() == TypeKind.JSONB ? DataType.of(TypeKind.JSON) : type;
+        }
+        return type.withChildren(
+                type.children().stream().map(ParquetRowConverter::replaceJsonb).toList());
     }
 
     private static Vector checkPathValue(Column column, Vector values, @Nullable Object pathValue) {

@@ -85,9 +85,17 @@ public final class PreparedStatement {
     /** Analyzes the statement only if a type has to be inferred. */
     public List<DataType> getParameterTypes(Session session) {
         getPreparation(session);
-        return declaredTypes.contains(DataType.UNKNOWN)
-                ? getDescription(session).parameterTypes()
-                : declaredTypes;
+        if (!declaredTypes.contains(DataType.UNKNOWN)) {
+            return declaredTypes;
+        }
+        List<DataType> types = getDescription(session).parameterTypes();
+        // A client knows a nested type only as json, so it cannot tell that the former type of a field would round its
+        // value.
+        if (types.stream().anyMatch(DataType::isNested)
+                && !types.equals(describeStatement(session).parameterTypes())) {
+            throw new StaleStatementException();
+        }
+        return types;
     }
 
     /** Analyzes the statement on the first call. Later executions must return the same columns. */

@@ -19,10 +19,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -93,15 +93,13 @@ public final class ExportCommand implements Callable<Integer> {
             String sqlName = resolveTable(connection);
             List<String> headerNames = readColumnNames(statement.executeQuery("SHOW PARTITIONS " + sqlName));
             List<String> keyNames = headerNames.subList(0, headerNames.size() - TOTAL_COLUMN_COUNT);
-            List<List<PartitionPath.Assignment>> partitions = listPartitions(statement, sqlName, keyNames);
             ResultSet noRows = statement.executeQuery("SELECT * FROM " + sqlName + " LIMIT 0");
             List<String> columnNames = readColumnNames(noRows);
-            Set<String> jsonNames = new HashSet<>();
+            Map<String, String> typeNames = new HashMap<>();
             for (int index = 0; index < columnNames.size(); index++) {
-                if (noRows.getMetaData().getColumnTypeName(index + 1).endsWith("json")) {
-                    jsonNames.add(columnNames.get(index));
-                }
+                typeNames.put(columnNames.get(index), noRows.getMetaData().getColumnTypeName(index + 1));
             }
+            List<List<PartitionPath.Assignment>> partitions = listPartitions(statement, sqlName, keyNames, typeNames);
             long rowCount = 0;
             for (List<PartitionPath.Assignment> partition : partitions) {
                 Path directory = tree;
@@ -113,7 +111,7 @@ public final class ExportCommand implements Callable<Integer> {
                     rowCount += connection
                             .unwrap(PGConnection.class)
                             .getCopyAPI()
-                            .copyOut(formatCopy(sqlName, columnNames, jsonNames, partition), output);
+                            .copyOut(formatCopy(sqlName, columnNames, typeNames, partition), output);
                 }
             }
             return "Exported %d rows of %s to %d %s in %s"
@@ -135,11 +133,12 @@ public final class ExportCommand implements Callable<Integer> {
      * one partition without key values, so that a file keeps its columns.
      */
     private static List<List<PartitionPath.Assignment>> listPartitions(
-            Statement statement, String sqlName, List<String> keyNames) throws SQLException {
+            Statement statement, String sqlName, List<String> keyNames, Map<String, String> typeNames)
+            throws SQLException {
         List<List<PartitionPath.Assignment>> partitions = new ArrayList<>();
         if (!keyNames.isEmpty()) {
             ResultSet result = statement.executeQuery(keyNames.stream()
-                    .map(name -> SqlQuoting.quoteIdentifier(name) + "::text")
+                    .map(name -> formatKeyText(name, typeNames))
                     .collect(Collectors.joining(", ", "SELECT DISTINCT ", " FROM " + sqlName)));
             while (result.next()) {
                 List<PartitionPath.Assignment> partition = new ArrayList<>();
@@ -160,13 +159,20 @@ public final class ExportCommand implements Callable<Integer> {
         return names;
     }
 
-    /**
-     * A file omits the key columns, unless the table has no others.
-     *
-     * @param jsonNames the columns that have no equality operator, which for the others finds the partition quickly
-     */
+    /** The cast of bpchar to text would remove its trailing spaces. */
+    private static String formatKeyText(String columnName, Map<String, String> typeNames) {
+        return ("bpchar".equals(typeNames.get(columnName))
+                        ? "CASE WHEN %1$s IS NOT NULL THEN concat(%1$s) END"
+                        : "%s::text")
+                .formatted(SqlQuoting.quoteIdentifier(columnName));
+    }
+
+    /** A file omits the key columns, unless the table has no others. */
     private static String formatCopy(
-            String sqlName, List<String> columnNames, Set<String> jsonNames, List<PartitionPath.Assignment> partition) {
+            String sqlName,
+            List<String> columnNames,
+            Map<String, String> typeNames,
+            List<PartitionPath.Assignment> partition) {
         List<String> storedNames = new ArrayList<>(columnNames);
         StringJoiner condition = new StringJoiner(" AND ").setEmptyValue("true");
         for (PartitionPath.Assignment assignment : partition) {
@@ -174,8 +180,9 @@ public final class ExportCommand implements Callable<Integer> {
             String text = assignment.text();
             String name = SqlQuoting.quoteIdentifier(assignment.name());
             String comparison = text == null ? " IS NULL" : " = " + SqlQuoting.quoteLiteral(text);
-            condition.add(name + "::text" + comparison);
-            if (!jsonNames.contains(assignment.name())) {
+            condition.add(formatKeyText(assignment.name(), typeNames) + comparison);
+            // Equality finds the partition quickly, but json has none.
+            if (!String.valueOf(typeNames.get(assignment.name())).endsWith("json")) {
                 condition.add(name + comparison);
             }
         }

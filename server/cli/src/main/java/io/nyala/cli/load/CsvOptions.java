@@ -4,15 +4,18 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.inference.TextNotation;
 import io.nyala.coordinator.inference.TextNotation.DateOrder;
+import io.nyala.vector.type.DataType;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** What a CSV file cannot say about itself. */
 final class CsvOptions {
+    private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
     /** What a quoted NULL marker in a text column means. */
     enum QuotedNull {
         NULL,
@@ -70,7 +73,7 @@ final class CsvOptions {
             description = "Numbers in CSV files and directory names are written as 1234,5 or 1.234,5.")
     boolean hasDecimalComma;
 
-    @Option(names = "--decimal-point", description = "The point in a CSV number such as 25.000 is a decimal point.")
+    @Option(names = "--decimal-point", description = "The point in a number such as 25.000 is a decimal point.")
     boolean hasDecimalPoint;
 
     @Option(
@@ -94,5 +97,23 @@ final class CsvOptions {
 
     Charset getEncoding() {
         return Objects.requireNonNullElse(encoding, StandardCharsets.UTF_8);
+    }
+
+    /**
+     * Refuses a number such as 25.000 where its point may well separate thousands: if type has no fraction, or if it has
+     * fewer than three fractional digits and the file has the separator of the regions with a decimal comma.
+     */
+    void checkDecimalPoint(DataType type, String text, boolean hasSemicolons) {
+        if (text.length() > 4
+                && text.charAt(text.length() - 4) == '.'
+                && !hasDecimalComma
+                && !hasDecimalPoint
+                && (type.kind().isInteger() || (type.isFixedNumeric() && type.scale() < (hasSemicolons ? 3 : 1)))
+                && AMBIGUOUS_NUMBER.matcher(text).matches()) {
+            throw new NyalaException(
+                            SqlState.INVALID_TEXT_REPRESENTATION,
+                            "the point in \"" + text + "\" could separate thousands or decimals")
+                    .withHint("Use --decimal-comma if it separates thousands, and otherwise --decimal-point.");
+        }
     }
 }

@@ -9,18 +9,15 @@ import io.nyala.coordinator.inference.TextNotation;
 import io.nyala.metadata.column.Column;
 import io.nyala.storage.external.ColumnMatcher;
 import io.nyala.vector.Values;
-import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the records of one CSV file into lines of COPY's text format, with all columns of the table. Thread-safe. */
 final class CsvRowEncoder {
-    private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
     /**
      * @param fieldIndex -1 if the column has directoryText in every row
      * @param isText whether spaces and emptiness are part of the column's values
@@ -92,7 +89,7 @@ final class CsvRowEncoder {
         CsvLayout.Padding padding = layout.padding();
         String text = !source.isText ? field.strip() : isQuoted || padding == null ? field : padding.stripField(field);
         if (!notation.isNullMarker(text)) {
-            checkDecimalPoint(source.column.type(), text);
+            options.checkDecimalPoint(source.column.type(), text, layout.delimiter() == ';');
             return notation.normalizeValue(source.column.type(), text);
         } else if (isQuoted && source.isText) {
             return isQuotedMarkerNull(row) ? null : text;
@@ -101,25 +98,6 @@ final class CsvRowEncoder {
             checkNullNotation();
         }
         return null;
-    }
-
-    /**
-     * Refuses a number such as 25.000 where its point may well separate thousands: if type has no fraction, or if it has
-     * fewer than three fractional digits and the file has the separator of the regions with a decimal comma.
-     */
-    private void checkDecimalPoint(DataType type, String text) {
-        if (text.length() > 4
-                && text.charAt(text.length() - 4) == '.'
-                && !options.hasDecimalComma
-                && !options.hasDecimalPoint
-                && (type.kind().isInteger()
-                        || (type.isFixedNumeric() && type.scale() < (layout.delimiter() == ';' ? 3 : 1)))
-                && AMBIGUOUS_NUMBER.matcher(text).matches()) {
-            throw new NyalaException(
-                            SqlState.INVALID_TEXT_REPRESENTATION,
-                            "the point in \"" + text + "\" could separate thousands or decimals")
-                    .withHint("Use --decimal-comma if it separates thousands, and otherwise --decimal-point.");
-        }
     }
 
     /** Quotes make a NULL marker text, except from a program that quotes even numbers, and has no other way. */

@@ -37,7 +37,9 @@ record TargetTable(String sqlName, List<Column> columns, ColumnCoverage coverage
     /** Returns the nullable String, in the server's notation, that the directories of file give to each column. */
     Map<Column, Object> getDirectoryTexts(InputFile file, CsvOptions options) {
         PartitionPath.checkNames(file.pathInTree(), columns, coverage);
-        return PartitionPath.parseValues(
-                PartitionPath.parseAssignments(file.name()), columns, options.getNotation()::normalizeDirectoryValue);
+        return PartitionPath.parseValues(PartitionPath.parseAssignments(file.name()), columns, (type, text) -> {
+            options.checkDecimalPoint(type, text, false);
+            return options.getNotation().normalizeDirectoryValue(type, text);
+        });
     }
 }

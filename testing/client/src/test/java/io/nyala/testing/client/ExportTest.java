@@ -72,7 +72,9 @@ class ExportTest extends ClientTestBase {
         "float8,0,-0",
         "json,[1],[ 1]",
         "numeric[],{1.0},{1.00}",
-        "char(3),a,ab"
+        "char(3),'a  ','ab '",
+        "bpchar,a,'a '",
+        "\"char\",a,''"
     })
     void keepsPartitionValuesApartThatCompareAsEqual(String type, String first, String second) throws Exception {
         for (String name : List.of("t", "copy")) {
@@ -81,7 +83,7 @@ class ExportTest extends ClientTestBase {
         execute("INSERT INTO t VALUES (1, '%s'), (2, '%s'), (3, NULL)".formatted(first, second));
         assertThat(runCommand("export", "t", directory.resolve("tree"))).isZero();
         assertThat(runCommand("load", "copy", directory.resolve("tree"))).isZero();
-        assertThat(query("SELECT id, key::text FROM copy ORDER BY id"))
+        assertThat(query("SELECT id, CASE WHEN key IS NOT NULL THEN concat(key) END FROM copy ORDER BY id"))
                 .containsExactly("1|" + first, "2|" + second, "3|null");
     }
 

@@ -72,6 +72,7 @@ class LoadInputTest extends LoadTestBase {
         execute("CREATE TABLE t (quantity bigint, price numeric(8,2))");
         assertLoadFails(
                 writeText("a.csv", "quantity;price\n25.000;1\n"), "line 2, column quantity: the point in \"25.000\"");
+        assertLoadFails(writeText("quantity=25.000/a.csv", "price\n1\n"), "--decimal-point");
         Path file = writeText("a.csv", "quantity;price\n7;1.500\n");
         assertLoadFails(file, "--decimal-point");
         assertLoadSucceeds(file, "--decimal-point");
@@ -149,11 +150,13 @@ class LoadInputTest extends LoadTestBase {
 
     @Test
     void normalizesJsonbThatAnotherProgramHasRewritten() throws Exception {
-        execute("CREATE TABLE t (details jsonb)");
+        execute("CREATE TABLE t (details jsonb, history jsonb[])");
         Path tree = Files.createDirectories(
                 cluster.getImportDirectory(cluster.getWorkerNames().getFirst()).resolve(schemaName));
         assertLoadSucceeds(Files.copy(RESOURCES.resolve("pyarrow-edited-jsonb.parquet"), tree.resolve("a.parquet")));
-        assertThat(query("SELECT count(*) FROM t WHERE details @> '{\"city\": \"München\"}'"))
+        assertThat(
+                        query(
+                                "SELECT count(*) FROM t WHERE details::text = history[1]::text AND details @> '{\"city\": \"München\"}'"))
                 .containsExactly("1");
         assertFails("ALTER TABLE t IMPORT FILES FROM '" + schemaName + "'", "42804");
     }

@@ -144,6 +144,21 @@ class NestedFilesTest extends LoadTestBase {
         }
     }
 
+    @Test
+    void aPreparedInsertFollowsAWidenedField() throws Exception {
+        execute("CREATE TABLE t (gps struct(lat real))");
+        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (?)")) {
+            insert.setObject(1, "{\"lat\": 0.123456789012}", Types.OTHER);
+            for (int count = 0; count < 6; count++) {
+                insert.execute();
+            }
+            cluster.executeSql(1, "ALTER TABLE " + schemaName + ".t ALTER COLUMN gps TYPE struct(lat float8)");
+            insert.execute();
+        }
+        assertThat(query("SELECT count(*) FROM t WHERE gps.lat = 0.123456789012"))
+                .containsExactly("1");
+    }
+
     private long countReadBytes(String sql) throws SQLException {
         Matcher counter = Pattern.compile("bytes read\\D+([\\d,]*\\d)")
                 .matcher(String.join("\n", query("EXPLAIN ANALYZE " + sql)));
