@@ -201,6 +201,6 @@ public final class VisibilityFence {
                                         .formatted(state.getVersion(), request.minVersion))
                         : new NyalaException(SqlState.CANNOT_CONNECT_NOW, describeWait(request.awaitedNames.get()))
                                 .withHint(
-                                        "Start those nodes; catalog replicas are named by address. SET allow_stale_reads = on reads the last known metadata."));
+                                        "Start those nodes; catalog replicas are named by address. With SET allow_stale_reads = on, a superuser reads the last known metadata."));
     }
 }

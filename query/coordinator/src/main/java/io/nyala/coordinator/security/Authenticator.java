@@ -31,8 +31,11 @@ public final class Authenticator {
                 ScramVerifier.createUnmatchable(secret.computeCode("unknown user", userName.getBytes(UTF_8)));
         // The unmatchable verifier is parsed too, so that both cases take the same time.
         String text = unmatchable.toString();
-        return ScramVerifier.parseText(
-                        findLoginRole(userName).map(Role::scramVerifier).orElse(text))
+        return ScramVerifier.parseText(Futures.awaitResult(metadata.getFencedSnapshot(0, true))
+                        .findRole(userName)
+                        .filter(Role::canLogin)
+                        .map(Role::scramVerifier)
+                        .orElse(text))
                 .orElse(unmatchable);
     }
 
@@ -50,18 +53,13 @@ public final class Authenticator {
         return isPasswordValid ? findRole(userName, verifier) : Optional.empty();
     }
 
-    /** Returns the role named userName if it can log in and its password has verifier. */
+    /** Returns the role named userName if it can log in and its password has verifier. Throws if StaleAccess refuses it. */
     public Optional<Role> findRole(String userName, ScramVerifier verifier) {
-        return findLoginRole(userName)
+        return Futures.awaitResult(StaleAccess.requestSnapshot(metadata, 0, snapshot -> snapshot.findRole(userName)))
+                .findRole(userName)
+                .filter(Role::canLogin)
                 .filter(role -> Optional.ofNullable(role.scramVerifier())
                         .flatMap(ScramVerifier::parseText)
                         .equals(Optional.of(verifier)));
-    }
-
-    /** Sees every acknowledged change of roles, or the last known roles if the fence cannot be reached. */
-    private Optional<Role> findLoginRole(String userName) {
-        return Futures.awaitResult(metadata.getFencedSnapshot(0, true))
-                .findRole(userName)
-                .filter(Role::canLogin);
     }
 }

@@ -71,7 +71,7 @@ public final class Session implements ClientSession {
         temporarySchema = new TemporarySchema(services.metadata());
         memory = new SessionMemory(services.memory());
         settings = new SessionSettings(role.name(), role.superuser(), startupSettings);
-        fence = new SessionFence(services.metadata(), settings);
+        fence = new SessionFence(services.metadata(), settings, roleId);
         catalogCalls =
                 new CatalogCalls(services.metadata(), () -> settings.isEnabled(Setting.SYNC_MODE), System::nanoTime);
         activity = new SessionActivity(role, channel);

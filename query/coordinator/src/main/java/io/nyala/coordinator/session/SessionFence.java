@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.security.StaleAccess;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.runtime.setting.SessionSettings;
@@ -14,10 +15,12 @@ final class SessionFence {
 
     private final MetadataService metadata;
     private final SessionSettings settings;
+    private final int roleId;
     private long highestVersion;
     private @Nullable Poll lastPoll;
 
-    SessionFence(MetadataService metadata, SessionSettings settings) {
+    SessionFence(MetadataService metadata, SessionSettings settings, int roleId) {
+        this.roleId = roleId;
         this.metadata = metadata;
         this.settings = settings;
     }
@@ -38,7 +41,9 @@ final class SessionFence {
             return poll.result();
         }
         long startNanos = System.nanoTime();
-        CompletableFuture<MetadataSnapshot> result = metadata.getFencedSnapshot(minVersion, allowsStale);
+        CompletableFuture<MetadataSnapshot> result = allowsStale
+                ? StaleAccess.requestSnapshot(metadata, minVersion, snapshot -> snapshot.findRole(roleId))
+                : metadata.getFencedSnapshot(minVersion, false);
         lastPoll = new Poll(startNanos, allowsStale, result);
         return result;
     }

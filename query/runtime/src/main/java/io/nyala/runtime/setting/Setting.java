@@ -33,7 +33,7 @@ public enum Setting {
             "allow_stale_reads",
             "off",
             BOOLEAN,
-            "Reads the local snapshot when neither the witnesses nor the catalog can be reached."),
+            "Reads the local snapshot when neither the witnesses nor the catalog can be reached. Applies only to superusers, and to roles for which a superuser has stored it with ALTER ROLE."),
     MAX_QUERY_ATTEMPTS(
             "max_query_attempts",
             "3",

@@ -12,6 +12,7 @@ import io.nyala.metadata.access.Role;
 import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.setting.RoleLimit;
 import io.nyala.runtime.setting.RoleSettings;
+import io.nyala.runtime.setting.Setting;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -63,6 +64,9 @@ public final class RoleStatements {
         Optional<RoleLimit> limit = Optional.ofNullable(name).flatMap(RoleLimit::findByName);
         if (role.id() != catalog.getRole().id() || limit.isPresent()) {
             catalog.checkSuperuser("change limits, or the settings of another role");
+        }
+        if (Setting.ALLOW_STALE_READS.getSqlName().equalsIgnoreCase(name)) {
+            catalog.checkSuperuser("store allow_stale_reads for a role");
         }
         Role newRole;
         if (name != null) {

@@ -7,6 +7,7 @@ import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -146,6 +147,36 @@ class MetadataVisibilityTest {
             LocalCluster.executeSql(connection, "SET allow_stale_reads = on");
             assertThat(LocalCluster.executeSql(connection, "SELECT count(*) FROM lonely"))
                     .containsExactly(List.of("0"));
+        }
+    }
+
+    @Test
+    void cutOffWorkerAuthorizesOnlyRolesThatASuperuserAllowedToReadStale() throws SQLException {
+        cluster.executeSql(0, """
+                CREATE TABLE salaries AS SELECT 7 AS amount;
+                CREATE ROLE clerk LOGIN PASSWORD 'secret';
+                CREATE ROLE dashboard LOGIN PASSWORD 'secret';
+                GRANT SELECT ON salaries TO clerk, dashboard;
+                ALTER ROLE dashboard SET allow_stale_reads = on""");
+        String url = cluster.getJdbcUrl(0);
+        try (Connection clerk = DriverManager.getConnection(url, "clerk", "secret")) {
+            LocalCluster.executeSql(clerk, "SET allow_stale_reads = on");
+            assertThat(LocalCluster.executeSql(clerk, "SELECT count(*) FROM salaries"))
+                    .containsExactly(List.of("1"));
+            assertThatThrownBy(() -> LocalCluster.executeSql(clerk, "ALTER ROLE clerk SET allow_stale_reads = on"))
+                    .hasMessageContaining("superuser");
+            // worker-1 cannot distinguish this from a partition behind which the grant and the password were changed.
+            cluster.killNodes("catalog-1", "worker-2", "worker-3", "worker-4");
+
+            assertThatThrownBy(() -> LocalCluster.executeSql(clerk, "SELECT count(*) FROM salaries"))
+                    .hasMessageContaining("cannot verify that this worker's metadata is current");
+        }
+        assertThatThrownBy(() ->
+                        DriverManager.getConnection(url, "clerk", "secret").close())
+                .hasMessageContaining("cannot verify that this worker's metadata is current");
+        try (Connection dashboard = DriverManager.getConnection(url, "dashboard", "secret")) {
+            assertThat(LocalCluster.executeSql(dashboard, "SELECT count(*) FROM salaries"))
+                    .containsExactly(List.of("1"));
         }
     }
 
