@@ -26,7 +26,8 @@ would have needed exceptions in three commands, so the verifications derive from
 matched neither. It leaves out one pair, `CREATE TABLE` during `REVOKE ... ON ALL TABLES`. It also requires a transaction for each
 kind of change (each transaction declares its kind), and that appends commit beside appends, compaction and eleven kinds of ALTER.
 `DefinitionConflictTest` holds back the Sync of an autocommit statement to force the retry; 13 of its first 17 cases failed before
-the fix. The original scripts `truncate_erases_swapped_table.py` and `drop_follows_concurrent_rename.py` pass.
+the fix. The original scripts `truncate_erases_swapped_table.py` and `drop_follows_concurrent_rename.py` pass. A small
+freight run of 100 s, with 200 loads, 20 inserts or overwrites and 20 ALTERs, had no failed statement.
 
 **Cost.** Two new kinds of change, from feature level 3 on. Until every node is upgraded, the worker verifies on its own snapshot,
 which leaves a window of one commit's latency. Transactions that used to commit can fail with 40001, among them a `COPY` or an import

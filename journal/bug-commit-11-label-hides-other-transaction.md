@@ -15,7 +15,7 @@ old sum too. If a stored label has that sum, an earlier release wrote it, and th
 **What stays.** The same `MERGE` under the same label is a repetition, even if its source table has changed since: the rows that a
 repetition finds cannot tell the two apart.
 
-**Tests.** `LoadLabelTest`; all nine cases of `otherTransactionIsAnError` failed before the fix. `ReleasedDataTest` repeats a load that
+**Tests.** `LoadLabelTest`; all cases of other transactions and other values, and six of eight widenings, failed before the fix. `ReleasedDataTest` repeats a load that
 each earlier release labelled. `small_write_path_defects.py` passes.
 
 **Cost.** A write hashes values of those types twice; not timed. During a rolling upgrade, a repetition fails with 42710 if a worker of the

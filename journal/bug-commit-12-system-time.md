@@ -12,7 +12,8 @@ answer depends on such a commit, or on two whose times contradict their order by
 **What stays.** A clock that was off by less than a minute shifts its commits by that much once their time has passed. Nothing in the log
 tells that from a commit that was delayed.
 
-**Tests.** `CommitTimesTest`, and `UndoTest.repeatableReadRefusesATimeAfterItsSnapshot`.
+**Tests.** `CommitTimesTest`, and `UndoTest.repeatableReadRefusesATimeAfterItsSnapshot`, which failed before the fix. The unit test uses the
+new signature, so it was not run on the old code. `system_time_omits_commits_under_repeatable_read.py` and `future_clock_poisons_commit_times.py` pass.
 
 **Cost.** The lookup reads all retained commit times, at most a million, instead of only the later ones; not timed. On a busy cluster whose
 clocks differ by more than a commit's latency, `AS OF now()` can fail.

@@ -9,7 +9,8 @@ partition each overtook it.
 overtakes the waiters that depend on its locks, directly or not, so every cycle of waits still consists of held locks, and the detection
 of deadlocks is unchanged. A statement that starts again loses its position, and the fourth start queues for the whole table.
 
-**Test.** `ConcurrentModificationTest.aLaterRequestDoesNotOvertakeAWaiter`.
+**Test.** `ConcurrentModificationTest.aLaterRequestDoesNotOvertakeAWaiter` failed before the fix. `lock_waiter_starves.py` and
+`table_lock_starves.py` pass.
 
 **Cost.** A new kind of change and a root section, from feature level 3 on. A wait takes one more commit, or two if it ends without the
 lock. A statement can now wait for a free file behind a waiter that needs it too.

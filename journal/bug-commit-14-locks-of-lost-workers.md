@@ -8,6 +8,7 @@ transaction that had rolled back on a worker without a link to the catalog.
 **Fix.** The catalog knows the waiters from the [queue](bug-commit-13-lock-queue.md). Its leader aborts a write that a request waits for if
 it has not heard from the write's coordinator for 5 s.
 
-**Test.** `ModificationFaultTest.aLockEndsWithItsCoordinatorWithoutTheHealthService`.
+**Test.** `ModificationFaultTest.aLockEndsWithItsCoordinatorWithoutTheHealthService` failed before the fix.
+`dead_workers_lock_is_never_released.py` and `lock_outlives_rollback_of_cut_off_worker.py` pass.
 
 **Cost.** A transaction fails with 40001 if its worker is silent for 5 s while another waits for its locks. The fix needs feature level 3.

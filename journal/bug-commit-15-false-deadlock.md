@@ -6,6 +6,7 @@
 
 **Fix.** A request that ends without the lock is withdrawn, with an `AwaitLock` for no holder, which earlier releases accept too.
 
-**Test.** `ConcurrentModificationTest.aWaitThatHasEndedIsNeitherADeadlockNorInTheQueue`.
+**Test.** `ConcurrentModificationTest.aWaitThatHasEndedIsNeitherADeadlockNorInTheQueue` failed before the fix.
+`false_deadlock_after_lock_timeout.py` passes.
 
 **Cost.** One commit, of at most 2 s, before the error is reported. If it fails, the wait stays as before.

@@ -10,6 +10,7 @@ batch before it, and `COMMIT` succeeded.
 the next write or the commit reports a lasting error. Never writing at a savepoint was the alternative, but a driver that releases no
 savepoint would then keep every row in memory.
 
-**Test.** `DefinitionConflictTest.savepointKeepsTheRowsThatItCannotWriteYet`.
+**Test.** `DefinitionConflictTest.savepointKeepsTheRowsThatItCannotWriteYet` failed before the fix.
+`autosave_discards_acknowledged_inserts.py` passes in both variants.
 
 **Cost.** None known.

@@ -7,6 +7,7 @@ temporary table kept its rows, and the next batch stored them again.
 
 **Fix.** Temporary changes follow every successful `COMMIT`.
 
-**Test.** `LoadLabelTest.repetitionStillChangesTemporaryTables`.
+**Test.** `LoadLabelTest.repetitionStillChangesTemporaryTables` failed before the fix.
+`repeated_label_undoes_temporary_truncate.py` passes.
 
 **Cost.** None known.

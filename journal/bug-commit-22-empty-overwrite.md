@@ -8,6 +8,7 @@ held for `ALTER TABLE ... DROP PARTITION ..., IMPORT FILES ...`.
 
 **Fix.** That exemption applies only if the statement is not one that adds rows.
 
-**Test.** `DefinitionConflictTest.autocommitOverwriteDoesNotEraseNewRows`.
+**Test.** `DefinitionConflictTest.autocommitOverwriteDoesNotEraseNewRows` failed before the fix. `empty_overwrite_erases_concurrent_rows.py`
+passes. The statement with an import has no test of its own.
 
 **Cost.** None: it fails with 40001, as documented.

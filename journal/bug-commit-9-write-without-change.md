@@ -8,7 +8,7 @@ while workers on the other side still returned the row.
 **Fix.** A transaction with any write statement commits, unless all of them concerned temporary relations. An empty request makes the
 catalog wait for the witnesses, and takes no metadata version. Its labels are recorded too.
 
-**Test.** `SessionVisibilityTest.writeThatChangesNothingIsAcknowledgedOnlyByTheCatalog`.
+**Test.** `SessionVisibilityTest.writeThatChangesNothingIsAcknowledgedOnlyByTheCatalog` failed before the fix.
 `repeated_sync_write_is_acknowledged_before_visible.py` passes.
 
 **Cost.** Such a write takes the time of a commit, and fails while the catalog or the witnesses are unreachable.

@@ -63,7 +63,9 @@ final class CompactionReversal {
         List<Long> compactedIds = subtractIds(deletedIds, trace.currentFileIds());
         compactedFileIds.addAll(compactedIds);
         leadingChanges.add(new Change.DeleteFiles(tableId, mergedIds));
-        if (trace.otherSourceIds().isEmpty()) {
+        // If another commit has removed a merged file, the catalog rejects that change with a serialization failure.
+        if (trace.otherSourceIds().isEmpty()
+                || current.findTable(tableId).orElseThrow().findFilesById(mergedIds).size() < mergedIds.size()) {
             return;
         }
         SnapshotScope scope = context.createCommittedScope(current.withUncommitted(

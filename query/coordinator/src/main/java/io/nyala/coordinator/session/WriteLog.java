@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class WriteLog {
     private record TableName(String schemaName, String name, boolean isTemporary) {}
 
+    private record TableLabel(int tableId, String label) {}
+
     private final List<WriteStatement> statements = new ArrayList<>();
 
     /** The name that each relation had when the transaction first wrote it. */
@@ -102,7 +104,7 @@ final class WriteLog {
 
     /** Whether snapshot has the label of a table whose rows the transaction writes, so that it will commit nothing. */
     boolean isRepeated(MetadataSnapshot snapshot) {
-        return streamRowWrites().anyMatch(statement -> snapshot.hasLabel(statement.rowTableId, statement.label));
+        return streamRowLabels().anyMatch(entry -> snapshot.hasLabel(entry.tableId(), entry.label()));
     }
 
     /**
@@ -134,14 +136,14 @@ final class WriteLog {
         long rowDigest = ContentDigest.computeRowDigest(permanentChanges);
         boolean isEmptyLoad = permanentChanges.isEmpty()
                 && statements.stream().allMatch(statement -> statement.kind == Kind.LOAD || statement.isTemporary());
-        streamRowWrites().forEach(statement -> {
-            Change.RecordLabel earlierForm = new Change.RecordLabel(statement.rowTableId, statement.label, rowDigest);
+        streamRowLabels().forEach(entry -> {
+            Change.RecordLabel earlierForm = new Change.RecordLabel(entry.tableId(), entry.label(), rowDigest);
             // A load of the rows that the table lacks finds none when it is repeated.
-            boolean matchesAny = isEmptyLoad && snapshot.hasLabel(statement.rowTableId, statement.label);
+            boolean matchesAny = isEmptyLoad && snapshot.hasLabel(entry.tableId(), entry.label());
             labels.add(
                     LoadLabels.hasDigest(snapshot, earlierForm)
                             ? earlierForm
-                            : new Change.RecordLabel(statement.rowTableId, statement.label, matchesAny ? 0 : digest));
+                            : new Change.RecordLabel(entry.tableId(), entry.label(), matchesAny ? 0 : digest));
         });
         addMarkers(labels, snapshot, digest);
         return List.copyOf(labels);
@@ -152,10 +154,9 @@ final class WriteLog {
      * Other transactions get no cluster label, so that a table can be dropped, created and loaded again under its label.
      */
     private void addClusterLabels(Set<Change> labels, long statementDigest, List<Change> comparedChanges) {
-        Set<String> tableNames = streamRowWrites()
-                .map(statement -> formatName(statement.rowTableId))
+        Set<String> tableNames = streamRowLabels().map(entry -> formatName(entry.tableId()))
                 .collect(Collectors.toCollection(TreeSet::new));
-        Set<String> rowLabels = streamRowWrites().map(write -> write.label).collect(Collectors.toSet());
+        Set<String> rowLabels = streamRowLabels().map(TableLabel::label).collect(Collectors.toSet());
         long digest = ContentDigest.computeDigest(statementDigest, comparedChanges, this::formatName);
         long transactionKey = ContentDigest.hashFields(statementDigest, tableNames);
         for (WriteStatement statement : statements) {
@@ -247,8 +248,11 @@ final class WriteLog {
         return name != null && name.isTemporary();
     }
 
-    private Stream<WriteStatement> streamRowWrites() {
-        return streamStatements().filter(statement -> isLabelled(statement) && statement.rowTableId != 0);
+    private Stream<TableLabel> streamRowLabels() {
+        return streamStatements()
+                .filter(statement -> isLabelled(statement) && statement.rowTableId != 0)
+                .map(statement -> new TableLabel(statement.rowTableId, statement.label))
+                .distinct();
     }
 
     private Stream<WriteStatement> streamStatements() {

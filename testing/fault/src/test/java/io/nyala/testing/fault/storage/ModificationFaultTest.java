@@ -97,6 +97,22 @@ class ModificationFaultTest {
     }
 
     @Test
+    void repeatableReadConflictsWithARemovalOfTheMergedFile() throws SQLException {
+        cluster.query("CREATE TABLE truncated AS SELECT generate_series(1, 2) AS id");
+        try (Connection connection = cluster.nodes().openConnection(1)) {
+            executeSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE truncated");
+            for (int count = 0; count < 4; count++) {
+                cluster.query("INSERT INTO truncated VALUES (10)");
+            }
+            waitUntilMerged("truncated");
+            executeSql(connection, "DELETE FROM truncated WHERE id = 1");
+            cluster.query("TRUNCATE truncated");
+
+            assertThatThrownBy(() -> executeSql(connection, "COMMIT")).hasFieldOrPropertyWithValue("SQLState", "40001");
+        }
+    }
+
+    @Test
     void aLockSurvivesTheCatalogAndEndsWithItsCoordinator() throws SQLException {
         String increment = "UPDATE counter SET n = n + 1";
         cluster.query("CREATE TABLE counter AS SELECT 0 AS n");
