@@ -23,9 +23,9 @@ public final class LoadLabels {
         return new Change.RecordLabel(CLUSTER_ID, label + SEPARATOR + Long.toHexString(transactionKey), contentDigest);
     }
 
-    /** Returns the entry that makes hasLabelOrMarker true, and leaves label free for a load of the table. */
-    public static Change.RecordLabel createMarker(int tableId, String label, long contentDigest) {
-        return new Change.RecordLabel(tableId, label + SEPARATOR, contentDigest);
+    /** Returns the entry that makes hasLabelOrMarker true, and no commit a repetition. Needs FeatureLevel.VERIFIED_COMMITS. */
+    public static Change.RecordLabel createMarker(int tableId, String label) {
+        return new Change.RecordLabel(tableId, label + SEPARATOR);
     }
 
     public static boolean hasLabelOrMarker(MetadataSnapshot snapshot, int tableId, String label) {
@@ -40,6 +40,9 @@ public final class LoadLabels {
 
     /** Whether state has the label of change. Throws if it was recorded with other content. */
     public static boolean isRepeated(MetadataState state, Change.RecordLabel change) {
+        if (change.label().endsWith(String.valueOf(SEPARATOR))) {
+            return false;
+        }
         OptionalLong value = findValue(state.labels, change.tableId(), change.label());
         if (value.orElse(0) < 0 && change.contentDigest() != 0 && value.getAsLong() != encodeDigest(change)) {
             throw new NyalaException(

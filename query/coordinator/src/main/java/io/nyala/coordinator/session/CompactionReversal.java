@@ -65,7 +65,11 @@ final class CompactionReversal {
         leadingChanges.add(new Change.DeleteFiles(tableId, mergedIds));
         // If another commit has removed a merged file, the catalog rejects that change with a serialization failure.
         if (trace.otherSourceIds().isEmpty()
-                || current.findTable(tableId).orElseThrow().findFilesById(mergedIds).size() < mergedIds.size()) {
+                || current.findTable(tableId)
+                                .orElseThrow()
+                                .findFilesById(mergedIds)
+                                .size()
+                        < mergedIds.size()) {
             return;
         }
         SnapshotScope scope = context.createCommittedScope(current.withUncommitted(

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The conditions under which a transaction may remove rows: they must be the rows that it saw when it first read their
@@ -140,7 +141,7 @@ final class RemovalChecks {
                 .filter(check -> check.dependsOnRows() || !isSingleStatement)
                 .forEach(check -> verifications.add(check.verification()));
         for (int tableId : nameRemovalIndexesByTableId.keySet()) {
-            findColumnCheck(tableId).ifPresent(verifications::add);
+            verifications.addAll(listDefinitionChecks(tableId));
             findBase(firstReadsByTableId, tableId)
                     .ifPresent(base -> verifications.add(Change.VerifyRows.of(base, tableId, PartitionSelection.ALL)));
         }
@@ -158,7 +159,7 @@ final class RemovalChecks {
 
     private void addDropChecks(int changeIndex, MetadataSnapshot committedSnapshot, int tableId) {
         addRowCheck(changeIndex, committedSnapshot, tableId, PartitionSelection.ALL, false);
-        findColumnCheck(tableId).ifPresent(verification -> checks.add(new Check(changeIndex, verification, true)));
+        listDefinitionChecks(tableId).forEach(verification -> checks.add(new Check(changeIndex, verification, true)));
     }
 
     /** The checks follow in listVerifications, since a later statement may copy the table or column under its new name. */
@@ -169,10 +170,18 @@ final class RemovalChecks {
         });
     }
 
-    private Optional<Change> findColumnCheck(int tableId) {
-        return findBase(firstColumnReadsByTableId, tableId)
-                .map(base -> DefinitionVerifier.createVerification(
-                        base, DefinitionKey.ofObject(DefinitionKey.Aspect.RELATION_DEFINITION, tableId)));
+    /** Returns the verifications of the name and the columns that the table had when the transaction first read it. */
+    private List<Change> listDefinitionChecks(int tableId) {
+        MetadataSnapshot base = findBase(firstColumnReadsByTableId, tableId).orElse(null);
+        if (base == null) {
+            return List.of();
+        }
+        Relation table = base.findTable(tableId).orElseThrow();
+        return Stream.of(
+                        DefinitionKey.ofRelationName(table.getSchemaId(), table.getName()),
+                        DefinitionKey.ofObject(DefinitionKey.Aspect.RELATION_DEFINITION, tableId))
+                .<Change>map(key -> DefinitionVerifier.createVerification(base, key))
+                .toList();
     }
 
     /** Returns the snapshot of the first read of a committed table. */

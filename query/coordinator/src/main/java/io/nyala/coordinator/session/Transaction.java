@@ -10,6 +10,7 @@ import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.bounds.BulkCommits;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.TableMetadata;
@@ -267,8 +268,10 @@ public final class Transaction {
         for (Change change : newChanges) {
             boolean isTemporary = temporarySchema.isCreated()
                     && TemporarySchema.isTemporaryChange(change, previousSnapshot, newSnapshot);
-            // A buffer outlives the addition of its files, whose rows belong to earlier statements.
-            InsertBuffer buffer = change instanceof Change.AddFiles add ? insertBuffers.get(add.tableId()) : null;
+            // A buffer outlives the addition of its files and their statistics, which belong to earlier statements.
+            InsertBuffer buffer = change instanceof Change.AddFiles || change instanceof Operation.SetStatistics
+                    ? insertBuffers.get(ChangeTargets.getObjectId(change))
+                    : null;
             if (buffer == null) {
                 writeLog.recordChange(change, newSnapshot, isTemporary);
             }

@@ -3,6 +3,7 @@ package io.nyala.coordinator.session;
 import io.nyala.coordinator.session.WriteStatement.Kind;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.state.LoadLabels;
 import java.util.ArrayList;
@@ -122,14 +123,20 @@ final class WriteLog {
                 .filter(statement -> statement.kind == Kind.ROW_CHANGE)
                 .map(statement -> statement.rowTableId)
                 .collect(Collectors.toSet());
-        long statementDigest = computeStatementDigest(rewrittenIds);
+        if (statements.stream().allMatch(WriteLog::isLoadOrCreation)) {
+            // A run that finds no new file must not use up the label. Beside other writes it may be their repetition.
+            statements.stream()
+                    .filter(statement -> statement.importsNewFiles && statement.changes.isEmpty())
+                    .forEach(statement -> statement.rowTableId = 0);
+        }
+        long statementDigest = computeStatementDigest(rewrittenIds, true);
         List<Change> comparedChanges = listComparedChanges(changes, rewrittenIds);
         long digest = ContentDigest.computeDigest(
                 statementDigest,
                 comparedChanges,
                 tableId -> isTemporary(tableId) ? formatName(tableId) : Integer.toString(tableId));
         Set<Change> labels = new LinkedHashSet<>();
-        addClusterLabels(labels, statementDigest, comparedChanges);
+        addClusterLabels(labels, rewrittenIds, comparedChanges);
         List<Change> permanentChanges = changes.stream()
                 .filter(change -> !isTemporary(ChangeTargets.getObjectId(change)))
                 .toList();
@@ -145,31 +152,50 @@ final class WriteLog {
                             ? earlierForm
                             : new Change.RecordLabel(entry.tableId(), entry.label(), matchesAny ? 0 : digest));
         });
-        addMarkers(labels, snapshot, digest);
+        if (snapshot.getFeatureLevel() >= FeatureLevel.VERIFIED_COMMITS) {
+            addMarkers(labels, snapshot);
+        }
         return List.copyOf(labels);
     }
 
     /**
      * A label of a table does not recognize a repetition that finds another table under the name, or that writes no rows.
      * Other transactions get no cluster label, so that a table can be dropped, created and loaded again under its label.
+     * Another key means another transaction, so a key has only what every repetition shares. It has two forms, because a
+     * removal may be repeated with the same partitions and another text, or with the same text and other partitions.
      */
-    private void addClusterLabels(Set<Change> labels, long statementDigest, List<Change> comparedChanges) {
-        Set<String> tableNames = streamRowLabels().map(entry -> formatName(entry.tableId()))
+    private void addClusterLabels(Set<Change> labels, Set<Integer> rewrittenIds, List<Change> comparedChanges) {
+        // A repetition skips CREATE TABLE IF NOT EXISTS with its import.
+        List<WriteStatement> rowWrites = statements.stream()
+                .filter(write -> isLabelled(write) && write.rowTableId != 0 && write.kind != Kind.TABLE_CREATION)
+                .toList();
+        Set<String> tableNames = rowWrites.stream()
+                .map(write -> formatName(write.rowTableId))
                 .collect(Collectors.toCollection(TreeSet::new));
-        Set<String> rowLabels = streamRowLabels().map(TableLabel::label).collect(Collectors.toSet());
-        long digest = ContentDigest.computeDigest(statementDigest, comparedChanges, this::formatName);
-        long transactionKey = ContentDigest.hashFields(statementDigest, tableNames);
-        for (WriteStatement statement : statements) {
-            if (isLabelled(statement)
-                    && (statement.kind == Kind.NAME_CHANGE
-                            || (statement.kind == Kind.OTHER && !rowLabels.contains(statement.label)))) {
-                labels.add(LoadLabels.createClusterLabel(statement.label, transactionKey, digest));
+        Set<String> rowLabels = rowWrites.stream().map(write -> write.label).collect(Collectors.toSet());
+        for (boolean resolvesRemovals : List.of(true, false)) {
+            long key = ContentDigest.hashFields(
+                    tableNames,
+                    streamComparedStatements()
+                            .filter(WriteStatement::isIdentifiedByText)
+                            .map(statement -> resolvesRemovals && isRemoval(statement)
+                                    ? hashRemoval(statement)
+                                    : statement.textDigest)
+                            .toList());
+            long digest = ContentDigest.computeDigest(
+                    computeStatementDigest(rewrittenIds, resolvesRemovals), comparedChanges, this::formatName);
+            for (WriteStatement statement : statements) {
+                if (isLabelled(statement)
+                        && (statement.kind == Kind.NAME_CHANGE
+                                || (statement.kind == Kind.OTHER && !rowLabels.contains(statement.label)))) {
+                    labels.add(LoadLabels.createClusterLabel(statement.label, key, digest));
+                }
             }
         }
     }
 
     /** Lets has_load_label see a removal of rows, a rename or CREATE TABLE AS, without reserving the table's label. */
-    private void addMarkers(Set<Change> labels, MetadataSnapshot snapshot, long digest) {
+    private void addMarkers(Set<Change> labels, MetadataSnapshot snapshot) {
         for (WriteStatement statement : statements) {
             for (Change change : statement.changes) {
                 int tableId = ChangeTargets.getObjectId(change);
@@ -181,30 +207,41 @@ final class WriteLog {
                                 || change instanceof Change.RenameRelation
                                 || change instanceof Change.UndropTable)
                         && !LoadLabels.hasLabelOrMarker(snapshot, tableId, statement.label)) {
-                    labels.add(LoadLabels.createMarker(tableId, statement.label, digest));
+                    labels.add(LoadLabels.createMarker(tableId, statement.label));
                 }
             }
         }
     }
 
-    private long computeStatementDigest(Set<Integer> rewrittenIds) {
+    /** The statements on temporary relations count as the input of a row change. */
+    private long computeStatementDigest(Set<Integer> rewrittenIds, boolean resolvesRemovals) {
+        boolean hasRowChange = hasPermanentTable(rewrittenIds);
+        return ContentDigest.hashFields(streamComparedStatements()
+                .filter(statement -> statement.isIdentifiedByText()
+                        || (hasRowChange && statement.kind != Kind.LOAD)
+                        || readsRewrittenRows(statement, rewrittenIds))
+                .map(statement -> resolvesRemovals && isRemoval(statement)
+                        ? hashRemoval(statement)
+                        : ContentDigest.hashFields(statement.textDigest, statement.contextDigest))
+                .toList());
+    }
+
+    /** Omits the creation of a table that the transaction loads, since a repetition finds that table. */
+    private Stream<WriteStatement> streamComparedStatements() {
         Set<String> loadedNames = statements.stream()
                 .flatMap(statement -> Stream.ofNullable(namesByTableId.get(statement.rowTableId)))
                 .map(TableName::name)
                 .collect(Collectors.toSet());
-        return ContentDigest.hashFields(statements.stream()
-                .filter(statement -> statement.isIdentifiedByText() || readsRewrittenRows(statement, rewrittenIds))
-                .filter(statement -> !loadedNames.contains(statement.createdTableName))
-                .map(this::identifyStatement)
-                .toList());
+        return statements.stream().filter(statement -> !loadedNames.contains(statement.createdTableName));
     }
 
-    /** TRUNCATE and DROP PARTITION resolve to the same changes each time, however they are spelled. */
-    private long identifyStatement(WriteStatement statement) {
-        List<Change> changes = statement.changes;
-        return !changes.isEmpty() && changes.stream().allMatch(Change.DropPartitions.class::isInstance)
-                ? ContentDigest.computeDigest(0, changes, this::formatName)
-                : statement.textDigest;
+    /** Identifies a TRUNCATE or DROP PARTITION by its tables and partitions, however they are spelled. */
+    private long hashRemoval(WriteStatement statement) {
+        return ContentDigest.computeDigest(0, statement.changes, this::formatName);
+    }
+
+    private boolean hasPermanentTable(Set<Integer> tableIds) {
+        return tableIds.stream().anyMatch(tableId -> !isTemporary(tableId));
     }
 
     /** Temporary rows count only as the input of a row change, whose own rows cannot be compared. */
@@ -219,7 +256,7 @@ final class WriteLog {
                         .forEach(excludedChanges::add);
             }
         }
-        boolean hasRowChange = rewrittenIds.stream().anyMatch(tableId -> !isTemporary(tableId));
+        boolean hasRowChange = hasPermanentTable(rewrittenIds);
         return changes.stream()
                 .filter(change -> !excludedChanges.contains(change)
                         && (hasRowChange || !isTemporary(ChangeTargets.getObjectId(change))))
@@ -228,7 +265,7 @@ final class WriteLog {
 
     /** Whether the rows that statement adds may derive from rows that the transaction deletes or updates. */
     private boolean readsRewrittenRows(WriteStatement statement, Set<Integer> rewrittenIds) {
-        return rewrittenIds.stream().anyMatch(tableId -> !isTemporary(tableId))
+        return hasPermanentTable(rewrittenIds)
                 && statement.readTableIds.stream()
                         .anyMatch(tableId -> rewrittenIds.contains(tableId) || namesByTableId.containsKey(tableId));
     }
@@ -257,6 +294,15 @@ final class WriteLog {
 
     private Stream<WriteStatement> streamStatements() {
         return Stream.concat(statements.stream(), Stream.ofNullable(currentStatement));
+    }
+
+    private static boolean isRemoval(WriteStatement statement) {
+        return !statement.changes.isEmpty()
+                && statement.changes.stream().allMatch(Change.DropPartitions.class::isInstance);
+    }
+
+    private static boolean isLoadOrCreation(WriteStatement statement) {
+        return statement.kind == Kind.LOAD || statement.kind == Kind.TABLE_CREATION || statement.isTemporary();
     }
 
     private static boolean isLabelled(WriteStatement statement) {

@@ -13,8 +13,9 @@ import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.LongSupplier;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What one executed statement that writes means for load labels. Confined to the session's thread. */
@@ -47,13 +48,19 @@ final class WriteStatement {
     /** Covers the tokens, the parameters and the search path. Set by finish, except for a load that reads no table. */
     long textDigest;
 
+    /** Covers the current role, the time zone and the custom settings, on which the statement's effect may depend. */
+    long contextDigest;
+
+    /** Whether the statement is IMPORT NEW FILES. */
+    final boolean importsNewFiles;
+
     /** The table that the statement adds rows to, or whose rows it changes; otherwise 0. */
     int rowTableId;
 
     boolean hasTemporaryTarget;
     boolean hasPermanentTarget;
     private final boolean isConditionalDrop;
-    private @Nullable LongSupplier textHasher;
+    private @Nullable Runnable digestComputation;
 
     WriteStatement(
             ParsedStatement parsed,
@@ -63,22 +70,36 @@ final class WriteStatement {
             Set<Integer> readTableIds) {
         Statement statement = parsed.statement();
         label = settings.getValue(Setting.LOAD_LABEL);
-        List<String> searchPath = getSearchPath(settings, snapshot);
         this.readTableIds = readTableIds;
         kind = findKind(statement);
         createdTableName = statement instanceof Statement.CreateTable create
                 ? create.name().getName()
                 : null;
         isConditionalDrop = statement instanceof Statement.Drop drop && drop.ifExists();
-        textHasher = () -> computeTextDigest(parsed, parameters, label, searchPath);
+        importsNewFiles = statement instanceof Statement.Alter alter
+                && alter.actions().stream()
+                        .allMatch(action -> action instanceof AlterAction.ImportFiles files && files.isNewOnly());
+        digestComputation = () -> {
+            String roleName = getRoleName(settings);
+            // "$user" counts only if that schema exists, so that another user can repeat a labelled statement.
+            List<String> scope =
+                    settings.getSearchPath(snapshot.findSchema(roleName).isPresent() ? roleName : "");
+            textDigest = computeTextDigest(
+                    parsed,
+                    parameters,
+                    label,
+                    statement instanceof Statement.AlterDefaultPrivileges ? List.of(roleName) : scope);
+            contextDigest =
+                    ContentDigest.hashFields(roleName, settings.getZone().getId(), listCustomValues(settings));
+        };
     }
 
     /** Frees the statement's text. */
     void finish() {
-        if (textHasher != null && (kind != Kind.LOAD || !readTableIds.isEmpty())) {
-            textDigest = textHasher.getAsLong();
+        if (digestComputation != null && (kind != Kind.LOAD || !readTableIds.isEmpty())) {
+            digestComputation.run();
         }
-        textHasher = null;
+        digestComputation = null;
     }
 
     /** A statement without any target counts as permanent, since it may have skipped a permanent object. */
@@ -96,13 +117,20 @@ final class WriteStatement {
         hasPermanentTarget |= !isTemporary;
     }
 
-    /** Omits "$user" unless that schema exists, so that another user can repeat a labelled statement. */
-    private static List<String> getSearchPath(SessionSettings settings, MetadataSnapshot snapshot) {
+    private static String getRoleName(SessionSettings settings) {
         String roleName = settings.getValue(Setting.ROLE);
-        String userName = roleName.equals(Setting.ROLE.getDefaultValue())
+        return roleName.equals(Setting.ROLE.getDefaultValue())
                 ? settings.getValue(Setting.SESSION_AUTHORIZATION)
                 : roleName;
-        return settings.getSearchPath(snapshot.findSchema(userName).isPresent() ? userName : "");
+    }
+
+    private static Map<String, String> listCustomValues(SessionSettings settings) {
+        Map<String, String> values = new TreeMap<>(settings.getState().sessionValues());
+        values.putAll(settings.getState().localValues());
+        values.entrySet()
+                .removeIf(entry -> !SessionSettings.isCustomName(entry.getKey())
+                        || entry.getValue().isEmpty());
+        return values;
     }
 
     private static Kind findKind(Statement statement) {
@@ -127,11 +155,15 @@ final class WriteStatement {
         };
     }
 
-    /** Ignores comments, white space and the case of unquoted words. */
+    /**
+     * Ignores comments, white space and the case of unquoted words.
+     *
+     * @param scope the names of the schemas or the role to which the statement applies if it names none
+     */
     private static long computeTextDigest(
-            ParsedStatement parsed, Parameters parameters, String label, List<String> searchPath) {
+            ParsedStatement parsed, Parameters parameters, String label, List<String> scope) {
         String text = parsed.text();
-        BinaryWriter writer = new BinaryWriter().writeFields(searchPath);
+        BinaryWriter writer = new BinaryWriter().writeFields(scope);
         for (SourceToken token : SourceToken.listTokens(text)) {
             writer.writeFields(
                     token.syntax().isEmpty() ? text.substring(token.startIndex(), token.endIndex()) : token.syntax());

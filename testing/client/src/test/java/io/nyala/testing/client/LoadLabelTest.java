@@ -2,6 +2,10 @@ package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
@@ -11,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** Which transactions count as the same under one load label. */
 class LoadLabelTest extends ClientTestBase {
@@ -38,6 +43,8 @@ class LoadLabelTest extends ClientTestBase {
             INSERT INTO t VALUES (3, 1) | INSERT OVERWRITE t VALUES (3, 1)
             INSERT INTO t VALUES (3, 1) | INSERT INTO t VALUES (3, 1); CREATE TABLE v (n int)
             DELETE FROM t WHERE n = 1 | DELETE FROM t WHERE n = 2
+            CREATE TEMP VIEW s AS SELECT 1 n; DELETE FROM t USING s WHERE t.n = s.n | CREATE OR REPLACE TEMP VIEW s AS SELECT 2 n; DELETE FROM t USING s WHERE t.n = s.n
+            SET job.n = 1; DELETE FROM t WHERE n = current_setting('job.n')::int | SET job.n = 2; DELETE FROM t WHERE n = current_setting('job.n')::int
             UPDATE t SET n = n + 1 | INSERT INTO t VALUES (3, 1)
             DELETE FROM t WHERE n = 1; INSERT INTO t VALUES (3, 1) | DELETE FROM t WHERE n = 1; INSERT INTO t VALUES (4, 1)
             CREATE TEMP TABLE s AS SELECT 1 n; DELETE FROM t USING s WHERE t.n = s.n; DROP TABLE s | CREATE TEMP TABLE s AS SELECT 2 n; DELETE FROM t USING s WHERE t.n = s.n; DROP TABLE s
@@ -53,6 +60,8 @@ class LoadLabelTest extends ClientTestBase {
             strings = {
                 "TRUNCATE t",
                 "ALTER TABLE t DROP PARTITION (part = 3)",
+                "ALTER TABLE t DROP PARTITION (part < 10 + metadata_version()::int)",
+                "CREATE TEMP TABLE IF NOT EXISTS s (n int); INSERT INTO s VALUES (1); TRUNCATE t",
                 "DELETE FROM t WHERE part = 3",
                 "INSERT INTO u SELECT * FROM t; DELETE FROM t",
                 "INSERT INTO u VALUES (5, 1); ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u",
@@ -112,6 +121,25 @@ class LoadLabelTest extends ClientTestBase {
             assertThat(query(labelled, "SELECT (SELECT count(*) FROM s), count(*) FROM u"))
                     .containsExactly("0|1");
         }
+    }
+
+    @Test
+    void repeatedTruncateBeforeAnImportOfNewFilesKeepsTheirRows() throws IOException, SQLException {
+        Path directory =
+                Files.createDirectories(cluster.getImportDirectory("worker-1").resolve(schemaName));
+        String sql = "ALTER TABLE v IMPORT NEW FILES FROM '" + schemaName + "'";
+        execute("CREATE TABLE v (n int)");
+        try (OutputStream output = Files.newOutputStream(directory.resolve("rows.parquet"))) {
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (SELECT 5 AS n) TO STDOUT (FORMAT parquet)", output);
+        }
+        query(labelled, "TRUNCATE v; " + sql);
+
+        assertFails(labelled, "TRUNCATE v; " + sql, "42710");
+        query(labelled, "SET load_label = 'tuesday'; " + sql);
+        assertThat(query("SELECT n, has_load_label('v', 'tuesday') FROM v")).containsExactly("5|f");
     }
 
     @Test

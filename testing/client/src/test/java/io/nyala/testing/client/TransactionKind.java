@@ -22,6 +22,10 @@ enum TransactionKind {
     REBUILD_AFTER_RENAME(
             "ALTER TABLE @a.t RENAME TO t_old; CREATE TABLE @a.t PARTITIONED BY (day) AS SELECT * FROM @a.t_old",
             Change.CreateTable.class),
+    REBUILD_SCHEMA(
+            "CREATE SCHEMA @d; CREATE TABLE @d.t PARTITIONED BY (day) AS SELECT * FROM @a.t; DROP SCHEMA @a CASCADE;"
+                    + " ALTER SCHEMA @d RENAME TO @a",
+            Change.DropSchema.class),
     SWAP_TABLES(
             "ALTER TABLE @a.t RENAME TO x; ALTER TABLE @a.u RENAME TO t; ALTER TABLE @a.x RENAME TO u",
             Change.RenameRelation.class),

@@ -195,18 +195,21 @@ class TransactionPairTest {
     @ParameterizedTest
     @EnumSource(names = {"INSERT", "TRUNCATE", "REBUILD_BY_RENAME", "DROP_COLUMN", "SORT_BY", "CREATE_VIEW"})
     void compactionConflictsWithNoTransaction(TransactionKind kind) throws SQLException {
+        String hasManyFiles = "SELECT count(*) >= 4 FROM system.files WHERE schema_name = '@a'";
         try (Sessions sessions = new Sessions();
-                PairFixture fixture = new PairFixture(sessions.second())) {
-            // The lock keeps compaction from merging the files before the transaction has begun.
-            fixture.query("BEGIN; UPDATE @a.t SET w = w");
-            String sql = "INSERT INTO @a.t VALUES (7, 70, 1); COMMIT; ";
-            assertThat(fixture.trySql(sessions.first(), sql.repeat(8) + "BEGIN; " + kind.sql))
-                    .isEqualTo(SUCCESS);
-            fixture.query("ROLLBACK");
+                PairFixture fixture = new PairFixture(sessions.second());
+                Connection locker = openSession(0)) {
+            Await.waitUntil("a lock keeps compaction from merging enough files for a round", () -> {
+                fixture.trySql(locker, "ROLLBACK");
+                fixture.query("INSERT INTO @a.t VALUES (7, 70, 1); COMMIT; ".repeat(4));
+                return fixture.trySql(locker, "BEGIN; UPDATE @a.t SET w = w").equals(SUCCESS)
+                        && fixture.query(hasManyFiles).equals(List.of("t"));
+            });
+            assertThat(fixture.trySql(sessions.first(), "BEGIN; " + kind.sql)).isEqualTo(SUCCESS);
+            fixture.trySql(locker, "ROLLBACK");
             Await.waitUntil(
                     "compaction has merged the files",
-                    () -> fixture.query("SELECT count(*) FROM system.files WHERE schema_name = '@a'")
-                            .equals(List.of("1")));
+                    () -> fixture.query(hasManyFiles).equals(List.of("f")));
 
             assertThat(fixture.trySql(sessions.first(), "COMMIT")).isEqualTo(SUCCESS);
         }

@@ -90,9 +90,9 @@ final class FileImport {
                 context.awaitResult(getFileStore().importFiles(table, options, writeId, ExactText::parseValue));
         warnings.sendWarnings(context.getSession());
         List<NewFile> files = result.addition().files();
-        // A run that finds nothing new must not use up a metadata version or the load label.
+        context.getTransaction().labelWrite(table);
+        // A run that finds nothing new must not use up a metadata version.
         if (!action.isNewOnly() || !result.records().isEmpty()) {
-            context.getTransaction().labelWrite(table);
             context.addChange(result.addition());
             result.records().forEach(context::addChange);
         }
