@@ -9,3 +9,6 @@
 **Test.** `SnapshotTest.repeatableReadRefusesAMinimumVersionAboveItsSnapshot`, which failed before the fix.
 
 **Cost.** None but that error.
+
+The second case of the original script now stops in its set-up. It needs a write with `sync_mode = off` that another worker has not
+seen, and the fix of catalog-18 removed that state.

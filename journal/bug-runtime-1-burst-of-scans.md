@@ -22,3 +22,6 @@ once, and a task that is stopped ends right after its slice.
 
 **Cost.** During such a burst, short queries are restarted once and then run in the long lane. Queries that cannot be restarted,
 with `max_query_attempts = 1`, still get their permit at once, so only the pool's limit bounds them.
+
+**The original script** passes, at a load average of about 55. With 512 MiB heaps, all of 300 sessions got their answer. Of 1,000
+sessions, 416 did with 512 MiB, 343 with 1 GiB and 289 with 4 GiB, and the others reached their timeout. No worker failed.
