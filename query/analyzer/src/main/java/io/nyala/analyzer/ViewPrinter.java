@@ -1,5 +1,6 @@
 package io.nyala.analyzer;
 
+import io.nyala.parser.ast.TableReference.NamedRelation;
 import static io.nyala.function.text.SqlQuoting.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -70,7 +71,7 @@ public final class ViewPrinter {
         this.context = context;
         this.isVisible = isVisible;
         this.expansion = new ViewExpansion(view, context);
-        this.text = view.getDefinition().sqlText();
+        this.text = expansion.getQueryText();
         this.query = SqlParser.parseQuery(text);
         this.tokens = SourceToken.listTokens(text);
         for (int index = 0; index < tokens.size(); index++) {
@@ -156,6 +157,10 @@ public final class ViewPrinter {
         editsByStartIndex.clear();
         sourceMap.literalCasts.forEach(this::editLiteral);
         sourceMap.relations.forEach(use -> editRelation(use, style));
+if (style == Style.WRAPPED) {
+sourceMap.changedSystemTables.forEach(use -> wrapRelation(
+use.syntax(), use.schemaName() + "." + use.syntax().name().getName(), use.fields()));
+}
         sourceMap.columns.forEach((reference, field) -> editColumn(reference, field, style));
         if (style != Style.RENAMED) {
             sourceMap.stars.forEach((star, use) -> editStar(star, use, style));
@@ -183,17 +188,7 @@ public final class ViewPrinter {
         String schemaName = context.snapshot().getSchemaName(relation);
         String qualifiedName = quoteIdentifier(schemaName) + "." + quoteIdentifier(relation.getName());
         if (style == Style.WRAPPED) {
-            String subquery = use.fields().stream()
-                    .map(field -> addAlias(quoteIdentifier(getCurrentName(field)), field))
-                    .collect(Collectors.joining(", ", "(SELECT ", " FROM " + qualifiedName + ")"));
-            String keyword = tokens.get(firstIndex - 1).syntax();
-            int keywordCount = keyword.equals("table") || keyword.equals("only") ? 1 : 0;
-            replaceTokens(
-                    firstIndex - keywordCount,
-                    tokenCount + keywordCount,
-                    (keyword.equals("table") ? "SELECT * FROM " : "")
-                            + subquery
-                            + (use.syntax().alias() == null ? " AS " + quoteIdentifier(written.getName()) : ""));
+            wrapRelation(use.syntax(), qualifiedName, use.fields());
         } else if (written.getQualifier() == null && isVisible.test(relation)) {
             if (!written.getName().equals(relation.getName())) {
                 replaceTokens(firstIndex, tokenCount, quoteIdentifier(relation.getName()));
@@ -204,7 +199,23 @@ public final class ViewPrinter {
         }
     }
 
-    private void editColumn(ColumnReference reference, Field field, Style style) {
+    private void wrapRelation(NamedRelation syntax, String qualifiedName, List<Field> fields) {
+QualifiedName written = syntax.name();
+int firstIndex = getTokenIndex(written.position());
+String subquery = fields.stream()
+.map(field -> addAlias(quoteIdentifier(getCurrentName(field)), field))
+.collect(Collectors.joining(", ", "(SELECT ", " FROM " + qualifiedName + ")"));
+String keyword = tokens.get(firstIndex - 1).syntax();
+int keywordCount = keyword.equals("table") || keyword.equals("only") ? 1 : 0;
+replaceTokens(
+firstIndex - keywordCount,
+2 * written.parts().size() - 1 + keywordCount,
+(keyword.equals("table") ? "SELECT * FROM " : "")
++ subquery
++ (syntax.alias() == null ? " AS " + quoteIdentifier(written.getName()) : ""));
+}
+
+private void editColumn(ColumnReference reference, Field field, Style style) {
         List<String> parts = reference.parts();
         String qualifier = parts.size() > 1 ? parts.get(parts.size() - 2) : "";
         String name = formatColumn(qualifier, field, style);

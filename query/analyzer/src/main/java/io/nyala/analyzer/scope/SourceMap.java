@@ -21,11 +21,15 @@ public final class SourceMap {
     /** @param fields the columns that the text knows, under the names that it knows */
     public record RelationUse(NamedRelation syntax, Relation relation, List<Field> fields) {}
 
-    /** @param qualifiers the name of the FROM item of each of fields, or "" if it has none */
+    /** @param fields the columns that the table had when the view was defined */
+public record SystemTableUse(NamedRelation syntax, String schemaName, List<Field> fields) {}
+
+/** @param qualifiers the name of the FROM item of each of fields, or "" if it has none */
     public record StarUse(List<Field> fields, List<String> qualifiers) {}
 
     public final List<RelationUse> relations = new ArrayList<>();
-    public final Map<ColumnReference, Field> columns = new HashMap<>();
+    public final List<SystemTableUse> changedSystemTables = new ArrayList<>();
+public final Map<ColumnReference, Field> columns = new HashMap<>();
     public final Map<Star, StarUse> stars = new HashMap<>();
 
     /** The cast of each string literal that LiteralBinder binds, by the literal's position. */

@@ -1,5 +1,6 @@
 package io.nyala.testing.fault.format;
 
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -153,6 +154,13 @@ class ReleasedDataTest {
                     .isEqualTo("2\n");
             assertThatThrownBy(() -> formatRows(connection, "SELECT count(*) FROM recent_trips"))
                     .hasMessageContaining("did not record the time zone");
+
+// The printed definitions, as pg_dump writes them, have the same meaning in the current dialect.
+LocalCluster.executeSql(connection, "SET TIME ZONE 'UTC'");
+for (List<@Nullable String> view : LocalCluster.executeSql(connection, "SELECT viewname, definition FROM pg_views WHERE schemaname = 'public'")) {
+LocalCluster.executeSql(connection, "CREATE OR REPLACE VIEW " + view.getFirst() + " AS " + view.getLast());
+}
+checkAnswers(connection, answers);
         }
     }
 
