@@ -1,6 +1,5 @@
 package io.nyala.analyzer;
 
-import io.nyala.parser.ast.TableReference.NamedRelation;
 import static io.nyala.function.text.SqlQuoting.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -30,6 +29,7 @@ import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.SqlExpression.ColumnReference;
 import io.nyala.parser.ast.SqlExpression.Star;
+import io.nyala.parser.ast.TableReference.NamedRelation;
 import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
@@ -157,10 +157,10 @@ public final class ViewPrinter {
         editsByStartIndex.clear();
         sourceMap.literalCasts.forEach(this::editLiteral);
         sourceMap.relations.forEach(use -> editRelation(use, style));
-if (style == Style.WRAPPED) {
-sourceMap.changedSystemTables.forEach(use -> wrapRelation(
-use.syntax(), use.schemaName() + "." + use.syntax().name().getName(), use.fields()));
-}
+        if (style == Style.WRAPPED) {
+            sourceMap.changedSystemTables.forEach(use -> wrapRelation(
+                    use.syntax(), use.schemaName() + "." + use.syntax().name().getName(), use.fields()));
+        }
         sourceMap.columns.forEach((reference, field) -> editColumn(reference, field, style));
         if (style != Style.RENAMED) {
             sourceMap.stars.forEach((star, use) -> editStar(star, use, style));
@@ -200,22 +200,22 @@ use.syntax(), use.schemaName() + "." + use.syntax().name().getName(), use.fields
     }
 
     private void wrapRelation(NamedRelation syntax, String qualifiedName, List<Field> fields) {
-QualifiedName written = syntax.name();
-int firstIndex = getTokenIndex(written.position());
-String subquery = fields.stream()
-.map(field -> addAlias(quoteIdentifier(getCurrentName(field)), field))
-.collect(Collectors.joining(", ", "(SELECT ", " FROM " + qualifiedName + ")"));
-String keyword = tokens.get(firstIndex - 1).syntax();
-int keywordCount = keyword.equals("table") || keyword.equals("only") ? 1 : 0;
-replaceTokens(
-firstIndex - keywordCount,
-2 * written.parts().size() - 1 + keywordCount,
-(keyword.equals("table") ? "SELECT * FROM " : "")
-+ subquery
-+ (syntax.alias() == null ? " AS " + quoteIdentifier(written.getName()) : ""));
-}
+        QualifiedName written = syntax.name();
+        int firstIndex = getTokenIndex(written.position());
+        String subquery = fields.stream()
+                .map(field -> addAlias(quoteIdentifier(getCurrentName(field)), field))
+                .collect(Collectors.joining(", ", "(SELECT ", " FROM " + qualifiedName + ")"));
+        String keyword = tokens.get(firstIndex - 1).syntax();
+        int keywordCount = keyword.equals("table") || keyword.equals("only") ? 1 : 0;
+        replaceTokens(
+                firstIndex - keywordCount,
+                2 * written.parts().size() - 1 + keywordCount,
+                (keyword.equals("table") ? "SELECT * FROM " : "")
+                        + subquery
+                        + (syntax.alias() == null ? " AS " + quoteIdentifier(written.getName()) : ""));
+    }
 
-private void editColumn(ColumnReference reference, Field field, Style style) {
+    private void editColumn(ColumnReference reference, Field field, Style style) {
         List<String> parts = reference.parts();
         String qualifier = parts.size() > 1 ? parts.get(parts.size() - 2) : "";
         String name = formatColumn(qualifier, field, style);

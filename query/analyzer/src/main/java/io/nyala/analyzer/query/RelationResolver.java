@@ -194,10 +194,11 @@ public final class RelationResolver {
                         field.name().equals(VirtualTable.TABLE_OID_COLUMN)))
                 .toList();
         List<Field> fields = view == null ? currentFields : view.bindSystemFields(schemaName, name, currentFields);
-SourceMap sourceMap = scope.findSourceMap();
-if (sourceMap != null && !fields.equals(currentFields)) {
-sourceMap.changedSystemTables.add(new SourceMap.SystemTableUse(syntax, schemaName, Namespace.removeHidden(fields)));
-}
+        SourceMap sourceMap = scope.findSourceMap();
+        if (sourceMap != null && !fields.equals(currentFields)) {
+            sourceMap.changedSystemTables.add(
+                    new SourceMap.SystemTableUse(syntax, schemaName, Namespace.removeHidden(fields)));
+        }
         return new FromItem(scan, Namespace.ofItem(name, schemaName, fields, Namespace.removeHidden(fields)));
     }
 

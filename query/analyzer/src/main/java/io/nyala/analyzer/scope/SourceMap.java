@@ -22,14 +22,14 @@ public final class SourceMap {
     public record RelationUse(NamedRelation syntax, Relation relation, List<Field> fields) {}
 
     /** @param fields the columns that the table had when the view was defined */
-public record SystemTableUse(NamedRelation syntax, String schemaName, List<Field> fields) {}
+    public record SystemTableUse(NamedRelation syntax, String schemaName, List<Field> fields) {}
 
-/** @param qualifiers the name of the FROM item of each of fields, or "" if it has none */
+    /** @param qualifiers the name of the FROM item of each of fields, or "" if it has none */
     public record StarUse(List<Field> fields, List<String> qualifiers) {}
 
     public final List<RelationUse> relations = new ArrayList<>();
     public final List<SystemTableUse> changedSystemTables = new ArrayList<>();
-public final Map<ColumnReference, Field> columns = new HashMap<>();
+    public final Map<ColumnReference, Field> columns = new HashMap<>();
     public final Map<Star, StarUse> stars = new HashMap<>();
 
     /** The cast of each string literal that LiteralBinder binds, by the literal's position. */

@@ -2,7 +2,6 @@ package io.nyala.testing.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -58,8 +57,9 @@ class WebOutageTest {
             cluster.executeSql(0, "SET hedging = off; SELECT count(*) FROM t JOIN t AS u USING (id) GROUP BY id % 7");
             checkTimeline(findQueryId(cluster, "SELECT count(*) FROM t JOIN"), 0);
 
-            Thread client = Thread.startVirtualThread(() -> catchThrowable(
-                    () -> cluster.executeSql(0, "SELECT max(id % 7) FROM generate_series(1, 1000000000000) AS id")));
+            Thread client = Thread.startVirtualThread(() -> assertThatThrownBy(() ->
+                            cluster.executeSql(0, "SELECT max(id % 7) FROM generate_series(1, 1000000000000) AS id"))
+                    .isInstanceOf(SQLException.class));
             Await.waitUntil(
                     "the statement runs",
                     () -> !findQueryId(cluster, "SELECT max(id").isEmpty());

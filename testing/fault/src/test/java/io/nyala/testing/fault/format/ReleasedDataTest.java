@@ -1,6 +1,5 @@
 package io.nyala.testing.fault.format;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +34,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -155,12 +155,14 @@ class ReleasedDataTest {
             assertThatThrownBy(() -> formatRows(connection, "SELECT count(*) FROM recent_trips"))
                     .hasMessageContaining("did not record the time zone");
 
-// The printed definitions, as pg_dump writes them, have the same meaning in the current dialect.
-LocalCluster.executeSql(connection, "SET TIME ZONE 'UTC'");
-for (List<@Nullable String> view : LocalCluster.executeSql(connection, "SELECT viewname, definition FROM pg_views WHERE schemaname = 'public'")) {
-LocalCluster.executeSql(connection, "CREATE OR REPLACE VIEW " + view.getFirst() + " AS " + view.getLast());
-}
-checkAnswers(connection, answers);
+            // The printed definitions, as pg_dump writes them, have the same meaning in the current dialect.
+            LocalCluster.executeSql(connection, "SET TIME ZONE 'UTC'");
+            for (List<@Nullable String> view : LocalCluster.executeSql(
+                    connection, "SELECT viewname, definition FROM pg_views WHERE schemaname = 'public'")) {
+                LocalCluster.executeSql(
+                        connection, "CREATE OR REPLACE VIEW " + view.getFirst() + " AS " + view.getLast());
+            }
+            checkAnswers(connection, answers);
         }
     }
 
