@@ -27,7 +27,8 @@ At 60 such commits a second and the default of 2 hours that is 34 MB, against th
 sizes until they are refused, on heaps of 256 MiB, and then restarts all nodes, adds a worker, backs up and restores. Both failed on
 6b86ebf8. `MetadataBudgetTest` covers each rule.
 
-**Original scripts.** Not run yet.
+**Original scripts.** Both variants of `large_root_blocks_catalog_recovery.py`, `large_views_block_backup_and_join.py` and
+`large_views_stop_all_writes.py` exit with 0. The first is now refused at 29 MB, so it no longer reaches the size that needs parts.
 
 **Cost.** Four new limits. The leader decodes each commit once more, and applies DDL twice. Log entries with joined content have
 format version 3, which 6b86ebf8 refuses; they occur only in an adoption of content above 24 MiB. A worker of that release reports no

@@ -32,8 +32,8 @@ is loaded outside its class initializer, and a failure is an I/O error of that n
 The loading of libraries has no test of its own.
 
 **Original scripts.** `full_disk_disables_zstd_until_restart.py` and `descriptor_shortage_disables_time_zones.py` exit with 0.
-`one_union_disables_worker.py` exits with 0 too, but with this fix alone only because the worker exits. That the statement fills
-the heap at all is runtime-1.
+`one_union_disables_worker.py` exits with 0 too, but with this fix alone only because the worker exits. With the fix of
+runtime-1 as well, the statement fails with 53200, and no worker logs an `OutOfMemoryError`.
 
 **Cost.** A node that survived damaged now exits. systemd restarts it after 2 s; in a local cluster, `nyala cluster start` does. If
 Snappy cannot be loaded at start, the worker logs that, and cannot export Parquet files until it restarts.

@@ -78,21 +78,22 @@ class FatalErrorsTest {
     }
 
     static final class FaultyProcess {
-        private static final Runnable FAILING_TASK = () -> {
-            throw new OutOfMemoryError("injected");
-        };
-
         private FaultyProcess() {}
+
+        private static void throwError() {
+            throw new OutOfMemoryError("injected");
+        }
 
         public static void main(String[] arguments) throws InterruptedException {
             FatalErrors.enableExit();
             NettyTransport transport = NettyTransport.start(TransportConfig.forLoopback("node"));
             Fault fault = Fault.valueOf(arguments[0]);
             switch (fault) {
-                case POOL_THREAD -> ThreadPools.createOnDemandPool("pool", 1).execute(FAILING_TASK);
-                case VIRTUAL_THREAD -> Thread.startVirtualThread(FAILING_TASK);
-                case LOOP_TASK -> transport.getControlLoop().execute(FAILING_TASK);
-                case LOOP_TIMEOUT -> transport.getControlLoop().schedule(Duration.ofMillis(1), FAILING_TASK);
+                case POOL_THREAD -> ThreadPools.createOnDemandPool("pool", 1).execute(FaultyProcess::throwError);
+                case VIRTUAL_THREAD -> Thread.startVirtualThread(FaultyProcess::throwError);
+                case LOOP_TASK -> transport.getControlLoop().execute(FaultyProcess::throwError);
+                case LOOP_TIMEOUT ->
+                    transport.getControlLoop().schedule(Duration.ofMillis(1), FaultyProcess::throwError);
                 case LOOP_TERMINATION -> transport.getDataGroup().next().shutdownGracefully(0, 0, TimeUnit.SECONDS);
                 case CLASS_INITIALIZER ->
                     CompletableFuture.supplyAsync(() -> BrokenClass.VALUE)
@@ -106,7 +107,7 @@ class FatalErrorsTest {
                     transport.getControlLoop().scheduleRepeating(Duration.ofMillis(1), () -> {
                         runs.countDown();
                         if (runs.getCount() == 4) {
-                            FAILING_TASK.run();
+                            throwError();
                         }
                     });
                     runs.await();

@@ -33,6 +33,9 @@ public final class PortalRegistry {
             throw new NyalaException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a session can have at most " + MAX_PORTAL_COUNT + " open cursors and portals");
+        } else if (!entries.isEmpty()) {
+            // Drivers name the one portal of an ordinary query, which must still run.
+            portal.checkMemoryQuota();
         }
         entries.put(
                 name,
@@ -56,6 +59,12 @@ public final class PortalRegistry {
 
     public void closeAll() {
         List.copyOf(entries.keySet()).forEach(this::closePortal);
+    }
+
+    long getRetainedBytes() {
+        return entries.values().stream()
+                .mapToLong(entry -> entry.portal().getRetainedBytes())
+                .sum();
     }
 
     long getNextSequence() {

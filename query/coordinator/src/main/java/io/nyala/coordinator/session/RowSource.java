@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A forward-only position in a complete result. Closing it, and every part that takeRows returned, frees the result. */
 public final class RowSource implements AutoCloseable {
+    private static final Batch EMPTY_BATCH = new Batch(new Vector[0], 0);
+
     private final Result result;
     private final long endPosition;
     private Reader reader;
@@ -22,6 +24,7 @@ public final class RowSource implements AutoCloseable {
     private static final class Result {
         final Iterable<Batch> batches;
         final Runnable closeAction;
+        long maxBatchBytes;
         int openSourceCount;
         boolean isFailed;
 
@@ -33,7 +36,7 @@ public final class RowSource implements AutoCloseable {
 
     private static final class Reader {
         final Iterator<Batch> batches;
-        Batch batch = new Batch(new Vector[0], 0);
+        Batch batch = EMPTY_BATCH;
         int batchOffset;
         long position;
 
@@ -61,6 +64,11 @@ public final class RowSource implements AutoCloseable {
                     Batch slice = batch.sliceRows(batchOffset, rowCount);
                     batchOffset += rowCount;
                     position += rowCount;
+                    if (batchOffset == batch.rowCount()) {
+                        // An idle cursor must not keep the values that it has returned.
+                        batch = EMPTY_BATCH;
+                        batchOffset = 0;
+                    }
                     return slice;
                 }
             };
@@ -85,6 +93,16 @@ public final class RowSource implements AutoCloseable {
 
     public static RowSource ofBatches(List<Batch> batches) {
         return new RowSource(batches, () -> {});
+    }
+
+    /** States the size of the largest batch that a read decodes. Returns this source. */
+    public RowSource withMaxBatchBytes(long byteCount) {
+        result.maxBatchBytes = byteCount;
+        return this;
+    }
+
+    long getMaxBatchBytes() {
+        return result.maxBatchBytes;
     }
 
     /** Returns the number of rows read or taken so far. */

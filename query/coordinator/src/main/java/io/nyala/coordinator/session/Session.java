@@ -466,7 +466,8 @@ public final class Session implements ClientSession {
     }
 
     private void updateRetainedBytes() {
-        long byteCount = statements.getRetainedBytes() + temporarySchema.getRetainedBytes();
+        long byteCount =
+                statements.getRetainedBytes() + portals.getRetainedBytes() + temporarySchema.getRetainedBytes();
         if (transaction != null) {
             for (InsertBuffer buffer : transaction.getInsertBuffers().values()) {
                 byteCount += buffer.getByteCount();

@@ -8,6 +8,8 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Portal;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.format.ResultFormats;
+import io.nyala.function.ValueLimits;
+import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
 import io.nyala.vector.Batch;
@@ -19,9 +21,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A portal of the protocol, or a cursor. It analyzes and runs its statement on first use. */
 public final class StatementPortal implements Portal {
+    private static final int COLUMN_BYTES = 128;
+
+    /** Stands for a query that has run, so that its syntax tree and its parameters do not live as long as its rows. */
+    private static final ParsedStatement FETCH =
+            SqlParser.parseStatements("FETCH ALL result").getFirst();
+
     private final Session session;
-    private final PreparedStatement prepared;
-    private final Parameters parameters;
+    private PreparedStatement prepared;
+    private Parameters parameters;
+    private long retainedBytes;
     private final ResultFormats formats;
     /** Null before the statement is described, and after it has run, which frees its plan. */
     private @Nullable Execution execution;
@@ -38,6 +47,12 @@ public final class StatementPortal implements Portal {
         this.prepared = prepared;
         this.parameters = parameters;
         this.formats = formats;
+        this.retainedBytes = prepared.getRetainedBytes()
+                + (parameters instanceof Parameters.Bound bound
+                        ? bound.values().stream()
+                                .mapToLong(literal -> ValueLimits.estimateBytes(literal.value()))
+                                .sum()
+                        : 0);
     }
 
     @Override
@@ -65,7 +80,7 @@ public final class StatementPortal implements Portal {
         }
         CommandResult currentResult = getResult();
         long rowCount = 0;
-        try {
+        try (SendReservation _ = new SendReservation(session, currentResult.rows())) {
             for (Batch batch : currentResult.rows().readRows(maxRowCount)) {
                 session.getCancellation().checkNotCancelled();
                 rowConsumer.accept(batch);
@@ -98,6 +113,12 @@ public final class StatementPortal implements Portal {
             isUnfinished = false;
             execution = null;
             session.finishStatement(columns.isEmpty() && StatementRetry.isRepeatable(parsed.statement()) ? this : null);
+            if (columns.isPresent()) {
+                prepared = new PreparedStatement(FETCH, List.of());
+                parameters = Parameters.NONE;
+                retainedBytes = prepared.getRetainedBytes()
+                        + (long) COLUMN_BYTES * columns.get().size();
+            }
         }
         return result;
     }
@@ -106,6 +127,21 @@ public final class StatementPortal implements Portal {
     boolean executeAgain() {
         CommandResult repeated = new StatementPortal(session, prepared, parameters, formats).getResult();
         return repeated.tag().equals(requireNonNull(result).tag());
+    }
+
+    /** Leaves out the rows, which have a quota of their own. */
+    long getRetainedBytes() {
+        return retainedBytes;
+    }
+
+    /** Throws if the session must not keep a further portal. */
+    void checkMemoryQuota() {
+        if (session.isOverMemoryQuota()) {
+            throw new NyalaException(
+                            SqlState.OUT_OF_MEMORY,
+                            "out of memory: the cursors, portals and prepared statements of this worker's sessions exceed their quota")
+                    .withHint("Close cursors and deallocate prepared statements that are no longer needed.");
+        }
     }
 
     /** Frees the rows that have not been read. */

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class TaskScheduler implements AutoCloseable {
     private static final long TIME_SLICE_NANOS = 2_000_000;
 
-    private static final long STACK_BYTES = 8 << 20;
+    /** Compiling a fragment recurses once per plan node. Only the pages that are used take memory. */
+    private static final long STACK_BYTES = 64 << 20;
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final int threadCount;

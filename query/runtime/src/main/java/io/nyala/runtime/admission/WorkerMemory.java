@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param statements the syntax trees of large statements, which wait for it
  * @param sessions prepared statements and buffered inserts
  * @param decoders the input that running COPY statements are decoding; beyond it they do not read ahead
+ * @param senders the copies of long values that sessions make while they send a result; they wait for it
  * @param caches Parquet footers and the checksums of imported files; it is not enforced, since each cache bounds itself
  */
 public record WorkerMemory(
@@ -26,6 +27,7 @@ public record WorkerMemory(
         MemoryQuota statements,
         MemoryQuota sessions,
         MemoryQuota decoders,
+        MemoryQuota senders,
         MemoryQuota caches) {
     public static WorkerMemory createQuotas(MemoryPool pool) {
         long poolBytes = pool.getLimitBytes();
@@ -36,12 +38,13 @@ public record WorkerMemory(
                 new MemoryQuota(pool, "statements", poolBytes / 2),
                 new MemoryQuota(pool, "sessions", poolBytes / 8),
                 new MemoryQuota(pool, "decoders", poolBytes / 8),
+                new MemoryQuota(pool, "senders", poolBytes / 2),
                 new MemoryQuota(pool, "caches", poolBytes));
     }
 
     /** Returns the bytes in use by quota name. */
     public Map<String, Long> getUsedBytes() {
-        return Stream.of(inboxes, results, messages, statements, sessions, decoders, caches)
+        return Stream.of(inboxes, results, messages, statements, sessions, decoders, senders, caches)
                 .collect(Collectors.toMap(MemoryQuota::getName, MemoryQuota::getUsedBytes));
     }
 

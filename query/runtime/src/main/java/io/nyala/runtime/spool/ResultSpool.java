@@ -71,6 +71,11 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
         return rowCount;
     }
 
+    /** Returns the size of the largest batch that readBatch has to decode. */
+    public synchronized int getMaxEncodedBytes() {
+        return extents.stream().mapToInt(Extent::length).max().orElse(0);
+    }
+
     public synchronized int getBatchCount() {
         return memoryBatches.size() + extents.size();
     }

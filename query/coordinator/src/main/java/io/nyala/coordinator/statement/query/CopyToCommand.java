@@ -7,6 +7,7 @@ import io.nyala.coordinator.copy.ParquetCopyWriter;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.RowSource;
+import io.nyala.coordinator.session.SendReservation;
 import io.nyala.coordinator.session.Session;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.parser.ast.Statement;
@@ -30,7 +31,8 @@ public record CopyToCommand(Statement.CopyTo copy) implements Command {
         CopyOptions options = CopyOptions.parseOptions(
                 copy.options(), false, columns.stream().map(ResultColumn::name).toList());
         Session session = context.getSession();
-        try (RowSource rows = select.execute(context).rows()) {
+        try (RowSource rows = select.execute(context).rows();
+                SendReservation _ = new SendReservation(session, rows)) {
             CopyWriter writer = new CopyWriter(
                     session.getChannel(),
                     options,
@@ -49,7 +51,8 @@ public record CopyToCommand(Statement.CopyTo copy) implements Command {
     private static CommandResult writeParquet(
             StatementContext context, SelectCommand select, List<ResultColumn> columns) {
         Session session = context.getSession();
-        try (RowSource rows = select.execute(context).rows()) {
+        try (RowSource rows = select.execute(context).rows();
+                SendReservation _ = new SendReservation(session, rows)) {
             new ParquetCopyWriter(
                             session.getChannel(),
                             columns,

@@ -53,7 +53,11 @@ public final class SelectCommand implements Explainable {
             return returnLiterals(context, expressions);
         }
         QueryResult result = context.runPlan(getPlan(context), context.getRunOptions(true, false));
-        return new CommandResult("SELECT", true, new RowSource(result.rows()::readBatches, result::close));
+        return new CommandResult(
+                "SELECT",
+                true,
+                new RowSource(result.rows()::readBatches, result::close)
+                        .withMaxBatchBytes(result.rows().getMaxEncodedBytes()));
     }
 
     @Override

@@ -1,0 +1,130 @@
+package io.nyala.testing.fault.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.common.Futures;
+import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Statements within the documented limits must fit the stack and the heap of a worker. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class StatementLimitsTest {
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws SQLException {
+        cluster = LocalCluster.start(directory, 2, 1, 512 << 20, Map.of("query-threads", "2"));
+        cluster.executeSql(0, "CREATE TABLE d AS SELECT id, 'n' AS name FROM generate_series(1, 10) AS series (id)");
+        cluster.executeSql(0, "ALTER ROLE admin SET statement_timeout = '60s'");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    static Stream<Named<String>> listDeepStatements() {
+        return Stream.of(
+                Named.of("operators", "SELECT count(name" + " || name".repeat(990) + ") FROM d"),
+                Named.of(
+                        "joins",
+                        "SELECT count(*) FROM d t0"
+                                + joinParts(
+                                        998,
+                                        "",
+                                        index -> " JOIN d t%1$d ON t%1$d.id = t%2$d.id".formatted(index + 1, index))),
+                Named.of(
+                        "EXCEPT",
+                        "SELECT count(*) FROM (%s) s"
+                                .formatted(
+                                        joinParts(4000, " EXCEPT ", index -> "SELECT id + " + 10 * index + " FROM d"))),
+                Named.of(
+                        "INTERSECT",
+                        "SELECT count(*) FROM (%s) s"
+                                .formatted(joinParts(
+                                        4000, " INTERSECT ", index -> "SELECT id FROM d WHERE id > -" + index))),
+                Named.of(
+                        "WITH",
+                        "WITH c0 AS (SELECT id FROM d)%s SELECT count(*) FROM c3000"
+                                .formatted(joinParts(
+                                        3000,
+                                        "",
+                                        index -> ", c%d AS (SELECT id + 1 AS id FROM c%d)"
+                                                .formatted(index + 1, index)))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDeepStatements")
+    void deepStatementRuns(String sql) throws SQLException {
+        assertThat(cluster.executeSql(0, sql)).containsExactly(List.of("10"));
+    }
+
+    /** Each syntax tree takes about 8 MB. */
+    @Test
+    void openCursorsRetainOnlyTheirRows() throws SQLException {
+        String ids = joinParts(100_000, ",", Integer::toString);
+        try (Connection connection = cluster.openConnection(1)) {
+            for (int index = 0; index < 70; index++) {
+                LocalCluster.executeSql(
+                        connection,
+                        "DECLARE c%d CURSOR WITH HOLD FOR SELECT count(*) FROM d WHERE id IN (%s)"
+                                .formatted(index, ids));
+            }
+
+            assertThat(LocalCluster.executeSql(connection, "FETCH c0")).containsExactly(List.of("10"));
+        }
+        assertThat(cluster.readLog("worker-2")).doesNotContain("OutOfMemoryError");
+    }
+
+    @Test
+    void sessionsThatFetchLongValuesAtOnceTakeTurns() throws SQLException {
+        int valueLength = 30_000_000;
+        List<Connection> connections = new ArrayList<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            while (connections.size() < 12) {
+                connections.add(cluster.openConnection(0));
+                LocalCluster.executeSql(
+                        connections.getLast(),
+                        "DECLARE c CURSOR WITH HOLD FOR SELECT repeat(name, %d) FROM d WHERE id = 1"
+                                .formatted(valueLength));
+            }
+
+            List<Future<Integer>> lengths = connections.stream()
+                    .map(connection -> executor.submit(() -> LocalCluster.executeSql(connection, "FETCH c")
+                            .getFirst()
+                            .getFirst()
+                            .length()))
+                    .toList();
+
+            assertThat(lengths.stream().map(Futures::awaitResult)).containsOnly(valueLength);
+        } finally {
+            for (Connection connection : connections) {
+                connection.close();
+            }
+        }
+    }
+
+    private static String joinParts(int count, String delimiter, IntFunction<String> part) {
+        return IntStream.range(0, count).mapToObj(part).collect(Collectors.joining(delimiter));
+    }
+}
