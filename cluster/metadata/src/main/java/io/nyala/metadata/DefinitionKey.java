@@ -25,7 +25,7 @@ public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String
         ROLE,
         /** The default privileges of the role objectId. */
         DEFAULT_PRIVILEGES,
-        /** The version of the last drop of the table objectId, or of any table with name. */
+        /** The version of the last drop of the table objectId, or of any table with name in the schema secondaryId. */
         LAST_DROP
     }
 

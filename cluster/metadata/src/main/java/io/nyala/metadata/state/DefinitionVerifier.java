@@ -125,11 +125,20 @@ public final class DefinitionVerifier {
             case LAST_DROP ->
                 snapshot.getHistory().listDroppedTables().stream()
                         .filter(table -> table.header().id() == objectId
-                                || table.header().name().equals(key.name()))
+                                || (table.header().name().equals(key.name())
+                                        && isInSchema(snapshot, table, key.secondaryId())))
                         .map(DroppedTable::version)
                         .findFirst();
         };
         return value.map(Number::longValue).orElse(0L);
+    }
+
+    /** A schema that was dropped with the table may have been created again. */
+    private static boolean isInSchema(MetadataSnapshot snapshot, DroppedTable table, int schemaId) {
+        return snapshot.findSchema(table.header().schemaId())
+                .or(() -> snapshot.findSchema(table.schemaName()))
+                .filter(schema -> schema.id() == schemaId)
+                .isPresent();
     }
 
     private static long computeRights(MetadataSnapshot snapshot, int roleId, int objectId, int ownerId) {

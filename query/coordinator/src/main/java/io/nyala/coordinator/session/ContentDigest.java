@@ -31,7 +31,7 @@ final class ContentDigest {
                     hashRows(overwrite.files(), overwrite.statistics().valueDigest()) + 1;
                 case Change.DropPartitions drop ->
                     hashFields(drop.conditions().stream()
-                            .sorted(Comparator.comparing(KeyCondition::columnId))
+                            .sorted(Comparator.comparingInt(KeyCondition::columnId))
                             .toList());
                 default -> 0;
             };

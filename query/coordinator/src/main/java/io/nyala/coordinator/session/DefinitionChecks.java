@@ -91,7 +91,10 @@ final class DefinitionChecks {
                 base.getHistory().listDroppedTables().stream()
                         .filter(table -> table.header().id() == targetId)
                         .forEach(table -> addKey(new DefinitionKey(
-                                Aspect.LAST_DROP, targetId, 0, table.header().name())));
+                                Aspect.LAST_DROP,
+                                targetId,
+                                undrop.schemaId(),
+                                table.header().name())));
             }
             default -> addDefinition(targetId);
         }
@@ -151,7 +154,7 @@ final class DefinitionChecks {
         return table.getColumns().stream()
                 .filter(column -> {
                     ColumnSketch sketch = statistics.sketchesByColumnId().get(column.id());
-                    return sketch != null && statistics.contentDigest() != 0
+                    return (sketch != null && statistics.contentDigest() != 0)
                             ? sketch.nullCount() < sketch.rowCount()
                             : table.getPartitionKey().contains(column)
                                     || mappings.stream().anyMatch(mapping -> mapping.findName(column.id()) != null);

@@ -21,8 +21,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The conditions under which a transaction may remove rows: they must be the rows that it saw when it first read their
@@ -39,13 +39,14 @@ final class RemovalChecks {
     private record Check(int changeIndex, Change verification, boolean dependsOnRows) {}
 
     private final Map<Integer, TableRead> firstReadsByTableId = new HashMap<>();
-    private final Map<Integer, TableRead> firstColumnReadsByTableId = new HashMap<>();
+    private final Map<Integer, TableRead> firstDefinitionReadsById = new HashMap<>();
     private final List<Check> checks = new ArrayList<>();
 
     /** The index of the first change that removes the name of each table, or that of one of its columns. */
     private final Map<Integer, Integer> nameRemovalIndexesByTableId = new TreeMap<>();
 
     private int changeCount;
+    private @Nullable TableRead lastRead;
 
     /** Returns the ids of the tables that the unoptimized plan root reads. */
     static Set<Integer> findReadTableIds(PlanNode root) {
@@ -64,16 +65,23 @@ final class RemovalChecks {
     }
 
     /**
-     * A statement that the fence makes plan again replaces the snapshot of its own reads.
+     * A statement that is planned again on another snapshot replaces its own reads.
      *
-     * @param readsRows false if statement reads only the table's columns
+     * @param readsRows false if statement reads only the definition of the table or view
      */
-    void recordRead(StatementContext statement, MetadataSnapshot committedSnapshot, int tableId, boolean readsRows) {
+    void recordRead(StatementContext statement, MetadataSnapshot committedSnapshot, int relationId, boolean readsRows) {
+        if (statement.isDescribing()) {
+            return;
+        }
         TableRead read = new TableRead(statement, committedSnapshot);
-        BinaryOperator<TableRead> keepFirst = (first, next) -> first.statement() == statement ? next : first;
-        firstColumnReadsByTableId.merge(tableId, read, keepFirst);
+        if (lastRead != null && lastRead.statement() == statement && lastRead.snapshot() != committedSnapshot) {
+            firstReadsByTableId.values().removeIf(earlier -> earlier.statement() == statement);
+            firstDefinitionReadsById.values().removeIf(earlier -> earlier.statement() == statement);
+        }
+        lastRead = read;
+        firstDefinitionReadsById.putIfAbsent(relationId, read);
         if (readsRows) {
-            firstReadsByTableId.merge(tableId, read, keepFirst);
+            firstReadsByTableId.putIfAbsent(relationId, read);
         }
     }
 
@@ -103,8 +111,9 @@ final class RemovalChecks {
             case Change.DropColumn drop
             when firstReadsByTableId.containsKey(drop.tableId()) ->
                 addNameRemoval(changeIndex, committedSnapshot, drop.tableId());
+            case Change.DropColumn drop -> checkNotReplaced(committedSnapshot, drop.tableId());
             case Change.RenameSchema rename ->
-                listTableIds(changedSnapshot, rename.schemaId())
+                listRelationIds(changedSnapshot, rename.schemaId())
                         .forEach(tableId -> addNameRemoval(changeIndex, committedSnapshot, tableId));
             case Change.DropSchema drop
             when drop.cascade() -> {
@@ -112,7 +121,7 @@ final class RemovalChecks {
                         changeIndex,
                         new Change.VerifyTables(drop.schemaId(), listTableIds(committedSnapshot, drop.schemaId())),
                         false));
-                listTableIds(changedSnapshot, drop.schemaId())
+                listRelationIds(changedSnapshot, drop.schemaId())
                         .forEach(tableId -> addDropChecks(changeIndex, committedSnapshot, tableId));
             }
             default -> {}
@@ -164,19 +173,17 @@ final class RemovalChecks {
 
     /** The checks follow in listVerifications, since a later statement may copy the table or column under its new name. */
     private void addNameRemoval(int changeIndex, MetadataSnapshot committedSnapshot, int tableId) {
-        committedSnapshot.findTable(tableId).ifPresent(table -> {
-            checkNotReplaced(committedSnapshot, table);
-            nameRemovalIndexesByTableId.putIfAbsent(tableId, changeIndex);
-        });
+        checkNotReplaced(committedSnapshot, tableId);
+        nameRemovalIndexesByTableId.putIfAbsent(tableId, changeIndex);
     }
 
-    /** Returns the verifications of the name and the columns that the table had when the transaction first read it. */
+    /** Returns the verifications of the name and the definition that the table or view had when the transaction first read it. */
     private List<Change> listDefinitionChecks(int tableId) {
-        MetadataSnapshot base = findBase(firstColumnReadsByTableId, tableId).orElse(null);
+        MetadataSnapshot base = findBase(firstDefinitionReadsById, tableId).orElse(null);
         if (base == null) {
             return List.of();
         }
-        Relation table = base.findTable(tableId).orElseThrow();
+        Relation table = base.findRelation(tableId).orElseThrow();
         return Stream.of(
                         DefinitionKey.ofRelationName(table.getSchemaId(), table.getName()),
                         DefinitionKey.ofObject(DefinitionKey.Aspect.RELATION_DEFINITION, tableId))
@@ -184,11 +191,11 @@ final class RemovalChecks {
                 .toList();
     }
 
-    /** Returns the snapshot of the first read of a committed table. */
+    /** Returns the snapshot of the first read of a committed relation. */
     private static Optional<MetadataSnapshot> findBase(Map<Integer, TableRead> readsByTableId, int tableId) {
         return Optional.ofNullable(readsByTableId.get(tableId))
                 .map(TableRead::snapshot)
-                .filter(snapshot -> snapshot.findTable(tableId).isPresent());
+                .filter(snapshot -> snapshot.findRelation(tableId).isPresent());
     }
 
     /** Adds nothing for a view, or for a table that the transaction has created. */
@@ -198,7 +205,7 @@ final class RemovalChecks {
             int tableId,
             PartitionSelection selection,
             boolean replacesRows) {
-        committedSnapshot.findTable(tableId).ifPresent(table -> checkNotReplaced(committedSnapshot, table));
+        checkNotReplaced(committedSnapshot, tableId);
         TableRead read = firstReadsByTableId.get(tableId);
         MetadataSnapshot base = read == null ? committedSnapshot : read.snapshot();
         if (base.findTable(tableId).isPresent()) {
@@ -210,11 +217,15 @@ final class RemovalChecks {
         }
     }
 
-    /** Throws if the transaction has read another table under the name that a concurrent commit has since given to table. */
-    private void checkNotReplaced(MetadataSnapshot committedSnapshot, Relation table) {
+    /** Throws if the transaction has read another relation under the name that a concurrent commit has since given to relationId. */
+    private void checkNotReplaced(MetadataSnapshot committedSnapshot, int relationId) {
+        Relation table = committedSnapshot.findRelation(relationId).orElse(null);
+        if (table == null) {
+            return;
+        }
         String schemaName =
                 committedSnapshot.findSchema(table.getSchemaId()).orElseThrow().name();
-        firstColumnReadsByTableId.forEach((readTableId, read) -> {
+        firstDefinitionReadsById.forEach((readTableId, read) -> {
             boolean hadSameName = read.snapshot()
                     .findSchema(schemaName)
                     .flatMap(schema -> read.snapshot().findRelation(schema.id(), table.getName()))
@@ -228,6 +239,13 @@ final class RemovalChecks {
                         .withHint("The transaction might succeed if retried.");
             }
         });
+    }
+
+    private static List<Integer> listRelationIds(MetadataSnapshot snapshot, int schemaId) {
+        return snapshot.getRelations().stream()
+                .filter(relation -> relation.getSchemaId() == schemaId)
+                .map(Relation::getId)
+                .toList();
     }
 
     private static List<Integer> listTableIds(MetadataSnapshot snapshot, int schemaId) {

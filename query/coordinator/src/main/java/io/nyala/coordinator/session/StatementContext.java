@@ -362,9 +362,7 @@ public final class StatementContext {
 
     /** Records a read that no plan makes. If readsRows is false, it is one of the columns of relation only. */
     public void recordRead(Relation relation, boolean readsRows) {
-        if (!isDescribing()) {
-            getTransaction().recordRead(this, getScope().committedSnapshot(), relation.getId(), readsRows);
-        }
+        getTransaction().recordRead(this, getScope().committedSnapshot(), relation.getId(), readsRows);
     }
 
     public int allocateObjectId() {
@@ -480,7 +478,11 @@ public final class StatementContext {
                 parameters,
                 allocator,
                 prepared == null ? null : prepared.findPreparationContext(session, evaluationContext),
-                revocationCheck,
+                // The analyzer asks this for each table and view that it reads.
+                (roleId, relationId) -> {
+                    getTransaction().recordRead(this, committedSnapshot, relationId, false);
+                    return revocationCheck.isReadable(roleId, relationId);
+                },
                 timeMicros -> getTransaction().findVersion(catalog.getSnapshot(), timeMicros)));
         return new SnapshotScope(committedSnapshot, catalog, evaluationContext, allocator, analyzer);
     }

@@ -121,6 +121,35 @@ class DefinitionConflictTest extends ClientTestBase {
     }
 
     @Test
+    void migrationDoesNotDropTheColumnOfATableThatWasSwappedIn() throws SQLException {
+        execute("BEGIN", "CREATE TABLE weights AS SELECT id, w FROM live");
+        query(other, SWAP);
+
+        assertFails("ALTER TABLE live DROP w", "40001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP VIEW report", "ALTER VIEW report RENAME TO former"})
+    void copyOfAViewDoesNotUndoItsReplacement(String removal) throws SQLException {
+        execute("CREATE VIEW report AS SELECT 1 AS n", "BEGIN", "CREATE TABLE copied AS TABLE report");
+        execute(removal, "ALTER TABLE copied RENAME TO report");
+        query(other, "CREATE OR REPLACE VIEW report AS SELECT 2 AS n");
+
+        assertFails("COMMIT", "40001");
+    }
+
+    @Test
+    void undropIgnoresADropOfTheSameNameInAnotherSchema() throws SQLException {
+        execute("DROP TABLE live", "BEGIN", "UNDROP TABLE live");
+        query(
+                other,
+                "CREATE SCHEMA @; CREATE TABLE @.live (id int); DROP SCHEMA @ CASCADE".replace("@", schemaName + "_b"));
+        execute("COMMIT");
+
+        assertThat(query("SELECT id FROM live")).containsExactly("1");
+    }
+
+    @Test
     void additionsOfDifferentColumnsBothCommit() throws SQLException {
         execute("BEGIN", "ALTER TABLE live ADD a text");
         query(other, "ALTER TABLE live ADD b text");
