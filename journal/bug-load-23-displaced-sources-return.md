@@ -11,5 +11,6 @@ replica, and the next `MOVE` stored it: 30 rows for 10.
 sources once.
 
 **Test.** The last part of `MovedSourcesFaultTest`. Before the fix it failed earlier, at the step for load-24.
+The original script passes.
 
 **Cost.** None.

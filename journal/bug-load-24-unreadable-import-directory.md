@@ -9,5 +9,6 @@
 **Fix.** The worker looks in the background, and fails imports until that has succeeded.
 
 **Test.** The last part of `MovedSourcesFaultTest` failed before the fix.
+The original script passes.
 
 **Cost.** None.

@@ -9,5 +9,6 @@
 **Fix.** Every `jsonb` part of the file counts as `json` before the conversion is chosen.
 
 **Test.** `LoadInputTest.normalizesJsonbThatAnotherProgramHasRewritten` now has an array, and failed before the fix.
+The original script passes.
 
 **Cost.** As for load-14.

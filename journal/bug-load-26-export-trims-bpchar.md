@@ -9,5 +9,6 @@
 **Fix.** The export uses the output text of `bpchar`, and `"char"` counts as text in directory names.
 
 **Test.** Further cases of `ExportTest.keepsPartitionValuesApartThatCompareAsEqual` failed before the fix.
+The original script passes.
 
 **Cost.** None.
