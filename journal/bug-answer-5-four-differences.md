@@ -11,5 +11,4 @@
 
 Each test failed before the fix.
 
-**Cost.** While workers of 6b86ebf and of a later release run one query, their sketches of unconstrained or 128-bit `numeric`
-and of nested values count a common value twice.
+**Cost.** The new hash applies from feature level 3; see answer-16.

@@ -14,6 +14,12 @@ final class AggregatePlanningTest {
     }
 
     @Test
+    void usesTheDistinctCountOfEveryReleaseUntilTheFeatureLevelRises() {
+        assertThat(explainQuery("SELECT approx_count_distinct(ARRAY[weight]) FROM shipments"))
+                .contains("Partial Aggregate [approx_count_distinct(");
+    }
+
+    @Test
     void scansOneColumnPerDistinctAggregateIfTheInputIsCheap() {
         assertThat(explainQuery(
                         "SELECT count(DISTINCT customer_id), count(DISTINCT depot_id), avg(weight) FROM shipments"))

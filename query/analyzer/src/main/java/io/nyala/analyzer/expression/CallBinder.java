@@ -18,7 +18,9 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.library.aggregate.ApproximateAggregates;
 import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.parser.ast.SortItem;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.SqlExpression.CallOptions;
@@ -204,6 +206,13 @@ public final class CallBinder {
         Expression key = scope.resolveUnknown(bindExpression(scope, syntax));
         TypeResolver.checkComparable(key);
         return key;
+    }
+
+    /** Returns the implementation of an aggregate or window call that every worker of the cluster has. */
+    static Call selectImplementation(Scope scope, Call call) {
+        return scope.state().getContext().snapshot().getFeatureLevel() >= FeatureLevel.VERIFIED_COMMITS
+                ? ApproximateAggregates.selectMixedHash(call)
+                : call;
     }
 
     static Call inferParameterTypes(Scope scope, Call call) {

@@ -87,7 +87,7 @@ public enum FunctionFamily {
             var_samp variance var_pop stddev_samp stddev stddev_pop covar_pop covar_samp corr regr_slope regr_intercept \
             regr_r2 regr_avgx regr_avgy regr_sxx regr_syy regr_sxy regr_count"""),
     ORDERED_SET_AGGREGATE("Ordered-set aggregates", "percentile_cont percentile_disc mode"),
-    APPROXIMATE_AGGREGATE("Approximate aggregates", "approx_count_distinct approx_percentile"),
+    APPROXIMATE_AGGREGATE("Approximate aggregates", "approx_count_distinct $approx_count_distinct approx_percentile"),
     WINDOW(
             "Window functions",
             "row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value nth_value"),

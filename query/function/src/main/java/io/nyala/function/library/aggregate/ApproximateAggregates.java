@@ -3,6 +3,7 @@ package io.nyala.function.library.aggregate;
 import io.nyala.function.OrderDependence;
 import io.nyala.function.aggregate.SketchAccumulator;
 import io.nyala.function.column.Vectors;
+import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.number.Floats;
 import io.nyala.function.registry.Declarations;
 import io.nyala.function.text.Utf8;
@@ -12,6 +13,8 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
 import io.nyala.vector.ListVector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.NestedValues;
+import io.nyala.vector.NestedVector;
 import io.nyala.vector.ObjectVector;
 import io.nyala.vector.StructVector;
 import io.nyala.vector.Values;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Aggregates that use bounded memory per group. PostgreSQL does not have them. */
 public final class ApproximateAggregates {
+    private static final String MIXED_DISTINCT_COUNT = "$approx_count_distinct";
     public static final Declarations FUNCTIONS = new Declarations();
 
     static {
@@ -39,7 +43,16 @@ public final class ApproximateAggregates {
                         "The number of distinct values, with a standard error of 0.8% (HyperLogLog).")
                 .markComparing()
                 .setOrderDependence(OrderDependence.ARBITRARY)
-                .bindAggregate(_ -> SketchAccumulator.createFunction(DataType.BIGINT, DistinctCountSketch::new));
+                .bindAggregate(_ -> SketchAccumulator.createFunction(
+                        DataType.BIGINT, () -> new DistinctCountSketch(DistinctCountSketch::hashRowLinearly)));
+        FUNCTIONS
+                .declare(
+                        MIXED_DISTINCT_COUNT + "(any) int8",
+                        "approx_count_distinct with a hash that mixes all parts of a value.")
+                .markInternal()
+                .setOrderDependence(OrderDependence.ARBITRARY)
+                .bindAggregate(_ -> SketchAccumulator.createFunction(
+                        DataType.BIGINT, () -> new DistinctCountSketch(DistinctCountSketch::hashRow)));
         FUNCTIONS
                 .declare(
                         "approx_percentile(float8, float8) float8",
@@ -50,15 +63,50 @@ public final class ApproximateAggregates {
 
     private ApproximateAggregates() {}
 
+    /** Returns call, with the better hash if it counts composite values. Workers of release 6b86ebf cannot run the result. */
+    public static Call selectMixedHash(Call call) {
+        return call.name().equals("approx_count_distinct")
+                        && isComposite(call.arguments().getFirst().type())
+                ? new Call(MIXED_DISTINCT_COUNT, call.arguments(), call.type())
+                : call;
+    }
+
+    private static boolean isComposite(DataType type) {
+        return switch (type.getPhysicalType()) {
+            case LONG, DOUBLE, BYTES -> false;
+            case INT128, OBJECT, LIST, STRUCT -> true;
+        };
+    }
+
+    private interface RowHash {
+        long hashRow(FlatVector vector, int row);
+    }
+
     private static final class DistinctCountSketch implements SketchAccumulator.Sketch {
         private static final int REGISTER_COUNT_LOG2 = 14;
         private static final long NULL_HASH = 0x9E3779B97F4A7C15L;
 
         private final HllUnion union = new HllUnion(REGISTER_COUNT_LOG2);
 
+        private final RowHash hashFunction;
+
+        DistinctCountSketch(RowHash hashFunction) {
+            this.hashFunction = hashFunction;
+        }
+
         @Override
         public void addRow(FlatVector[] arguments, int row) {
-            union.update(hashRow(arguments[0], row));
+            union.update(hashFunction.hashRow(arguments[0], row));
+        }
+
+        /** The hash of release 6b86ebf. Sketches with different hashes would count a common value twice. */
+        private static long hashRowLinearly(FlatVector vector, int row) {
+            return switch (vector) {
+                case Int128Vector wide -> wide.low()[row] + Long.rotateLeft(wide.getHigh(row) * 31, 32);
+                case ObjectVector objects -> Values.hashValue(objects.values()[row]);
+                case NestedVector nested -> NestedValues.hashRow(nested, row);
+                default -> hashRow(vector, row);
+            };
         }
 
         /** Unlike a hash table, the sketch cannot tell colliding values apart, so each part is mixed into all 64 bits. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nyala.function.FunctionKind;
 import io.nyala.function.library.BuiltInLibrary;
 import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -99,6 +100,10 @@ class RepeatedEvaluationTest extends CacheTestBase {
         execute("CREATE TABLE keys (high int, low int, reading numeric)");
         execute(
                 "INSERT INTO keys SELECT i % 500, i / 500, i % 500 * 4294967296 + i / 500 FROM generate_series(0, 249999) i");
+        Await.waitUntil(
+                "the feature level selects the mixed hash",
+                () -> execute("EXPLAIN SELECT approx_count_distinct(reading) FROM keys")
+                        .contains("$approx_count_distinct"));
         for (String key : List.of(
                 "reading",
                 "(high * 18446744073709551616 + low * 133143986176)::numeric(38,0)",
