@@ -83,7 +83,7 @@ public final class InputSpool implements AutoCloseable {
                 }
                 waitUntil(() -> isEnded || receivedBytes > position);
                 if (!chunk.hasRemaining()) {
-                    chunk = readChunk(position, chunk);
+                    chunk = readChunk(position);
                 }
                 int byteCount = Math.min(length, chunk.remaining());
                 chunk.get(buffer, offset, byteCount);
@@ -102,22 +102,22 @@ public final class InputSpool implements AutoCloseable {
         }
     }
 
-    /** Returns the verified chunk that starts at position, in reusedBuffer if it fits. It is empty at the end of the input. */
-    private ByteBuffer readChunk(long position, ByteBuffer reusedBuffer) {
+    /** Returns the verified chunk that starts at position. It is empty at the end of the input. */
+    private ByteBuffer readChunk(long position) {
         int length;
         int checksum;
         synchronized (this) {
             length = (int) Math.min(CHUNK_BYTES, receivedBytes - position);
             if (length == 0) {
-                return reusedBuffer;
+                return ByteBuffer.allocate(0);
             } else if (shortInput != null) {
                 return ByteBuffer.wrap(shortInput, 0, length);
             }
             checksum = checksumsBySlot.get(position % capacityBytes);
         }
-        byte[] bytes = reusedBuffer.capacity() < length ? new byte[length] : reusedBuffer.array();
+        byte[] bytes = new byte[length];
         file.readBytes(position % capacityBytes, bytes, length, checksum);
-        return ByteBuffer.wrap(bytes, 0, length);
+        return ByteBuffer.wrap(bytes);
     }
 
     /** Every chunk but the last is full, so none wraps around the end of the ring. */
