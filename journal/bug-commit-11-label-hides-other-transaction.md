@@ -18,5 +18,6 @@ repetition finds cannot tell the two apart.
 **Tests.** `LoadLabelTest`; all cases of other transactions and other values, and six of eight widenings, failed before the fix. `ReleasedDataTest` repeats a load that
 each earlier release labelled. `small_write_path_defects.py` passes.
 
-**Cost.** A write hashes values of those types twice; not timed. During a rolling upgrade, a repetition fails with 42710 if a worker of the
-earlier release coordinates it, or has written some of its files and they have such types.
+**Cost.** A write hashes values of those types twice; not timed. Until feature level 3, table labels keep the old digest and its gaps. A
+model tester of operations found that a worker of the earlier release otherwise refused a repetition with 42710, and advised a new label
+(`WriteLogTest`).

@@ -8,5 +8,6 @@ truncated the table. The commit failed with "wrote 3 rows instead of -1".
 **Fix.** It writes no copy then, and the catalog rejects the deletion of that file as a conflict.
 
 **Test.** `ModificationFaultTest.repeatableReadConflictsWithARemovalOfTheMergedFile` got XX000 before the fix.
+The tester's script passes.
 
 **Cost.** None.

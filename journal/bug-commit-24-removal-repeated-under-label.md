@@ -14,6 +14,7 @@ the first time.
 
 **Tests.** New cases of `LoadLabelTest`, and `LoadLabelsTest`. They were written with the fix, and not run without it; the tester's
 scripts failed without it. `ALTER DEFAULT PRIVILEGES` and `FROM FILES` have no test of their own.
+The three scripts pass with it.
 
 **Cost.** A repetition of a statement other than a load or a removal fails with 42710, and changes nothing, if its role, time zone or
 custom settings differ. A removal uses up to three of the million remembered labels.

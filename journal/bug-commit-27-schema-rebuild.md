@@ -8,5 +8,6 @@ dropped the old schema and renamed the new one. A swap of that table before its 
 **Fix.** A transaction that drops or migrates a table that it has read also verifies the name that the table had at that read.
 
 **Test.** The kind `REBUILD_SCHEMA` of `TransactionPairTest`, which was not run without the fix; the tester's script failed without it.
+It passes with the fix.
 
 **Cost.** Such a transaction also fails with 40001 after a plain rename of that table.

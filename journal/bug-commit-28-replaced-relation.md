@@ -11,5 +11,6 @@
 A statement that is planned again now forgets all reads of its first plan, which could cause a false conflict on a lagging worker.
 
 **Tests.** Four cases of `DefinitionConflictTest` failed before the fix.
+Both of the tester's scripts pass.
 
 **Cost.** Those transactions of commit-28 fail with 40001.

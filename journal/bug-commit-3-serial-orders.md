@@ -9,5 +9,7 @@ rebuild that renames first and copies afterwards is a migration too. `CREATE TAB
 
 **Tests.** `TransactionPairTest.twoCommittedTransactionsMatchASerialOrder` found 117 anomalies before the fix, and finds none.
 `concurrent_commits_match_no_serial_order.py` and `concurrent_rename_loses_schema_change.py` pass.
+With `--all-pairs` the former finds one anomaly in 1,089 pairs, the
+permitted `CREATE TABLE` during `REVOKE ... ON ALL TABLES`.
 
 **Cost.** A rename of a table that the transaction has read fails with 40001 if the table's rows have changed since.

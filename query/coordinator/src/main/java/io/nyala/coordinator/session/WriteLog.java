@@ -143,6 +143,9 @@ final class WriteLog {
         long rowDigest = ContentDigest.computeRowDigest(permanentChanges);
         boolean isEmptyLoad = permanentChanges.isEmpty()
                 && statements.stream().allMatch(statement -> statement.kind == Kind.LOAD || statement.isTemporary());
+        boolean hasEarlierNodes = snapshot.getFeatureLevel() < FeatureLevel.VERIFIED_COMMITS;
+        // A worker of an earlier release may coordinate the repetition, and computes only the digest of the rows.
+        long newDigest = !hasEarlierNodes ? digest : hasPermanentTable(rewrittenIds) ? 0 : rowDigest;
         streamRowLabels().forEach(entry -> {
             Change.RecordLabel earlierForm = new Change.RecordLabel(entry.tableId(), entry.label(), rowDigest);
             // A load of the rows that the table lacks finds none when it is repeated.
@@ -150,9 +153,9 @@ final class WriteLog {
             labels.add(
                     LoadLabels.hasDigest(snapshot, earlierForm)
                             ? earlierForm
-                            : new Change.RecordLabel(entry.tableId(), entry.label(), matchesAny ? 0 : digest));
+                            : new Change.RecordLabel(entry.tableId(), entry.label(), matchesAny ? 0 : newDigest));
         });
-        if (snapshot.getFeatureLevel() >= FeatureLevel.VERIFIED_COMMITS) {
+        if (!hasEarlierNodes) {
             addMarkers(labels, snapshot);
         }
         return List.copyOf(labels);

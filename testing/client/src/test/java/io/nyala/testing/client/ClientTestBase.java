@@ -144,7 +144,8 @@ abstract class ClientTestBase {
         private static LocalCluster startCluster() {
             try {
                 return LocalCluster.start(
-                        Files.createTempDirectory(Path.of("target").toAbsolutePath(), "cluster"), 3);
+                                Files.createTempDirectory(Path.of("target").toAbsolutePath(), "cluster"), 3)
+                        .awaitFeatureLevel();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -121,7 +121,8 @@ class TransactionPairTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path root) throws IOException, SQLException {
-        cluster = LocalCluster.start(root, 2, 1, 1L << 30, Map.of("compaction-delay", "1s"));
+        cluster = LocalCluster.start(root, 2, 1, 1L << 30, Map.of("compaction-delay", "1s"))
+                .awaitFeatureLevel();
         Path directory =
                 Files.createDirectories(cluster.getImportDirectory("worker-1").resolve("pairs/day=2"));
         try (Connection connection = cluster.openConnection(0);

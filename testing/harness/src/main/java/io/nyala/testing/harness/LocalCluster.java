@@ -162,6 +162,14 @@ public final class LocalCluster implements AutoCloseable {
         return directory.getImportDirectory(getNode(name));
     }
 
+    /** Waits until the catalog of a new cluster, which starts at the minimum feature level, has raised that. */
+    public LocalCluster awaitFeatureLevel() {
+        Await.waitUntil(
+                "the feature level has risen",
+                () -> getCatalogNames().stream().anyMatch(name -> readLog(name).contains("Raising the feature level")));
+        return this;
+    }
+
     public String readLog(String name) {
         return callUnchecked(() -> Files.readString(directory.getLogFile(getNode(name))));
     }

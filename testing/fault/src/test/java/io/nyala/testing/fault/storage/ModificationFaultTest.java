@@ -26,6 +26,7 @@ class ModificationFaultTest {
     @BeforeAll
     static void startCluster(@TempDir Path root) {
         cluster = StorageCluster.start(root, 3, Map.of("compaction-delay", "1s", "deletion-grace-period", "10min"));
+        cluster.nodes().awaitFeatureLevel();
     }
 
     @AfterAll
