@@ -170,7 +170,8 @@ class TransactionPairTest {
         assertThat(findViolations(pairs, (sessions, pair, violations) -> {
                     Outcome actual = runPair(sessions, pair, true);
                     if (!actual.state().isEmpty()
-                            && !actual.equals(getSerialOutcome(sessions, new Pair(pair.second(), pair.first())))
+                            && !actual.equals(getSerialOutcome(
+                                    sessions, new Pair(/* first= */ pair.second(), /* second= */ pair.first())))
                             && !actual.equals(getSerialOutcome(sessions, pair))) {
                         violations.add(pair + " gives " + actual.state());
                     }

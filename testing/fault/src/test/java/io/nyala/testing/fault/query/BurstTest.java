@@ -71,7 +71,7 @@ class BurstTest {
                     .map(connection -> QueryCluster.startQuery(connection, sql))
                     .toList();
             for (CompletableFuture<QueryCluster.Result> future : futures) {
-                assertThat(future).succeedsWithin(Duration.ofSeconds(240));
+                assertThat(future).succeedsWithin(Duration.ofMinutes(4));
                 assertThat(future.join().error()).isNull();
                 assertThat(future.join().rows()).isEqualTo(expectedRows);
             }

@@ -68,7 +68,7 @@ final class FenceWorkload {
                 acknowledgedIds.add(schemaId);
             } else if (state == SqlState.CANNOT_CONNECT_NOW) {
                 refusedIds.add(schemaId);
-            } else if (state != null && state != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+            } else if (state != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
                 violations.add("the commit of schema " + schemaId + " failed with " + error);
             }
         });
