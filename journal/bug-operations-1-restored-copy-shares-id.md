@@ -14,4 +14,6 @@ source's state, and a worker of the source could take precedence over it. Each r
 
 **Test.** `BackupDirectoryTest.aRestoredCopyIsAnotherClusterToDisksAndToTheBackupDirectory`, which failed on 6b86ebf8.
 
+**Original script.** Both pass, and so do the variants `worker` and `running` of the one that swaps a disk.
+
 **Cost.** None in format or protocol. A copy that 6b86ebf8 has already restored keeps the shared id; back it up and restore it again to change that.

@@ -10,5 +10,7 @@
 
 **Test.** `BackupCopierTest.aBlockedBackupDirectoryLeavesVirtualThreadsRunning`, in which a named pipe blocks.
 
+**Original script.** `hung_backup_directory_hangs_workers.py` passes. Without the fix the test hung, and was killed.
+
 **Cost.** Up to 4 threads during a backup and 32 during a restore. A blocked mount still holds up the repair of files that only the backup has,
 and with it other repairs on that worker.

@@ -10,4 +10,6 @@
 
 **Test.** Only the original script, which needs root and a loop device; the project's harness cannot drop unsynced writes.
 
+**Original script.** `power_loss_empties_tls_certificates.py` passes.
+
 **Cost.** None.

@@ -10,4 +10,6 @@
 
 **Test.** `CommitGuardTest.aFileThatWasWrittenDuringOneRestartCommitsDuringTheNext`.
 
+**Original script.** `rolling_restart_fails_commit.py` passes. The test failed without the fix.
+
 **Cost.** That commit waits for the copy, for at most a third of its timeout, and otherwise fails as before.

@@ -10,4 +10,6 @@
 
 **Test.** `RepairPlannerTest.setsThatWereFormedWhileARackWasDownGainThatRack`.
 
+**Original script.** `rack_diversity_is_never_restored.py` passes. The test failed without the fix.
+
 **Cost.** After the upgrade, existing sets of that kind are copied once, at `repair-rate`. That includes imports whose sources were all in one rack.

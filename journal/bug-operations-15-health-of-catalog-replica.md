@@ -10,6 +10,8 @@
 
 **Test.** `OperatorMistakeTest.aRestartedCatalogReplicaIsHealthyOnlyOnceItHasAppliedTheLog`.
 
+**Original script.** There is none. The test failed without the fix.
+
 **Cost.** While a cluster waits after a restart, or has never had a worker, its followers answer 503.
 
 **Open.** A worker whose disk returns only errors stays `serving`, and keeps its replica sets. `OpenStorageBugsTest` shows it.

@@ -17,4 +17,6 @@
 
 **Tests.** `WebOutageTest.showsTrueTimelinesAndStatesAndEndsALoginWithoutTheHealthService`, and three cases of the browser test.
 
+**Original script.** There is none. All four tests failed without the fix.
+
 **Cost.** One optional field in `PageRequest`.

@@ -14,5 +14,7 @@ verifies all sets concurrently.
 **Tests.** `CommitGuardTest.corruptReplicasOfTheRightSizeDoNotCountForARemoval` and
 `FileDeleterTest.releasedWorkerReplacesCorruptReplicasBeforeItDeletesTheIntactOne`. Both failed before the fix.
 
+**Original script.** `node_remove_discards_last_intact_replica.py` passes, also with `--workers 2` and `--running`.
+
 **Cost.** Removing a stopped worker is no longer immediate: its peers read one replica of each of its files at `repair-rate`. After a move,
 the members of the set read its files once more, at the same rate.

@@ -18,7 +18,7 @@ so it works without the health service (also operations-14). A leftover `format-
 
 **Tests.** `BackupDirectoryTest`. All its cases failed on 6b86ebf8.
 
-**Original scripts.** The control of `backup_keep_breaks_running_restore.py` backs up restored copies into their source's directory, which is
+**Original scripts.** Both pass, the first also with `--unrelated`. The control of `backup_keep_breaks_running_restore.py` backs up restored copies into their source's directory, which is
 now refused, so that control ends in a harness error.
 
 **Cost.** A cluster that is restored as a new one needs a new backup directory. An abandoned restore keeps one backup's files until its

@@ -18,5 +18,7 @@ such a view works where both agree, and otherwise fails with a message that name
 **Tests.** `ReleasedDataTest.viewsKeepTheGrammarAndTheSystemTablesOfTheirRelease`, on a new fixture of dbed90a, failed before the fix.
 `SystemTablesTest` fails when a system table changes without a new dialect.
 
+**Original script.** `upgrade_changes_or_breaks_views.py` passes: all five views return their earlier rows.
+
 **Cost.** The bindings gain a trailing number, which 6b86ebf8 ignores. A view of dbed90a with such a literal must be replaced before it can be
 read outside UTC. If 6b86ebf8 has already bound a view of dbed90a, by renaming one of its tables, its origin is unknown and it keeps the meaning that it had there.

@@ -14,4 +14,6 @@ The other half of this bug, a first backup on a full disk, is in the entry of op
 
 **Test.** `ReplicaHealthTest`.
 
+**Original script.** There is none. The test failed without the fix.
+
 **Cost.** One optional field, which 6b86ebf8 neither sends nor checks.

@@ -14,5 +14,8 @@ until the worker restarts. A row group also ends when its pages retain a tenth o
 
 **Test.** `CompactorTest.neverCommitsAFileWhoseFooterNoScanAccepts`. Only the tester's script covers the heap, which a test cannot set per merge.
 
+**Original script.** Its ten files stay unmerged and readable: "the rows of one file fill the footer". It waits for a merge, and so ends in a timeout of its
+set-up. The test failed before the fix, with "the footer exceeds 64 MiB".
+
 **Cost.** Small files of such a table may stay unmerged. Heaps below about 2.5 GiB write smaller row groups of nested or wide data. An unsorted merge is
 still not charged to `query-memory`.

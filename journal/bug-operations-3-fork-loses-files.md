@@ -14,5 +14,7 @@ would grow without bound, whereas the held files are at most those that existed 
 
 **Tests.** `ForkFilesTest`, which failed on 6b86ebf8, and `FileDeleterTest.keepsTheFilesOfAnotherHistoryUntilTheForkIsResolved`.
 
+**Original script.** `fork_history_loses_files_to_compaction.py` passes.
+
 **Cost.** Disk space until the operator has chosen. Workers of 6b86ebf8 ignore the extension. A fork is not known, and so not protected, while
 its worker has neither returned nor been named in `nyala recover --without`, or if it halted before the upgrade.

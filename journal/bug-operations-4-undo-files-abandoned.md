@@ -19,5 +19,7 @@ ignored every error on a retired file, including an unreachable source. The scru
 `aRemovalHandsOverRetiredFilesExceptThoseThatNoMemberHasIntact`, `ReplicaSetMoverTest.keepsADeadMemberThatHasTheOnlyReplicaOfARetiredFile` and
 `ReplicaAuditorTest` failed before the fix. `ReplicaLifecycleTest.removalOfTheOnlyHolderWaitsForTheFilesOfADroppedTable` runs the command.
 
+**Original script.** `node_remove_abandons_undo_files.py` passes.
+
 **Cost.** A dead worker that may have the only replica of a dropped file cannot be removed until `deletion-grace-period` has passed. The refusal
 says so. A worker of 6b86ebf8 reports an unreachable source as a lost file, so during a rolling upgrade it behaves as before.

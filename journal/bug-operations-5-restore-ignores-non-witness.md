@@ -11,4 +11,6 @@ then waits for every worker that the state names, until it reports or `nyala rec
 
 **Test.** `SameClusterRestoreTest.waitsForANonWitnessWhoseLaterMetadataTakesPrecedence`, which failed on 6b86ebf8.
 
+**Original script.** `restore_ignores_later_metadata_of_non_witness.py` passes.
+
 **Cost.** Such a restore needs an operator's command if any holder of files is down. A worker that joined after the backup is not awaited.

@@ -13,4 +13,6 @@ Changing the seed instead was rejected: it must stay an ancestor of a worker's l
 **Tests.** `SameClusterRestoreTest.fetchesTheFilesOfReplacedWorkersAndStartsANewUndoHistory`, which failed on 6b86ebf8, and
 `ReleasedDataTest` with `BACKUP_AFTER_UPGRADE`.
 
+**Original script.** Both passed with this fix. Two later changes of the recovery rule broke the first case again; see catalog-24.
+
 **Cost.** After such a restore the workers read all their files once, at `repair-rate`, while they serve. Only existing kinds of change are used.

@@ -14,4 +14,6 @@ look complete, and the operator would delete the backup. The commands restore ev
 **Tests.** `ReplicaSetMoverTest.aRestoredSetWithAnUnreadableFileGainsMembersAndKeepsTheBackup` and
 `BackupDirectoryTest.damagedFilesAreNamedAndAffectOnlyTheirTable`. Both failed before the fix.
 
+**Original script.** `damaged_backup_file_blocks_other_tables.py` passes.
+
 **Cost.** `backup restore` now prepares the data directory from an incomplete backup, although it still exits with 1.

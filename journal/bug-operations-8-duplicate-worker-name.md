@@ -13,5 +13,7 @@ Every new incarnation of a process searches its disk for missing replicas.
 
 **Tests.** `OperatorMistakeTest.aSecondWorkerWithARunningWorkersNameDoesNotStart` and `aWorkerWhoseNameWasTakenDuringAPauseHalts`.
 
+**Original script.** `duplicate_worker_name_hides_missing_replicas.py` passes. Both tests failed without the fix.
+
 **Cost.** A start waits up to 3 s for a silent health service, and 2 s for a silent former address. While the health service is down, a
 duplicate is not refused: it finds no peers, but it reports to the catalog.

@@ -9,6 +9,9 @@
 **Fix.** Up to 100 attempts that meet a missing or corrupt replica do not count toward `max_query_attempts`, unless it is 1. A retry without a usable replica fails with
 XX001 only if every holder has failed to read the file, and otherwise with 57P03.
 
-**Test.** `DamagedReplicaTest.aQuerySucceedsWithDamagedReplicasOnEveryWorker`. No test covers the second part.
+**Tests.** `AttemptScheduleTest.damagedReplicasOnManyWorkersDoNotUseUpTheAttempts` and `aFileIsReportedAsCorruptOnlyIfNoneOfItsHoldersIsDown`. Both failed without
+the fix. A first test on three real workers passed without it too, and was dropped.
+
+**Original script.** `scattered_corruption_fails_query.py` passes.
 
 **Cost.** Such a query runs once per bad replica that it meets, until restoration overtakes it.

@@ -13,4 +13,6 @@ worker is not replaced. A stalled worker is still awaited if the file would othe
 
 **Test.** `FileReplicatorTest.waitsForAStalledTargetOnlyOnce`.
 
+**Original script.** `hung_worker_disk_blocks_other_coordinators.py` and `write_waits_for_frozen_worker_per_file.py` pass. The test uses the new class's clock, so it was not run before the fix.
+
 **Cost.** In a cluster of three, files get two replicas while one worker is stalled, and repair adds the third. A late copy on a replaced target stays until reclamation.

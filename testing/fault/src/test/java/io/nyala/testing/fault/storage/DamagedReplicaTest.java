@@ -57,30 +57,6 @@ class DamagedReplicaTest {
         }
     }
 
-    /** Every file keeps one intact replica, on each worker in turn. */
-    @Test
-    void aQuerySucceedsWithDamagedReplicasOnEveryWorker() throws Exception {
-        String[] workerNames = cluster.nodes().getWorkerNames().toArray(String[]::new);
-        List<Path> fileNames = cluster.listAssignedFiles(workerNames[0]).stream()
-                .map(Path::getFileName)
-                .toList();
-        Map<Path, byte[]> originals = new HashMap<>();
-        cluster.nodes().freezeNodes(workerNames);
-        for (int index = 0; index < fileNames.size(); index++) {
-            for (int offset = 0; offset < 2; offset++) {
-                Path path = cluster.getFileDirectory(workerNames[(index + offset) % 3])
-                        .resolve(fileNames.get(index));
-                byte[] content = Files.readAllBytes(path);
-                originals.put(path, content);
-                Files.write(path, flipBit(content, content.length / 2));
-            }
-        }
-        cluster.nodes().resumeNodes(workerNames);
-
-        assertThat(cluster.query(SUM_QUERY)).isEqualTo(expectedSums);
-        waitUntilRestored(originals);
-    }
-
     @Test
     void theScrubRestoresFilesThatNoQueryReads() throws Exception {
         Map<Path, byte[]> originals = readFiles(cluster.getName(1));

@@ -71,6 +71,37 @@ class AttemptScheduleTest {
         assertThat(run.supervisor.getAttemptCount()).isEqualTo(1);
     }
 
+    /** Of each file, only the replica on a worker whose number is a multiple of 3 is intact. */
+    @Test
+    void damagedReplicasOnManyWorkersDoNotUseUpTheAttempts() {
+        QueryCluster cluster = new QueryCluster(1, WORKER_COUNT);
+        cluster.isReplicaDamaged = (name, _) -> Integer.parseInt(name.substring("worker-".length())) % 3 != 0;
+        Run run = cluster.startQuery(COORDINATOR, createWideQuery(Shape.GATHER, 5), NO_HEDGING)
+                .awaitEnd(FAILURE_DEADLINE);
+        assertThat(run.error).isNull();
+        assertThat(run.supervisor.getAttemptCount()).isGreaterThan(NO_HEDGING.maxAttemptCount());
+    }
+
+    @Test
+    void aFileIsReportedAsCorruptOnlyIfNoneOfItsHoldersIsDown() {
+        QueryCluster cluster = new QueryCluster(1, WORKER_COUNT);
+        cluster.isReplicaDamaged = (_, _) -> true;
+        ModelQuery query = ModelQuery.create(Shape.GATHER, WORKER_COUNT, 5, 4);
+        assertThat(cluster.startQuery(COORDINATOR, query, NO_HEDGING)
+                        .awaitEnd(FAILURE_DEADLINE)
+                        .error
+                        .getSqlState())
+                .isEqualTo(SqlState.DATA_CORRUPTED);
+
+        cluster.network.getProcess("worker-5").killProcess();
+        cluster.simulator.runFor(FAILURE_DEADLINE);
+        assertThat(cluster.startQuery(COORDINATOR, query, NO_HEDGING)
+                        .awaitEnd(FAILURE_DEADLINE)
+                        .error
+                        .getSqlState())
+                .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+    }
+
     @Test
     void aRetryAvoidsABrokenLinkBetweenTwoWorkers() {
         for (int seed = 0; seed < 20; seed++) {

@@ -14,6 +14,7 @@ import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.attempt.QuerySupervisor;
 import io.nyala.runtime.attempt.RunOptions;
 import io.nyala.runtime.spool.SpoolDirectory;
+import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.testing.simulation.MembershipCluster;
 import io.nyala.testing.simulation.SimulatedNetwork;
 import io.nyala.testing.simulation.SimulatedTransport;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 
 /** The real supervisors, fragment hosts, exchanges and membership of several workers, around ModelExecution. */
@@ -46,6 +48,9 @@ final class QueryCluster {
     final Map<String, Integer> slowdowns = new HashMap<>();
     /** The error of a worker's scans. */
     final Map<String, NyalaException> scanErrors = new HashMap<>();
+    /** Takes a worker's name and a file id. */
+    BiPredicate<String, Long> isReplicaDamaged = (_, _) -> false;
+
     /** The worker of each scan of a file, in order. */
     final List<String> scanningWorkerNames = new ArrayList<>();
 
@@ -68,7 +73,7 @@ final class QueryCluster {
         SimulatedTransport process = network.getProcess(name);
         FragmentHost host = new FragmentHost(new HostServices(
                 process,
-                (fragments, _) -> new ModelExecution(process, _ -> startScan(name), fragments),
+                (fragments, _) -> new ModelExecution(process, file -> startScan(name, file.fileId()), fragments),
                 new ExchangeService(process),
                 (_, _) -> {},
                 process));
@@ -88,7 +93,10 @@ final class QueryCluster {
                 .sum();
     }
 
-    private long startScan(String name) {
+    private long startScan(String name, long fileId) {
+        if (isReplicaDamaged.test(name, fileId)) {
+            throw new ReplicaFailureException(name, fileId, "it is corrupt", null);
+        }
         if (scanErrors.containsKey(name)) {
             throw scanErrors.get(name);
         }
