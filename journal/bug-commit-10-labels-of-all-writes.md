@@ -21,3 +21,4 @@ repeats it; before the fix 30 were applied again. `LoadLabelTest` has the cases 
 **Cost.** The same `TRUNCATE` or `DROP` under one label now takes effect once, also if a job meant to run it twice. A repeated rebuild
 whose copy has other rows fails with 42710 instead of a notice; it changes nothing. Each write statement other than a load is
 tokenized once more.
+During a rolling upgrade, a worker of the earlier release ignores these labels, and applies a repeated `TRUNCATE` again.

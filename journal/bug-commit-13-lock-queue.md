@@ -14,3 +14,5 @@ of deadlocks is unchanged. A statement that starts again loses its position, and
 
 **Cost.** A new kind of change and a root section, from feature level 3 on. A wait takes one more commit, or two if it ends without the
 lock. A statement can now wait for a free file behind a waiter that needs it too.
+A model tester counted 65 and 120 contended UPDATEs in 25 s, against 124 and 217 with the earlier release, on a loaded machine. The cause
+was not profiled; each restart of a waiter has those two more commits.

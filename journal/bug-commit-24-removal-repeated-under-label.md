@@ -1,4 +1,6 @@
-# commit-24, commit-25, commit-26: gaps in the labels of all writes
+# commit-24: a labelled removal was applied twice
+
+This entry also describes commit-25 and commit-26.
 
 **Found by** a model tester of the fix of [commit-10](bug-commit-10-labels-of-all-writes.md), before its release.
 

@@ -1,4 +1,6 @@
-# commit-28, commit-29: a migration followed a replaced relation, and UNDROP had a false conflict
+# commit-28: a migration followed a replaced relation
+
+This entry also describes commit-29.
 
 **Found by** a model tester of the fix of [commit-1](bug-commit-1-verified-definitions.md), before its release.
 
@@ -10,7 +12,9 @@
 
 A statement that is planned again now forgets all reads of its first plan, which could cause a false conflict on a lagging worker.
 
-**Tests.** Four cases of `DefinitionConflictTest` failed before the fix.
+The tester also saw a rebuild by `LIKE ... INCLUDING COMMENTS` lose a concurrent comment, so the comments are verified too.
+
+**Tests.** Five cases of `DefinitionConflictTest` failed before the fix.
 Both of the tester's scripts pass.
 
 **Cost.** Those transactions of commit-28 fail with 40001.

@@ -26,7 +26,9 @@ public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String
         /** The default privileges of the role objectId. */
         DEFAULT_PRIVILEGES,
         /** The version of the last drop of the table objectId, or of any table with name in the schema secondaryId. */
-        LAST_DROP
+        LAST_DROP,
+        /** The comments on the relation objectId and on its columns. */
+        COMMENTS
     }
 
     public static DefinitionKey ofObject(Aspect aspect, int objectId) {

@@ -20,6 +20,7 @@ import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewMetadata;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Creates and decides the changes that verify the definitions from which a transaction derived its other changes. */
@@ -113,6 +114,10 @@ public final class DefinitionVerifier {
                         .map(relation -> relation instanceof ViewMetadata view
                                 ? hashFields(view.getDefinition(), view.getExtensions())
                                 : hashFields(relation.getColumns()));
+            case COMMENTS ->
+                snapshot.findRelation(objectId)
+                        .map(relation -> hashFields(
+                                new TreeMap<>(relation.getExtensions().valuesByTag()).headMap(0)));
             case RIGHTS ->
                 snapshot.findRelation(objectId)
                         .map(Relation::getOwnerId)
@@ -174,6 +179,7 @@ public final class DefinitionVerifier {
             case ROLE_NAME -> "the name of role \"" + key.name() + "\"";
             case COLUMN -> "a column of " + object;
             case RELATION_DEFINITION -> "the definition of " + object;
+            case COMMENTS -> "the comments on " + object;
             case RIGHTS -> "the owner or the privileges of " + object;
             case ROLE -> "the attributes or the memberships of " + object;
             case DEFAULT_PRIVILEGES -> "the default privileges of " + object;

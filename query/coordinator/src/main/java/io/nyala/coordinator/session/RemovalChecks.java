@@ -177,7 +177,7 @@ final class RemovalChecks {
         nameRemovalIndexesByTableId.putIfAbsent(tableId, changeIndex);
     }
 
-    /** Returns the verifications of the name and the definition that the table or view had when the transaction first read it. */
+    /** Returns the verifications of the name, definition and comments that the table or view had when the transaction first read it. */
     private List<Change> listDefinitionChecks(int tableId) {
         MetadataSnapshot base = findBase(firstDefinitionReadsById, tableId).orElse(null);
         if (base == null) {
@@ -186,7 +186,8 @@ final class RemovalChecks {
         Relation table = base.findRelation(tableId).orElseThrow();
         return Stream.of(
                         DefinitionKey.ofRelationName(table.getSchemaId(), table.getName()),
-                        DefinitionKey.ofObject(DefinitionKey.Aspect.RELATION_DEFINITION, tableId))
+                        DefinitionKey.ofObject(DefinitionKey.Aspect.RELATION_DEFINITION, tableId),
+                        DefinitionKey.ofObject(DefinitionKey.Aspect.COMMENTS, tableId))
                 .<Change>map(key -> DefinitionVerifier.createVerification(base, key))
                 .toList();
     }

@@ -111,10 +111,11 @@ class DefinitionConflictTest extends ClientTestBase {
         assertThat(query("SELECT id, w2 FROM live ORDER BY id")).containsExactly("1|10", "2|null");
     }
 
-    @Test
-    void rebuildFromTheColumnsOfATableKeepsAConcurrentColumn() throws SQLException {
-        execute("BEGIN", "CREATE TABLE rebuilt (LIKE staging)");
-        query(other, "ALTER TABLE staging ADD c int");
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE staging ADD c int", "COMMENT ON COLUMN staging.w IS 'weight'"})
+    void rebuildFromTheColumnsOfATableKeepsAConcurrentChange(String change) throws SQLException {
+        execute("BEGIN", "CREATE TABLE rebuilt (LIKE staging INCLUDING COMMENTS)");
+        query(other, change);
         execute("DROP TABLE staging");
 
         assertFails("COMMIT", "40001");
