@@ -52,7 +52,8 @@ import org.jspecify.annotations.Nullable;
 final class RaftLink implements RaftServerRpc, ServerFactory {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final long RESPONSIVE_MILLIS = 3000;
-    private static final Duration ERROR_BACKOFF = Duration.ofMillis(100);
+    private static final Duration CANDIDACY_DELAY = Duration.ofSeconds(3);
+ private static final Duration ERROR_BACKOFF = Duration.ofMillis(100);
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
 
     private final RpcTransport transport;
@@ -62,6 +63,7 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     private final StorageWatchdog watchdog;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
     private volatile @Nullable LeaderState leaderState;
+ private volatile long candidacyNanos = System.nanoTime();
 
     RaftLink(
             RpcTransport transport,
@@ -84,6 +86,21 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
             throw new IOException("this replica has restarted and may not vote for log " + lastEntry + " in term "
                     + request.getCandidateTerm());
         }
+    }
+
+    /** Names no entry, and so changes neither the follower's log nor its commit index. */
+    static AppendEntriesRequestProto createHeartbeat(RaftRpcRequestProto header, long term) {
+        return AppendEntriesRequestProto.newBuilder().setServerRequest(header).setLeaderTerm(term).setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build();
+    }
+
+    /** Returns the last entry that any follower has confirmed to this leader. */
+    long getHighestMatchIndex() {
+        return followers.values().stream().mapToLong(FollowerInfo::getMatchIndex).max().orElse(RaftLog.INVALID_LOG_INDEX);
+    }
+
+    /** Lets the other replicas hold the next election. */
+    void suspendCandidacy() {
+        candidacyNanos = System.nanoTime() + CANDIDACY_DELAY.toNanos();
     }
 
     /** Whether this leader and the followers that have answered it within RESPONSIVE_MILLIS are a majority. */
@@ -116,6 +133,9 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        if (System.nanoTime() - candidacyNanos < 0) {
+            throw new IOException("this replica has just given up the leadership");
+        }
         checkMayVote(barrier, request);
         if (!request.getPreVote()) {
             watchdog.getDirectory().syncVote();
@@ -223,16 +243,9 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     @Override
     public void close() {}
 
-    /**
-     * Returns whether the follower still accepts the leader of term. The heartbeat names no entry, and so changes neither
-     * the follower's log nor its commit index.
-     */
+    /** Returns whether the follower still accepts the leader of term. */
     private CompletableFuture<Boolean> sendHeartbeat(RaftRpcRequestProto header, long term, FollowerInfo follower) {
-        AppendEntriesRequestProto heartbeat = AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(header)
-                .setLeaderTerm(term)
-                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
-                .build();
+        AppendEntriesRequestProto heartbeat = createHeartbeat(header, term);
         return transport
                 .getConnection(Objects.requireNonNull(addresses.get(follower.getId())), Lane.CONTROL)
                 .request(

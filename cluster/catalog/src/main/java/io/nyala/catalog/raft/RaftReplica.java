@@ -1,5 +1,12 @@
 package io.nyala.catalog.raft;
 
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.server.raftlog.RaftLog;
+import java.io.InterruptedIOException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
+import org.apache.ratis.util.function.CheckedSupplier;
 import static io.nyala.catalog.raft.RaftDirectory.GROUP_ID;
 
 import io.nyala.catalog.proto.ReplicaStatus;
@@ -60,7 +67,8 @@ final class RaftReplica implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
     private static final long STEP_DOWN_TIMEOUT_MILLIS = 10_000;
 
-    private static final long ELECTION_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
+    private static final long LOG_LOCK_TIMEOUT_MILLIS = 10_000;
+ private static final long ELECTION_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
     private static final long SNAPSHOT_REQUEST_TIMEOUT_MILLIS = 10_000;
 
     private final VotingBarrier barrier;
@@ -72,6 +80,10 @@ final class RaftReplica implements Closeable {
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
+    private final LeadershipMonitor leadershipMonitor = new LeadershipMonitor();
+    /** Held while a request changes the log, or may raise the term. */
+    private final Lock logLock = new ReentrantLock();
+
     private long electionStartNanos = System.nanoTime();
 
     /** The log holds an entry that may be committed, and that the current leader's log would overwrite. */
@@ -139,8 +151,8 @@ final class RaftReplica implements Closeable {
                 .or(() -> division.getInfo().isAlive() ? Optional.empty() : Optional.of("Ratis has closed it"));
     }
 
-    Optional<String> findSnapshotAlert() {
-        return stateMachine.findSnapshotAlert();
+    Stream<String> streamAlerts() {
+        return Stream.concat(stateMachine.findSnapshotAlert().stream(), leadershipMonitor.findAlert().stream());
     }
 
     long getLeaderTerm() {
@@ -215,15 +227,22 @@ final class RaftReplica implements Closeable {
                 });
     }
 
-    /** Steps down if no majority answers. Ratis checks that only while no request arrives. Call repeatedly. */
-    void checkLeadership() {
-        if (getLeaderTerm() != 0 && !link.isMajorityResponsive()) {
-            stepDown("no majority of the replicas answers");
-        }
+    /** Steps down if the LeadershipMonitor says so. Call repeatedly. */
+    void checkLeadership(boolean isCutOffFromWitnesses) {
+        LeadershipMonitor.Observation observation = new LeadershipMonitor.Observation(
+                getLeaderTerm() != 0,
+                link.isMajorityResponsive(),
+                division.getRaftLog().getFlushIndex(),
+                link.getHighestMatchIndex(),
+                isCutOffFromWitnesses);
+        leadershipMonitor.findReasonToStepDown(observation, System.nanoTime()).ifPresent(this::stepDown);
     }
 
     /** Returns before this replica has become a follower. */
-    void stepDown(String reason) {
+    private void stepDown(String reason) {
+        if (link.isMajorityResponsive()) {
+            link.suspendCandidacy();
+        }
         LOG.warn("Giving up the leadership of term {}: {}", division.getInfo().getCurrentTerm(), reason);
         try {
             server.transferLeadershipAsync(new TransferLeadershipRequest(
@@ -271,24 +290,64 @@ final class RaftReplica implements Closeable {
     MessageLite handleRequest(int messageType, byte[] payload) throws IOException {
         if (messageType == RaftMessages.REQUEST_VOTE) {
             RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(payload);
-            RaftLink.checkMayVote(barrier, request);
-            MessageLite reply = server.requestVote(request);
-            if (!request.getPreVote()) {
-                watchdog.getDirectory().syncVote();
-            }
-            return reply;
+            return request.getPreVote() ? handleVote(request) : callWithLogLock(() -> handleVote(request));
         } else if (messageType == RaftMessages.APPEND_ENTRIES) {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
-            checkMayFollow(request.getLeaderTerm());
-            if (isCurrent(request.getLeaderTerm())) {
-                checkNotDiverged(request);
-            }
-            return server.appendEntries(request);
+            return request.getEntriesCount() == 0 && request.getLeaderTerm() <= division.getInfo().getCurrentTerm()
+                    ? handleAppend(request)
+                    : callWithLogLock(() -> handleAppend(request));
         }
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
+        return callWithLogLock(() -> handleSnapshot(request));
+    }
+
+    /**
+     * Ratis checks the term of an append under its lock, but changes the log after releasing it. A vote in between would be
+     * for a log that lacks entries which this replica then acknowledges.
+     */
+    private MessageLite callWithLogLock(CheckedSupplier<MessageLite, IOException> handler) throws IOException {
+        try {
+            if (!logLock.tryLock(LOG_LOCK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
+                throw new IOException("this replica is still writing the entries of an earlier request");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while waiting for the log");
+        }
+        try {
+            return handler.get();
+        } finally {
+            logLock.unlock();
+        }
+    }
+
+    private MessageLite handleVote(RequestVoteRequestProto request) throws IOException {
+        RaftLink.checkMayVote(barrier, request);
+        MessageLite reply = server.requestVote(request);
+        if (!request.getPreVote()) {
+            watchdog.getDirectory().syncVote();
+        }
+        return reply;
+    }
+
+    private MessageLite handleAppend(AppendEntriesRequestProto request) throws IOException {
+        checkMayFollow(request.getLeaderTerm());
+        if (isCurrent(request.getLeaderTerm())) {
+            checkNotDiverged(request);
+        }
+        AppendEntriesReplyProto reply = server.appendEntries(request);
+        // The replica's own candidacy raises the term without the lock.
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && !isCurrent(request.getLeaderTerm())) {
+            throw new IOException("this replica has left term " + request.getLeaderTerm() + " during the append");
+        }
+        return reply;
+    }
+
+    private MessageLite handleSnapshot(InstallSnapshotRequestProto request) throws IOException {
         checkMayFollow(request.getLeaderTerm());
         if (request.getSnapshotChunk().getRequestIndex() == 0 && isCurrent(request.getLeaderTerm())) {
             checkNotReplaced(request.getSnapshotChunk().getTermIndex().getTerm());
+            truncateConflict(request);
             // Each installation gets a new directory, and Ratis never deletes those of interrupted ones.
             FileUtils.deleteFully(stateMachine.getInstallationDirectory());
         }
@@ -297,6 +356,24 @@ final class RaftReplica implements Closeable {
             watchdog.getDirectory().syncDirectories();
         }
         return reply;
+    }
+
+    /**
+     * Ratis discards the log only if it ends within the snapshot. Otherwise it would keep a deposed leader's uncommitted entries
+     * below its commit index, and could send them to other replicas.
+     */
+    private void truncateConflict(InstallSnapshotRequestProto request) throws IOException {
+        TermIndex snapshotEntry = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+        RaftLog log = division.getRaftLog();
+        TermIndex localEntry = log.getTermIndex(snapshotEntry.getIndex());
+        if (localEntry == null || localEntry.equals(snapshotEntry) || snapshotEntry.getIndex() <= log.getLastCommittedIndex()) {
+            return;
+        }
+        // A replica that still leads must stop before its log is changed.
+        handleAppend(RaftLink.createHeartbeat(request.getServerRequest(), request.getLeaderTerm()));
+        if (isCurrent(request.getLeaderTerm())) {
+            log.truncate(snapshotEntry.getIndex()).join();
+        }
     }
 
     @Override

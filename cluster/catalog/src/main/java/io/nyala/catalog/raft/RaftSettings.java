@@ -18,7 +18,9 @@ final class RaftSettings {
         RaftConfigKeys.Rpc.setType(properties, new TransportRpcType());
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
         RaftServerConfigKeys.Read.setOption(properties, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
-        // By default a pause of 60 s closes the server permanently.
+        // RaftReplica confirms the leadership itself.
+ RaftServerConfigKeys.Read.setLeaderHeartbeatCheckEnabled(properties, false);
+ // By default a pause of 60 s closes the server permanently.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
         // Long enough for a collector pause of a busy leader, and short enough that writes resume within 2 s.
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, ofMillis(600));

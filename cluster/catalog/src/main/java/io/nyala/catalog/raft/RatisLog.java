@@ -1,5 +1,6 @@
 package io.nyala.catalog.raft;
 
+import java.util.concurrent.Semaphore;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.nyala.catalog.proto.CatalogEntry;
@@ -57,7 +58,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class RatisLog implements ReplicatedLog, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
-    private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+    private static final int MAX_REQUEST_COUNT = 512;
+ private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
     private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final String DIVERGED_PREFIX = "raft-diverged-";
@@ -77,7 +79,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private final Path directory;
     private final WitnessFile witnessFile;
     private final BlobSpiller spiller;
-    private final CountDownLatch closed = new CountDownLatch(1);
+    /** Each request of another replica takes a thread for as long as the disk blocks. */
+ private final Semaphore requestPermits = new Semaphore(MAX_REQUEST_COUNT);
+
+ private final CountDownLatch closed = new CountDownLatch(1);
     private volatile @Nullable RaftReplica replica;
     private volatile boolean diverged;
     private volatile @Nullable String failureAlert;
@@ -102,7 +107,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 RaftMessages.READ_STATUS,
                 message -> message.respondWhenComplete(CompletableFuture.supplyAsync(
                         () -> getReplica().getStatus(service.isServing()).toBuilder()
-                                .addAllWitnessNames(witnessFile.getNames())
+                                .addAllWitnessNames(witnessFile.getNames()).setReachesWitnesses(service.isReachingWitnesses())
                                 .setAddressIndex(config.replicaAddresses().indexOf(transport.getLocalAddress()))
                                 .build(),
                         executor)));
@@ -213,7 +218,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                         setAsideAlerts.stream(),
                         clusterMismatches.values().stream(),
                         Stream.ofNullable(failureAlert),
-                        Stream.ofNullable(replica).flatMap(current -> current.findSnapshotAlert().stream()))
+                        Stream.ofNullable(replica).flatMap(RaftReplica::streamAlerts))
                 .flatMap(Function.identity())
                 .toList();
     }
@@ -236,8 +241,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
 
     private void handleRequest(int messageType, InboundMessage message, byte[] payload, PeerFilter peerFilter) {
-        try {
-            peerFilter.checkPeer(message.getConnection());
+        if (!requestPermits.tryAcquire()) {
+            message.respondWithError(new NyalaException(SqlState.CANNOT_CONNECT_NOW, "this catalog replica's log is blocked"));
+            return;
+        }
+        try { peerFilter.checkPeer(message.getConnection());
             message.respond(Unpooled.wrappedBuffer(
                     getReplica().handleRequest(messageType, payload).toByteArray()));
         } catch (IOException | RuntimeException e) {
@@ -245,8 +253,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 LOG.error("Setting this replica's log aside: {}", e.getMessage());
                 diverged = true;
             }
-            message.respondWithError(new NyalaException(SqlState.CANNOT_CONNECT_NOW, String.valueOf(e.getMessage())));
-        }
+            message.respondWithError(new NyalaException(SqlState.CANNOT_CONNECT_NOW, String.valueOf(e.getMessage()))); } finally { requestPermits.release(); }
     }
 
     private void startReplica(CatalogService service, PeerFilter peerFilter) throws IOException {
@@ -313,15 +320,15 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                     startNanos = System.nanoTime();
                     continue;
                 }
-                current.checkLeadership();
                 current.compactLog();
                 boolean waitedForPeers = System.nanoTime() - startNanos > FULL_COMPARISON_WAIT.toNanos();
                 Map<String, ReplicaStatus> statuses =
                         peerFilter.filterStatuses(current.getStatus(false), readPeerStatuses(peerFilter));
-                current.compareLogs(statuses, states -> waitedForPeers && service.hasElectionEvidence(states));
+                current.checkLeadership(!service.isReachingWitnesses() && statuses.values().stream().anyMatch(ReplicaStatus::getReachesWitnesses));
+ current.compareLogs(statuses, states -> waitedForPeers && service.hasElectionEvidence(states));
                 if (current.getBarrier().isCaughtUp()) {
                     failureAlert = null;
-                    Files.deleteIfExists(config.dataDirectory().resolve(INCOMPLETE_FILE_NAME));
+                    deleteIncompleteFile();
                 }
                 witnessFile.saveNames(store.getState().getWitnessNames());
                 delay = current.getBarrier().isCaughtUp() ? POLL_INTERVAL : RECOVERY_POLL_INTERVAL;
@@ -329,6 +336,14 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 recordFailure(e.toString());
                 delay = RESTART_DELAY;
             }
+        }
+    }
+
+    /** Even the deletion of a missing file would block on a frozen file system, and keep a leader from stepping down. */
+    private void deleteIncompleteFile() throws IOException {
+        Path file = config.dataDirectory().resolve(INCOMPLETE_FILE_NAME);
+        if (FileLookups.exists(file)) {
+            Files.delete(file);
         }
     }
 

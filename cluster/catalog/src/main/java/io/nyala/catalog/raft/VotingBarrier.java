@@ -24,6 +24,9 @@ public final class VotingBarrier {
     /** Elections raise the term by 1, and a jump raises it to a time in milliseconds, at least a second later. */
     private static final long MIN_TERM_JUMP = 1000;
 
+    private static final long MAX_CLOCK_LAG = 10 * MIN_TERM_JUMP;
+    private static final long OFFSET_RANGE = 1000 * MIN_TERM_JUMP;
+
     private final List<String> replicaNames;
     private final String localName;
 
@@ -69,7 +72,7 @@ public final class VotingBarrier {
      * @param electionStalled whether no leader has been elected for long. The most advanced peer then counts as silent,
      *     since its disk may be full.
      * @param hasEvidence applies the RecoveryRule to the given states of the replicas
-     * @param unusedTerm above every term so far. An absent replica may have entries of terms that the others have forgotten,
+     * @param unusedTerm the time in milliseconds, normally above every term so far. An absent replica may have entries of terms that the others have forgotten,
      *     and Raft would take new entries with the same term and index to be equal to them.
      */
     public synchronized void recordStatuses(
@@ -172,7 +175,9 @@ public final class VotingBarrier {
                 statuses.values().stream().filter(ReplicaStatus::getVoting).count();
         boolean mayHaveForgottenTerm = !open && votingCount <= replicaNames.size() / 2;
         if (mayHaveForgottenTerm || (!comparedWithAll && highestEntry.compareTo(lastEntry) < 0)) {
-            term = Math.max(term + MIN_TERM_JUMP, unusedTerm);
+            // A clock that is behind the term would give the same sum after every loss of the disks.
+            long offset = term - unusedTerm > MAX_CLOCK_LAG ? unusedTerm % OFFSET_RANGE : 0;
+            term = Math.max(term + MIN_TERM_JUMP + offset, unusedTerm);
         }
         lastEntry = highestEntry;
         open = true;

@@ -1,5 +1,6 @@
 package io.nyala.catalog.service;
 
+import io.nyala.metadata.state.WitnessSet;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
@@ -56,6 +57,7 @@ public final class CatalogService implements AutoCloseable {
     private volatile @Nullable ServingLeader leader;
     private volatile ElectionEvidence electionEvidence = ElectionEvidence.NONE;
     private volatile boolean awaitingFirstWorker;
+ private volatile boolean reachingWitnesses;
     private volatile ClusterEvidence clusterEvidence = ClusterEvidence.NONE;
     private long waitTickCount;
     private int verificationDelayTickCount;
@@ -100,6 +102,11 @@ public final class CatalogService implements AutoCloseable {
         return awaitingFirstWorker;
     }
 
+    /** Whether a majority of the witnesses reports to this replica. Thread-safe. */
+    public boolean isReachingWitnesses() {
+        return reachingWitnesses;
+    }
+
     /** Whether the RecoveryRule allows an election among the replicas that are not SILENT. Thread-safe. */
     public boolean hasElectionEvidence(Map<String, RecoveryState> replicaStates) {
         return electionEvidence.findAwaitedNodes(replicaStates).isEmpty()
@@ -129,6 +136,8 @@ public final class CatalogService implements AutoCloseable {
 
     private void handleTick() {
         workers.advanceTick();
+        List<String> witnessNames = runtime.store().getState().getWitnessNames();
+        reachingWitnesses = witnessNames.stream().filter(workers::isResponsive).count() >= WitnessSet.getMajority(witnessNames);
         followLeadership();
         if (leader != null && leader.getStabilityMonitor().isEpochContradicted()) {
             LOG.warn("A witness has commits that the new epoch lacks; verifying the log again");

@@ -1,5 +1,7 @@
 package io.nyala.catalog.raft;
 
+import java.time.Duration;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.catalog.proto.ReplicaStatus;
@@ -105,6 +107,21 @@ class VotingBarrierTest {
         assertThat(barrier.isCaughtUp()).isFalse();
         barrier.recordStatuses(leaderEntry, statuses, false, _ -> false, UNUSED_TERM);
         assertThat(barrier.isCaughtUp()).isTrue();
+    }
+
+    @Test
+    void jumpsFromTheSameOldDisksGiveDifferentTermsIfTheClockIsBehind() {
+        long oldTerm = UNUSED_TERM + Duration.ofHours(1).toMillis();
+        TermIndex oldEntry = TermIndex.valueOf(oldTerm, 10);
+        List<Long> terms = Stream.of(UNUSED_TERM, UNUSED_TERM + 20_000)
+                .map(nowMillis -> {
+                    VotingBarrier restarted = new VotingBarrier(List.of("a", "b", "c"), "a", RecoveryState.RESTARTED);
+                    restarted.recordStatuses(oldEntry, Map.of("b", createStatus(oldTerm, oldEntry)), false, _ -> true, nowMillis);
+                    return restarted.getTerm();
+                })
+                .toList();
+
+        assertThat(terms).doesNotHaveDuplicates().allMatch(term -> term > oldTerm);
     }
 
     @Test
