@@ -34,5 +34,7 @@ until two replicas answer. The fault budget has its earlier wording, and names t
 refusal, and that writes resume when the lost workers start with empty disks. The planted defect `REPEAT_POLL_ON_NEW_SET` moved from a search over 400 seeds, which had
 needed 296 of them, to a scripted schedule.
 
+**Original script.** `known_l1_powered_off_witnesses_hide_write.py` exits with 0.
+
 **Cost.** Some overrides are refused, and the operator must start lost nodes instead. After a restart of all nodes, absent standbys can keep the cluster
 waiting; `docs/recovery.md` has the numbers. The standbys are an optional field of the cluster, which earlier releases retain.

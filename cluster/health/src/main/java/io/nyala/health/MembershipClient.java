@@ -157,6 +157,11 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     }
 
     @Override
+    public boolean isRegistered() {
+        return publishedMembers.containsKey(localName);
+    }
+
+    @Override
     public MembershipView getView() {
         return view;
     }

@@ -16,6 +16,11 @@ public interface MembershipService {
     /** Returns this worker, whose incarnation rises if it was declared dead. Throws on a node that is no worker. */
     WorkerInfo getLocalWorker();
 
+    /** Whether the health service has listed this worker since it started. Call on the control loop. */
+    default boolean isRegistered() {
+        return true;
+    }
+
     /** Calls listener on the control event loop after each change of the view other than a change of loads. */
     Registration addListener(Consumer<MembershipView> listener);
 

@@ -196,6 +196,7 @@ final class WorkerNode implements Node {
     public void addHealthFields(Map<String, Object> fields) {
         fields.put("metadata_version", metadata.getSnapshot().getVersion());
         fields.put("metadata_applied_at", metadataAppliedAt);
+        fields.putIfAbsent("alerts", metadata.listAlerts());
         fields.put("witnesses", metadata.getSnapshot().getWitnessNames());
         fields.put("witness_count", metadata.getSnapshot().getWitnessNames().size());
         fields.put(

@@ -1,7 +1,8 @@
 package io.nyala.catalog.raft;
 
-import java.util.Optional;
 import java.time.Duration;
+import java.util.Optional;
+
 /** Decides when a leader must make way for another replica, in the cases that Ratis does not notice. No I/O; for one thread. */
 final class LeadershipMonitor {
     /** With the election, this leaves a commit half of its timeout. */
@@ -9,14 +10,19 @@ final class LeadershipMonitor {
 
     private long lastFlushIndex;
     private long lastProgressNanos;
- private long lastContactNanos;
+    private long lastContactNanos;
     private volatile boolean diskStalled;
 
     /**
      *  @param followerIndex the last entry that any follower has on its disk
      * @param isCutOffFromWitnesses whether a majority of the witnesses reaches another replica, but not this one
      */
-    record Observation(boolean isLeader, boolean isMajorityResponsive, long flushIndex, long followerIndex, boolean isCutOffFromWitnesses) {}
+    record Observation(
+            boolean isLeader,
+            boolean isMajorityResponsive,
+            long flushIndex,
+            long followerIndex,
+            boolean isCutOffFromWitnesses) {}
 
     /** Call repeatedly, also on a follower. */
     Optional<String> findReasonToStepDown(Observation observation, long nowNanos) {
@@ -24,7 +30,9 @@ final class LeadershipMonitor {
         if (observation.flushIndex() != lastFlushIndex) {
             diskStalled = false;
         }
-        if (!isLeader || observation.flushIndex() != lastFlushIndex || observation.followerIndex() <= observation.flushIndex()) {
+        if (!isLeader
+                || observation.flushIndex() != lastFlushIndex
+                || observation.followerIndex() <= observation.flushIndex()) {
             lastProgressNanos = nowNanos;
         }
         lastFlushIndex = observation.flushIndex();
@@ -44,6 +52,8 @@ final class LeadershipMonitor {
 
     /** Thread-safe. */
     Optional<String> findAlert() {
-        return diskStalled ? Optional.of("the disk has blocked the catalog log, so this replica has given up the leadership") : Optional.empty();
+        return diskStalled
+                ? Optional.of("the disk has blocked the catalog log, so this replica has given up the leadership")
+                : Optional.empty();
     }
 }

@@ -53,7 +53,7 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final long RESPONSIVE_MILLIS = 3000;
     private static final Duration CANDIDACY_DELAY = Duration.ofSeconds(3);
- private static final Duration ERROR_BACKOFF = Duration.ofMillis(100);
+    private static final Duration ERROR_BACKOFF = Duration.ofMillis(100);
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
 
     private final RpcTransport transport;
@@ -63,7 +63,7 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     private final StorageWatchdog watchdog;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
     private volatile @Nullable LeaderState leaderState;
- private volatile long candidacyNanos = System.nanoTime();
+    private volatile long candidacyNanos = System.nanoTime();
 
     RaftLink(
             RpcTransport transport,
@@ -90,12 +90,19 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
 
     /** Names no entry, and so changes neither the follower's log nor its commit index. */
     static AppendEntriesRequestProto createHeartbeat(RaftRpcRequestProto header, long term) {
-        return AppendEntriesRequestProto.newBuilder().setServerRequest(header).setLeaderTerm(term).setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build();
+        return AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(header)
+                .setLeaderTerm(term)
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .build();
     }
 
     /** Returns the last entry that any follower has confirmed to this leader. */
     long getHighestMatchIndex() {
-        return followers.values().stream().mapToLong(FollowerInfo::getMatchIndex).max().orElse(RaftLog.INVALID_LOG_INDEX);
+        return followers.values().stream()
+                .mapToLong(FollowerInfo::getMatchIndex)
+                .max()
+                .orElse(RaftLog.INVALID_LOG_INDEX);
     }
 
     /** Lets the other replicas hold the next election. */

@@ -1,12 +1,5 @@
 package io.nyala.catalog.raft;
 
-import java.util.concurrent.TimeUnit;
-import org.apache.ratis.server.raftlog.RaftLog;
-import java.io.InterruptedIOException;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
-import org.apache.ratis.util.function.CheckedSupplier;
 import static io.nyala.catalog.raft.RaftDirectory.GROUP_ID;
 
 import io.nyala.catalog.proto.ReplicaStatus;
@@ -19,6 +12,7 @@ import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.RpcTransport;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -28,11 +22,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -52,12 +50,14 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.ProtoUtils;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,7 +68,7 @@ final class RaftReplica implements Closeable {
     private static final long STEP_DOWN_TIMEOUT_MILLIS = 10_000;
 
     private static final long LOG_LOCK_TIMEOUT_MILLIS = 10_000;
- private static final long ELECTION_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
+    private static final long ELECTION_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
     private static final long SNAPSHOT_REQUEST_TIMEOUT_MILLIS = 10_000;
 
     private final VotingBarrier barrier;
@@ -293,7 +293,8 @@ final class RaftReplica implements Closeable {
             return request.getPreVote() ? handleVote(request) : callWithLogLock(() -> handleVote(request));
         } else if (messageType == RaftMessages.APPEND_ENTRIES) {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
-            return request.getEntriesCount() == 0 && request.getLeaderTerm() <= division.getInfo().getCurrentTerm()
+            return request.getEntriesCount() == 0
+                            && request.getLeaderTerm() <= division.getInfo().getCurrentTerm()
                     ? handleAppend(request)
                     : callWithLogLock(() -> handleAppend(request));
         }
@@ -366,7 +367,9 @@ final class RaftReplica implements Closeable {
         TermIndex snapshotEntry = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
         RaftLog log = division.getRaftLog();
         TermIndex localEntry = log.getTermIndex(snapshotEntry.getIndex());
-        if (localEntry == null || localEntry.equals(snapshotEntry) || snapshotEntry.getIndex() <= log.getLastCommittedIndex()) {
+        if (localEntry == null
+                || localEntry.equals(snapshotEntry)
+                || snapshotEntry.getIndex() <= log.getLastCommittedIndex()) {
             return;
         }
         // A replica that still leads must stop before its log is changed.

@@ -19,8 +19,8 @@ final class RaftSettings {
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
         RaftServerConfigKeys.Read.setOption(properties, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
         // RaftReplica confirms the leadership itself.
- RaftServerConfigKeys.Read.setLeaderHeartbeatCheckEnabled(properties, false);
- // By default a pause of 60 s closes the server permanently.
+        RaftServerConfigKeys.Read.setLeaderHeartbeatCheckEnabled(properties, false);
+        // By default a pause of 60 s closes the server permanently.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
         // Long enough for a collector pause of a busy leader, and short enough that writes resume within 2 s.
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, ofMillis(600));

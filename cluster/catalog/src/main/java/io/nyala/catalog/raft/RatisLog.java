@@ -1,6 +1,5 @@
 package io.nyala.catalog.raft;
 
-import java.util.concurrent.Semaphore;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.nyala.catalog.proto.CatalogEntry;
@@ -43,6 +42,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -59,7 +59,7 @@ import org.slf4j.LoggerFactory;
 public final class RatisLog implements ReplicatedLog, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
     private static final int MAX_REQUEST_COUNT = 512;
- private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
     private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final String DIVERGED_PREFIX = "raft-diverged-";
@@ -80,9 +80,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private final WitnessFile witnessFile;
     private final BlobSpiller spiller;
     /** Each request of another replica takes a thread for as long as the disk blocks. */
- private final Semaphore requestPermits = new Semaphore(MAX_REQUEST_COUNT);
+    private final Semaphore requestPermits = new Semaphore(MAX_REQUEST_COUNT);
 
- private final CountDownLatch closed = new CountDownLatch(1);
+    private final CountDownLatch closed = new CountDownLatch(1);
     private volatile @Nullable RaftReplica replica;
     private volatile boolean diverged;
     private volatile @Nullable String failureAlert;
@@ -107,7 +107,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 RaftMessages.READ_STATUS,
                 message -> message.respondWhenComplete(CompletableFuture.supplyAsync(
                         () -> getReplica().getStatus(service.isServing()).toBuilder()
-                                .addAllWitnessNames(witnessFile.getNames()).setReachesWitnesses(service.isReachingWitnesses())
+                                .addAllWitnessNames(witnessFile.getNames())
+                                .setReachesWitnesses(service.isReachingWitnesses())
                                 .setAddressIndex(config.replicaAddresses().indexOf(transport.getLocalAddress()))
                                 .build(),
                         executor)));
@@ -242,10 +243,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     private void handleRequest(int messageType, InboundMessage message, byte[] payload, PeerFilter peerFilter) {
         if (!requestPermits.tryAcquire()) {
-            message.respondWithError(new NyalaException(SqlState.CANNOT_CONNECT_NOW, "this catalog replica's log is blocked"));
+            message.respondWithError(
+                    new NyalaException(SqlState.CANNOT_CONNECT_NOW, "this catalog replica's log is blocked"));
             return;
         }
-        try { peerFilter.checkPeer(message.getConnection());
+        try {
+            peerFilter.checkPeer(message.getConnection());
             message.respond(Unpooled.wrappedBuffer(
                     getReplica().handleRequest(messageType, payload).toByteArray()));
         } catch (IOException | RuntimeException e) {
@@ -253,7 +256,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 LOG.error("Setting this replica's log aside: {}", e.getMessage());
                 diverged = true;
             }
-            message.respondWithError(new NyalaException(SqlState.CANNOT_CONNECT_NOW, String.valueOf(e.getMessage()))); } finally { requestPermits.release(); }
+            message.respondWithError(new NyalaException(SqlState.CANNOT_CONNECT_NOW, String.valueOf(e.getMessage())));
+        } finally {
+            requestPermits.release();
+        }
     }
 
     private void startReplica(CatalogService service, PeerFilter peerFilter) throws IOException {
@@ -324,8 +330,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 boolean waitedForPeers = System.nanoTime() - startNanos > FULL_COMPARISON_WAIT.toNanos();
                 Map<String, ReplicaStatus> statuses =
                         peerFilter.filterStatuses(current.getStatus(false), readPeerStatuses(peerFilter));
-                current.checkLeadership(!service.isReachingWitnesses() && statuses.values().stream().anyMatch(ReplicaStatus::getReachesWitnesses));
- current.compareLogs(statuses, states -> waitedForPeers && service.hasElectionEvidence(states));
+                current.checkLeadership(!service.isReachingWitnesses()
+                        && statuses.values().stream().anyMatch(ReplicaStatus::getReachesWitnesses));
+                current.compareLogs(statuses, states -> waitedForPeers && service.hasElectionEvidence(states));
                 if (current.getBarrier().isCaughtUp()) {
                     failureAlert = null;
                     deleteIncompleteFile();

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class BulkStager {
     private static final Duration DISTRIBUTION_TIMEOUT = Duration.ofSeconds(4);
+    private static final Duration MIN_STRAGGLER_WAIT = Duration.ofMillis(100);
     private static final int REPLICA_SETS_PER_COMMIT = 1024;
     private static final int TRANSFERS_PER_SOURCE = 3;
 
@@ -91,7 +92,9 @@ final class BulkStager {
         private final List<BlobId> blobIds;
         private final Queue<WorkerRegistry.Worker> pendingWorkers = new ArrayDeque<>();
         private final CompletableFuture<Void> finished = new CompletableFuture<>();
+        private final long startNanos = controlLoop.getNanos();
         private int runningCount;
+        private int holderCount;
 
         Distribution(List<BlobId> blobIds) {
             this.blobIds = blobIds;
@@ -114,6 +117,14 @@ final class BulkStager {
             }
         }
 
+        /** Once most workers have the manifests, the others get as long again, and then fetch them on demand. */
+        private void limitWait() {
+            if (pendingWorkers.isEmpty() && holderCount >= runningCount) {
+                long delayNanos = Math.max(MIN_STRAGGLER_WAIT.toNanos(), controlLoop.getNanos() - startNanos);
+                controlLoop.schedule(Duration.ofNanos(delayNanos), () -> finished.complete(null));
+            }
+        }
+
         private void startTransfer(NodeAddress source) {
             controlLoop.checkInLoop();
             WorkerRegistry.Worker worker = pendingWorkers.poll();
@@ -133,7 +144,9 @@ final class BulkStager {
                             (_, error) -> {
                                 runningCount--;
                                 if (error == null) {
+                                    holderCount++;
                                     addSource(worker.getAddress());
+                                    limitWait();
                                 }
                                 startTransfer(
                                         error == null

@@ -1,6 +1,5 @@
 package io.nyala.catalog.service;
 
-import io.nyala.metadata.state.WitnessSet;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
@@ -16,6 +15,7 @@ import io.nyala.metadata.protocol.BlobServer;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.Delta;
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.WitnessSet;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.InboundMessage;
@@ -57,7 +57,7 @@ public final class CatalogService implements AutoCloseable {
     private volatile @Nullable ServingLeader leader;
     private volatile ElectionEvidence electionEvidence = ElectionEvidence.NONE;
     private volatile boolean awaitingFirstWorker;
- private volatile boolean reachingWitnesses;
+    private volatile boolean reachingWitnesses;
     private volatile ClusterEvidence clusterEvidence = ClusterEvidence.NONE;
     private long waitTickCount;
     private int verificationDelayTickCount;
@@ -137,7 +137,8 @@ public final class CatalogService implements AutoCloseable {
     private void handleTick() {
         workers.advanceTick();
         List<String> witnessNames = runtime.store().getState().getWitnessNames();
-        reachingWitnesses = witnessNames.stream().filter(workers::isResponsive).count() >= WitnessSet.getMajority(witnessNames);
+        reachingWitnesses =
+                witnessNames.stream().filter(workers::isResponsive).count() >= WitnessSet.getMajority(witnessNames);
         followLeadership();
         if (leader != null && leader.getStabilityMonitor().isEpochContradicted()) {
             LOG.warn("A witness has commits that the new epoch lacks; verifying the log again");

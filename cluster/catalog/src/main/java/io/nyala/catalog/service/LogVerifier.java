@@ -116,7 +116,12 @@ final class LogVerifier {
         if (chosen == null || awaitingFirstWorker || expectsLateReports(chosen, reports)) {
             return;
         }
-        if (chosen == state) {
+        Optional<RecoveryStatus> firstStartWait = chosen.getWitnessNames().isEmpty()
+                ? FirstStart.findWait(reports, workers.getAbandonedNames())
+                : Optional.empty();
+        if (firstStartWait.isPresent()) {
+            status = firstStartWait.get();
+        } else if (chosen == state) {
             startEpoch(state, choice.mayLackCommits(chosen), restore);
         } else if (Histories.supersedesState(chosen, state)) {
             LOG.error(

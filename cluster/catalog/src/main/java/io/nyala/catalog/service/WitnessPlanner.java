@@ -91,7 +91,9 @@ final class WitnessPlanner {
             boolean isCurrent = state.getWitnessNames().contains(name);
             boolean isFit = isCurrent
                     ? !workers.isLost(name)
-                    : workers.isResponsive(name) && worker.report().getCaughtUp();
+                    : workers.isResponsive(name)
+                            && worker.report().getCaughtUp()
+                            && !worker.report().getUnknownToPeers();
             if (isFit && state.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE) {
                 candidates.put(
                         name,

@@ -1,13 +1,13 @@
 package io.nyala.catalog.raft;
 
-import java.time.Duration;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.metadata.fence.RecoveryState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
@@ -116,7 +116,8 @@ class VotingBarrierTest {
         List<Long> terms = Stream.of(UNUSED_TERM, UNUSED_TERM + 20_000)
                 .map(nowMillis -> {
                     VotingBarrier restarted = new VotingBarrier(List.of("a", "b", "c"), "a", RecoveryState.RESTARTED);
-                    restarted.recordStatuses(oldEntry, Map.of("b", createStatus(oldTerm, oldEntry)), false, _ -> true, nowMillis);
+                    restarted.recordStatuses(
+                            oldEntry, Map.of("b", createStatus(oldTerm, oldEntry)), false, _ -> true, nowMillis);
                     return restarted.getTerm();
                 })
                 .toList();

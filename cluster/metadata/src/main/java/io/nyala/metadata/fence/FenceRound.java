@@ -73,7 +73,7 @@ final class FenceRound {
         MetadataState state = environment.getState();
         getWitnesses(state).names().forEach(this::pollWitness);
         getWitnesses(state).previousNames().forEach(this::pollWitness);
-        if (replies.values().stream().anyMatch(reply -> !reply.getCaughtUp())) {
+        if (replies.values().stream().anyMatch(reply -> !reply.getCaughtUp() || reply.getPaused())) {
             getStandbys(state).listHolders(getWitnesses(state)).forEach(this::pollWitness);
             getStandbys(state).listPreviousHolders(getWitnesses(state)).forEach(this::pollWitness);
         }
@@ -158,7 +158,18 @@ final class FenceRound {
                 .allMatch(name -> silentNames.contains(name)
                         || replies.getOrDefault(name, WitnessReply.getDefaultInstance())
                                 .getPaused());
-        return awaitedNames.isEmpty() && allWerePaused ? silentNames : awaitedNames;
+        if (!awaitedNames.isEmpty() || !allWerePaused || silentNames.isEmpty()) {
+            return awaitedNames;
+        }
+        List<String> holderNames = getStandbys(state).listHolders(witnesses);
+        List<String> silentHolderNames = holderNames.stream()
+                .filter(name -> witnessStates.apply(name) == RecoveryState.SILENT)
+                .toList();
+        int replicaCount = environment.getReplicaStates().size();
+        return OverrideQuorum.listQuorums(replicaCount, holderNames.size()).stream()
+                        .anyMatch(quorum -> quorum.isReachedBy(replicaCount, silentHolderNames.size()))
+                ? silentHolderNames
+                : List.of();
     }
 
     private void pollWitness(String name) {

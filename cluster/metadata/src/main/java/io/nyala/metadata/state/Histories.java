@@ -45,6 +45,20 @@ public final class Histories {
     }
 
     /**
+     * As supersedesState, if that recovery needed neither an operator nor empty disks, and knew the witnesses of other. It
+     * has then proved that the commits were never acknowledged or read.
+     */
+    public static boolean supersedesWithEvidence(MetadataState state, MetadataState other) {
+        return supersedesState(state, other)
+                && state.lineage
+                        .findSuccessor(other.lineage.getEpochId())
+                        .filter(epoch -> !epoch.isForced()
+                                && (other.witnesses.sinceVersion() < epoch.startVersion()
+                                        || !other.witnesses.previousNames().isEmpty()))
+                        .isPresent();
+    }
+
+    /**
      * Whether state has every commit of other. other may still have later bookkeeping of its own, such as the start of
      * an epoch in which nothing was committed.
      */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +24,11 @@ public record Lineage(List<Epoch> epochs) {
     /**
      * Another history may have committed the writes from firstUnknownWriteId up to, but not including, firstWriteId.
      */
-    public record Epoch(long id, long startVersion, long firstUnknownWriteId, long firstWriteId) {}
+    public record Epoch(long id, long startVersion, long firstUnknownWriteId, long firstWriteId) {
+        boolean isForced() {
+            return firstWriteId - firstUnknownWriteId >= FORCED_SKIPPED_WRITE_ID_COUNT;
+        }
+    }
 
     public static Lineage decode(ByteString bytes) {
         BinaryReader in = new BinaryReader(bytes);
@@ -66,6 +71,11 @@ public record Lineage(List<Epoch> epochs) {
             endVersion = epoch.startVersion();
         }
         return epochId == 0 && version < endVersion;
+    }
+
+    /** Returns the epoch that has ended the epoch epochId. */
+    Optional<Epoch> findSuccessor(long epochId) {
+        return epochs.stream().dropWhile(epoch -> epoch.id() != epochId).skip(1).findFirst();
     }
 
     /** Whether another history may have committed writeId, whose files must then be kept. */

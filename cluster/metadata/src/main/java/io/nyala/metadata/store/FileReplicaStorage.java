@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FileReplicaStorage implements ReplicaStorage {
     private static final Logger LOG = LoggerFactory.getLogger(FileReplicaStorage.class);
+    private static final String ARCHIVE_PREFIX = "superseded-";
     private static final int MIN_CHECKPOINT_LOG_BYTES = 1 << 20;
     /** Replaying a delta costs about as much as reading this many more bytes of log. */
     private static final int REPLAY_OVERHEAD_BYTES = 256;
@@ -49,6 +50,7 @@ public final class FileReplicaStorage implements ReplicaStorage {
     private final BlobSpiller spiller;
     private final RepeatedErrors checkpointErrors = new RepeatedErrors("a metadata checkpoint", System::nanoTime);
     private final double checkpointFactor = ThreadLocalRandom.current().nextDouble(1, 2);
+    private volatile List<String> archiveNames = List.of();
     private volatile int rootBytes;
     private CompletableFuture<Void> runningCheckpoint = CompletableFuture.completedFuture(null);
     private @Nullable DeltaLogFile log;
@@ -68,6 +70,7 @@ public final class FileReplicaStorage implements ReplicaStorage {
     public MetadataState loadState(Consumer<MetadataEditor.Result> replayListener) throws IOException {
         Files.createDirectories(directory);
         DurableFiles.syncPath(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
+        findArchives();
         Map<BlobId, Blob> blobs = packs.loadBlobs();
         MetadataState state = readCheckpoint(blobs);
         for (Map.Entry<Long, Path> file : listNumberedFiles(directory, "log-").entrySet()) {
@@ -151,6 +154,17 @@ public final class FileReplicaStorage implements ReplicaStorage {
     }
 
     @Override
+    public void archiveState(MetadataState state) throws IOException {
+        StateArchive.writeArchive(directory.resolve(ARCHIVE_PREFIX + System.currentTimeMillis()), state);
+        findArchives();
+    }
+
+    @Override
+    public List<String> listArchives() {
+        return archiveNames;
+    }
+
+    @Override
     public void storeBlobs(List<Blob> blobs) throws IOException {
         packs.writePack(blobs);
     }
@@ -176,6 +190,12 @@ public final class FileReplicaStorage implements ReplicaStorage {
                             Long.valueOf(file.getFileName().toString().substring(prefix.length())), file));
         }
         return filesByNumber;
+    }
+
+    private void findArchives() throws IOException {
+        archiveNames = listNumberedFiles(directory, ARCHIVE_PREFIX).keySet().stream()
+                .map(time -> ARCHIVE_PREFIX + time)
+                .toList();
     }
 
     private Path getMarkerPath(Marker marker) {

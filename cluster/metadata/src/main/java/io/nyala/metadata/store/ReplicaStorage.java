@@ -39,6 +39,12 @@ public interface ReplicaStorage extends Closeable {
     /** Replaces all content with state, durably. This also recovers from a failed append. */
     void replaceState(MetadataState state) throws IOException;
 
+    /** Keeps state until an operator deletes it. Call before replaceState with a history that lacks its last commits. */
+    void archiveState(MetadataState state) throws IOException;
+
+    /** Returns the file names of the archives, as of loadState and archiveState. Thread-safe. */
+    List<String> listArchives();
+
     /** Moves blobs from the heap to the disk ahead of the replaceState that uses them. */
     void storeBlobs(List<Blob> blobs) throws IOException;
 }

@@ -22,6 +22,7 @@ import io.nyala.topic.TopicLog;
 import io.nyala.topic.TopicSnapshot;
 import io.nyala.topic.TopicSource;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -176,12 +177,23 @@ final class MetadataReplica implements TopicSource {
         return true;
     }
 
-    /** Moves to the catalog's contradicting history if no commit is lost by that, and otherwise halts permanently. */
-    void leaveFork(MetadataState catalogState) {
+    /**
+     * Moves to the catalog's contradicting history if no commit that a client knows of is lost by that, and otherwise halts
+     * permanently.
+     *
+     * @param isStable whether this worker knows that a majority of the witnesses has had its last commit
+     */
+    void leaveFork(MetadataState catalogState, boolean isStable) {
         if (haltReason.isDone()) {
             return;
         }
-        if (Histories.containsCommits(catalogState, state) || !rules.contains(FenceRule.WORKER_KEEPS_FORKED_HISTORY)) {
+        boolean isSuperseded = !isStable && Histories.supersedesWithEvidence(catalogState, state);
+        if (isSuperseded) {
+            archiveState(catalogState);
+        }
+        if (isSuperseded
+                || Histories.containsCommits(catalogState, state)
+                || !rules.contains(FenceRule.WORKER_KEEPS_FORKED_HISTORY)) {
             deletions.discardHeldDeletions();
             replaceState(catalogState);
             return;
@@ -232,6 +244,19 @@ final class MetadataReplica implements TopicSource {
     @Override
     public TopicSnapshot getSnapshot() {
         return new TopicSnapshot(state.getVersion(), ByteString.EMPTY);
+    }
+
+    private void archiveState(MetadataState catalogState) {
+        LOG.warn(
+                "Version {} of this worker has unacknowledged commits that a recovery has superseded; archiving it, and continuing with version {}",
+                state.getVersion(),
+                catalogState.getVersion());
+        try {
+            storage.archiveState(state);
+        } catch (IOException e) {
+            recordStorageFailure(e);
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void replaceState(MetadataState newState) {

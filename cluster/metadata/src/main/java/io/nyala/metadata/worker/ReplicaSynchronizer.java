@@ -60,9 +60,10 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
 
     /**
      * @param positionBeforeRead the replica's position before the read
+     * @param wasStable whether the commits up to that position were known to be stable
      * @param isLeaderProvisional whether the leader that has answered may still adopt a commit that its epoch supersedes
      */
-    record CatalogRead(LogPosition positionBeforeRead, BooleanSupplier isLeaderProvisional) {}
+    record CatalogRead(LogPosition positionBeforeRead, boolean wasStable, BooleanSupplier isLeaderProvisional) {}
 
     /**
      * @param publishers the serving catalog replica, if any
@@ -188,7 +189,11 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
                 && Histories.containsPosition(copy, position)
                 && !(read.isLeaderProvisional().getAsBoolean()
                         && Histories.supersedesState(copy, replica.getState()))) {
-            replica.leaveFork(copy);
+            replica.leaveFork(
+                    copy,
+                    read.wasStable()
+                            && read.positionBeforeRead()
+                                    .equals(replica.getState().getPosition()));
             subscriber.resubscribe();
         }
     }

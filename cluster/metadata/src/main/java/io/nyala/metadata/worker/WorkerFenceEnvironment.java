@@ -155,14 +155,15 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
 
     @Override
     public CompletableFuture<Void> catchUpFromCatalog() {
-        LogPosition positionBeforeRead = getState().getPosition();
+        MetadataState stateBeforeRead = getState();
+        boolean wasStable = status.stablePositions.isStable(stateBeforeRead);
         CatalogLink.Leader leader = link.findLeader();
         BooleanSupplier isProvisional = () -> link.findLeader() != leader || link.isLeaderProvisional();
         return link.readPosition()
                 .thenCompose(read -> synchronizer.catchUp(
                         read.getKey(),
                         read.getValue(),
-                        new ReplicaSynchronizer.CatalogRead(positionBeforeRead, isProvisional)))
+                        new ReplicaSynchronizer.CatalogRead(stateBeforeRead.getPosition(), wasStable, isProvisional)))
                 .thenRun(status::markCaughtUp);
     }
 

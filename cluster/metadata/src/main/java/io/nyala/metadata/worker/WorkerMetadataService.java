@@ -6,6 +6,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.common.ThreadPools;
 import io.nyala.health.MembershipService;
+import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
@@ -283,6 +284,14 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                 .build();
     }
 
+    /** Returns what an operator should look at. Thread-safe. */
+    public List<String> listAlerts() {
+        return runtime.storage().listArchives().stream()
+                .map(name -> "metadata with unacknowledged commits that a recovery has superseded is kept in metadata/"
+                        + name)
+                .toList();
+    }
+
     /** Returns the metadata bytes received by all routes, without fence polls. */
     public long getReceivedBytes() {
         return MetadataMessages.getReceivedBytes(transport);
@@ -398,7 +407,13 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     private WorkerReport.Builder createReport() {
         WorkerReport.Builder report = status.createReport();
         MetadataState state = replica.getState();
+        List<WorkerInfo> knownWorkers = membership.getView().getWorkers();
+        if (state.getWitnessNames().isEmpty()) {
+            knownWorkers.forEach(worker -> report.addKnownWorkerNames(worker.name()));
+        }
         return report.setSupportedFeatureLevel(FeatureLevel.SUPPORTED)
+                .setUnregistered(!membership.isRegistered())
+                .setUnknownToPeers(!membership.isRegistered() && knownWorkers.size() == 1)
                 .setStorageFailed(replica.hasStorageFailed())
                 .setStartIncarnation(startIncarnation)
                 .setMaxHeapBytes(Runtime.getRuntime().maxMemory())

@@ -1,29 +1,31 @@
 package io.nyala.testing.fault.metadata;
 
-import io.nyala.testing.fault.network.LinkProxy.Link;
-import java.sql.SQLException;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Map;
-import java.nio.file.Files;
-import java.util.stream.Stream;
-import java.util.concurrent.Executors;
-import io.nyala.testing.fault.network.ProxiedCluster;
-import org.junit.jupiter.api.AfterAll;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicReference;
-import io.nyala.testing.harness.Await;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
-import io.nyala.testing.harness.LocalCluster;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.concurrent.ExecutorService;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Timeout;
+
+import io.nyala.testing.fault.network.LinkProxy.Link;
+import io.nyala.testing.fault.network.ProxiedCluster;
+import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
-import java.nio.file.Path;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Partitions around the catalog leader, on real processes. */
 @Timeout(300)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -51,7 +53,10 @@ class LeaderPartitionTest {
         cluster.proxy().blockLinks(links);
         try {
             waitForLeader(listOtherReplicas(leaderName));
-            Await.waitUntil("a write succeeds", () -> nodes.executeSql(0, "CREATE TABLE IF NOT EXISTS moved (id integer)").isEmpty());
+            Await.waitUntil(
+                    "a write succeeds",
+                    () -> nodes.executeSql(0, "CREATE TABLE IF NOT EXISTS moved (id integer)")
+                            .isEmpty());
         } finally {
             cluster.proxy().unblockLinks(links);
         }
@@ -89,7 +94,9 @@ class LeaderPartitionTest {
         nodes.executeSql(1, "DROP VIEW large");
         double version = nodes.readMetric("worker-2", "nyala_metadata_version");
 
-        Await.waitUntil("the former leader catches up", () -> nodes.readMetric(leaderName, "nyala_metadata_version") >= version);
+        Await.waitUntil(
+                "the former leader catches up",
+                () -> nodes.readMetric(leaderName, "nyala_metadata_version") >= version);
 
         assertThat(nodes.readMetric(leaderName, "nyala_catalog_alerts")).isZero();
     }
@@ -103,19 +110,24 @@ class LeaderPartitionTest {
     private String waitForLeader(List<String> names) {
         AtomicReference<String> leaderName = new AtomicReference<>();
         Await.waitUntil("one of " + names + " serves", () -> {
-            names.stream().filter(name -> nodes.readMetric(name, "nyala_catalog_leader") == 1).forEach(leaderName::set);
+            names.stream()
+                    .filter(name -> nodes.readMetric(name, "nyala_catalog_leader") == 1)
+                    .forEach(leaderName::set);
             return leaderName.get() != null;
         });
         return leaderName.get();
     }
 
     private List<String> listOtherReplicas(String name) {
-        return nodes.getCatalogNames().stream().filter(other -> !other.equals(name)).toList();
+        return nodes.getCatalogNames().stream()
+                .filter(other -> !other.equals(name))
+                .toList();
     }
 
     private static List<Link> listLinks(List<String> names, List<String> otherNames) {
         return names.stream()
-                .flatMap(name -> otherNames.stream().flatMap(other -> Stream.of(new Link(name, other), new Link(other, name))))
+                .flatMap(name ->
+                        otherNames.stream().flatMap(other -> Stream.of(new Link(name, other), new Link(other, name))))
                 .toList();
     }
 }

@@ -7,6 +7,7 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.worker.WorkerMetadataService;
+import io.nyala.testing.simulation.MembershipCluster;
 import io.nyala.testing.simulation.metadata.RecoveryRun.Disk;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,8 @@ enum RecoveryScenario {
     RESTORED_CATALOG(3, 3, run -> loseCatalog(run, Disk.BACKUP, Disk.BACKUP)),
     TWO_EMPTY_CATALOG_DISKS(3, 3, run -> loseCatalog(run, Disk.EMPTY, Disk.INTACT)),
     RESTORED_CATALOG_THAT_FAILS_AGAIN(3, 3, RecoveryScenario::loseCatalogTwice),
+    ONLY_CATALOG_DISK_PRECEDES_THE_FIRST_START(1, 3, RecoveryScenario::repeatFirstStart),
+    WORKERS_JOIN_WITHOUT_HEALTH_SERVICE(3, 8, RecoveryScenario::joinWithoutHealthService),
     BOOTSTRAP_ON_EMPTY_CATALOG_DISKS(3, 3, RecoveryScenario::bootstrapAgain),
     RESTARTED_WITNESSES(3, 3, RecoveryScenario::restartWitnessesWithoutCatalog),
     ROLLING_RESTART_WITHOUT_CATALOG(3, 3, RecoveryScenario::restartWitnessesInTurn),
@@ -30,6 +33,8 @@ enum RecoveryScenario {
     ONE_OF_THREE_FROZEN_WITNESSES_REMOVED(3, 5, run -> RemovalSchedules.removeFrozenWitnesses(run, 1)),
     ALL_THREE_FROZEN_WITNESSES_REMOVED(3, 5, run -> RemovalSchedules.removeFrozenWitnesses(run, 3)),
     FORMER_WITNESSES_FORM_A_READ_QUORUM(3, 8, RemovalSchedules::isolateFormerWitnesses),
+    FOUR_OF_FIVE_WITNESSES_PAUSE_WITHOUT_CATALOG(3, 5, RecoveryScenario::pauseWitnessesWithoutCatalog),
+    FOUR_WITNESSES_AND_THE_STANDBYS_PAUSE_WITHOUT_CATALOG(3, 8, RecoveryScenario::pauseWitnessesWithoutCatalog),
     ISOLATED_WITNESS_REMOVED(3, 5, RecoveryScenario::removeIsolatedWitness),
     ISOLATED_READ_QUORUM_REMOVED(
             3, 5, run -> RemovalSchedules.removeIsolatedWitnesses(run, 3, RemovalSchedules.Order.SEQUENTIAL)),
@@ -74,7 +79,6 @@ enum RecoveryScenario {
             return run.checkSchedule(
                     schedule,
                     Set.of(
-                                    OBSERVED_COMMIT_LACKS_WITNESSES,
                                     UNACKNOWLEDGED_COMPACTION_IS_LOST,
                                     ABORT_IS_LOST_BEFORE_THE_COMMIT,
                                     LOST_COMMIT_RETURNS_AFTER_ITS_ABORT,
@@ -114,6 +118,44 @@ enum RecoveryScenario {
         startCatalogWithLaggingWorker(run);
     }
 
+    /** One machine returns first, with an image from before the first start. The health service is late. */
+    private static void repeatFirstStart(RecoveryRun run) {
+        run.killNodes(run.nodeNames);
+        run.cluster.catalog.bootstrapDisks();
+        run.replaceDisk("worker-2", Disk.EMPTY);
+        run.cluster.membership.replaceDisk("worker-2", List.of());
+        run.pauseNodes(List.of(MembershipCluster.HEALTH));
+        run.startNodes(List.of("catalog-0", "worker-2"));
+        run.runClients(RECOVERY_TIME);
+        run.resumeNodes(List.of(MembershipCluster.HEALTH));
+        run.runClients(RECOVERY_TIME);
+        assertAwaited(run, "worker-0", "worker-1");
+    }
+
+    /** Three workers start on empty disks while nothing can tell the others their addresses. */
+    private static void joinWithoutHealthService(RecoveryRun run) {
+        List<String> witnessNames = run.getWitnessNames();
+        List<String> newNames = run.listOtherWorkers(witnessNames);
+        run.cluster.network.getProcess(MembershipCluster.HEALTH).killProcess();
+        run.killNodes(run.cluster.getWorkerNames());
+        for (String name : run.cluster.getWorkerNames()) {
+            run.cluster.membership.replaceDisk(
+                    name,
+                    run.cluster.membership.readDisk(name).stream()
+                            .filter(member -> !newNames.contains(name) && !newNames.contains(member.getName()))
+                            .toList());
+        }
+        run.startNodes(run.nodeNames);
+        run.killNodes(witnessNames.subList(0, 2));
+        run.simulator.runFor(RECOVERY_TIME);
+        run.killNodes(run.cluster.catalog.names);
+        assertThat(run.waitFor(run.workload.startRead(witnessNames.getLast())))
+                .as("a read without both services")
+                .isTrue();
+        assertThat(run.cluster.getService(witnessNames.getLast()).getSnapshot().getWitnessNames())
+                .doesNotContainAnyElementsOf(newNames);
+    }
+
     private static void restartWitnessesWithoutCatalog(RecoveryRun run) {
         stopAllWithLaggingMachine(run);
         run.replaceDisk("worker-0", Disk.OLD);
@@ -135,6 +177,19 @@ enum RecoveryScenario {
                     .as("a read on " + name)
                     .isTrue();
         }
+    }
+
+    /** The one silent witness cannot hold an override alone, so the others cannot have been replaced during their pause. */
+    private static void pauseWitnessesWithoutCatalog(RecoveryRun run) {
+        run.killNodes(List.of(run.getWitnessNames().getFirst()));
+        run.killNodes(run.cluster.catalog.names);
+        List<String> runningNames = run.listRunningWorkers();
+        run.pauseNodes(runningNames);
+        run.simulator.runFor(Duration.ofSeconds(4));
+        run.resumeNodes(runningNames);
+        assertThat(run.waitFor(run.workload.startRead(runningNames.getFirst())))
+                .as("a read after the pause")
+                .isTrue();
     }
 
     /** The catalog restarts too, so that it verifies its log against the foreign worker. */

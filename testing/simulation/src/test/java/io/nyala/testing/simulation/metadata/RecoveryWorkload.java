@@ -114,7 +114,12 @@ final class RecoveryWorkload implements AutoCloseable {
         appliedRows.put(name, listRows(service.getSnapshot()));
         service.addSnapshotListener(snapshot -> {
             Set<Long> rows = listRows(snapshot);
-            checkRows(name + " discarded its own", rows, appliedRows.put(name, rows));
+            Set<Long> keptRows = new TreeSet<>(rows);
+            cluster.getDisk(name).archivedStates.stream()
+                    .flatMap(state -> listRows(state).stream())
+                    .filter(row -> !visibleRows.contains(row) && !observedRows.contains(row))
+                    .forEach(keptRows::add);
+            checkRows(name + " discarded its own", keptRows, appliedRows.put(name, rows));
         });
     }
 

@@ -21,6 +21,7 @@ final class SimulatedDisk implements ReplicaStorage {
 
     private final List<Image> history = new ArrayList<>(List.of(new Image(MetadataState.INITIAL, List.of(), Map.of())));
     private int syncedCount = 1;
+    final List<MetadataState> archivedStates = new ArrayList<>();
 
     MetadataState getState() {
         return history.getLast().state();
@@ -84,6 +85,18 @@ final class SimulatedDisk implements ReplicaStorage {
     public void replaceState(MetadataState state) {
         appendState(state, List.of());
         syncLog();
+    }
+
+    @Override
+    public void archiveState(MetadataState state) {
+        archivedStates.add(state);
+    }
+
+    @Override
+    public List<String> listArchives() {
+        return archivedStates.stream()
+                .map(state -> "superseded-" + state.getVersion())
+                .toList();
     }
 
     @Override

@@ -14,19 +14,29 @@ final class StabilitySchedules {
 
     private StabilitySchedules() {}
 
-    /** A query on the only worker with a commit must not return it, since an old catalog disk then loses it. */
+    /** A query on the only worker with a commit must not return it, since an old catalog disk then loses it. The worker rejoins. */
     static void loseCommitOfOneWorker(RecoveryRun run) {
         List<String> witnessNames = run.getWitnessNames();
         String holderName = commitWithoutWitnesses(run);
         assertThat(run.waitFor(run.workload.startRead(holderName)))
                 .as("a read through the catalog")
                 .isTrue();
+        run.cluster.getDisk(holderName).syncLog();
         run.killNodes(run.nodeNames);
         run.replaceDisk("catalog-0", Disk.OLD);
         run.startNodes(List.of("catalog-0"));
         run.startNodes(witnessNames);
         assertThat(run.waitFor(run.workload.startAppend(witnessNames.getFirst(), true)))
                 .isTrue();
+        run.startNodes(List.of(holderName));
+        assertThat(run.waitFor(run.workload.startAppend(holderName, true)))
+                .as("a write on the worker with the superseded commit")
+                .isTrue();
+        run.simulator.runFor(RECOVERY_TIME);
+        assertThat(run.cluster.getService(holderName).listAlerts())
+                .singleElement()
+                .asString()
+                .contains("superseded");
     }
 
     /** The witnesses answer a recovery without a commit, and then get it from a query before they get the new epoch. */
