@@ -196,8 +196,7 @@ public final class StatementContext {
                 && session.getSettings().getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read")) {
             return planWithoutFlush(planner);
         }
-        return tryPlanning(session.getServices().metadata().getSnapshot(), planner)
-                .get();
+        return tryPlanning(getUnfencedSnapshot(), planner).get();
     }
 
     public Plan createPlan(SnapshotScope planScope, PlanNode root, List<Expression.Column> resultColumns) {

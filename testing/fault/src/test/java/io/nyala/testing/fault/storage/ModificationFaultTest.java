@@ -107,6 +107,7 @@ class ModificationFaultTest {
             }
             waitUntilMerged("truncated");
             executeSql(connection, "DELETE FROM truncated WHERE id = 1");
+            assertThat(executeSql(connection, "SELECT 1")).containsExactly(List.of("1"));
             cluster.query("TRUNCATE truncated");
 
             assertThatThrownBy(() -> executeSql(connection, "COMMIT")).hasFieldOrPropertyWithValue("SQLState", "40001");
