@@ -10,7 +10,7 @@
 
 **Test.** `OperatorMistakeTest.aCopyOnOtherPortsDoesNotKnowTheOriginalsWorkers`.
 
-**Original script.** `copied_cluster_directory_joins_original.py` passes.
+**Original script.** `copied_cluster_directory_joins_original.py` passes. The test failed with the fix disabled.
 
 **Cost.** A worker that moves to another address needs the health service to find its peers. A directory that was last written by an earlier
 release has no such record. The copy still has the original's id; a restore with `--new-cluster` gives it its own.

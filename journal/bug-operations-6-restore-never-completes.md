@@ -11,7 +11,7 @@
 Changing the seed instead was rejected: it must stay an ancestor of a worker's later metadata.
 
 **Tests.** `SameClusterRestoreTest.fetchesTheFilesOfReplacedWorkersAndStartsANewUndoHistory`, which failed on 6b86ebf8, and
-`ReleasedDataTest` with `BACKUP_AFTER_UPGRADE`.
+`ReleasedDataTest` with `BACKUP_AFTER_UPGRADE`, which failed for both early releases with the fix disabled.
 
 **Original script.** Both passed with this fix. Two later changes of the recovery rule broke the first case again; see catalog-24.
 
