@@ -1,5 +1,8 @@
 package io.nyala.testing.harness;
 
+import java.util.regex.Pattern;
+import java.util.TreeSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** Checks the rules for the whole source tree. */
 class SourceLayoutTest {
+    private static final Path HOME = Path.of(System.getProperty("nyala.home"));
     private static final int MAX_LINE_COUNT = 500;
     /** A module may depend only on those that follow it. */
     private static final List<String> MODULE_ORDER = List.of(
@@ -75,17 +79,35 @@ class SourceLayoutTest {
 
     @Test
     void sourceFilesStayWithinTheLineLimit() throws IOException {
-        Path home = Path.of(System.getProperty("nyala.home"));
         Map<Path, Integer> longFiles = new TreeMap<>();
-        for (String directory : List.of("core", "cluster", "query", "server", "testing", "benchmark")) {
-            for (Path file : findSourceFiles(home.resolve(directory))) {
-                int lineCount = Files.readAllLines(file).size();
-                if (lineCount > MAX_LINE_COUNT) {
-                    longFiles.put(home.relativize(file), lineCount);
-                }
+        for (Path file : findAllSourceFiles()) {
+            int lineCount = Files.readAllLines(file).size();
+            if (lineCount > MAX_LINE_COUNT) {
+                longFiles.put(HOME.relativize(file), lineCount);
             }
         }
         assertThat(longFiles).isEmpty();
+    }
+
+    @Test
+    void knownIssuesAreThoseWithATestThatIsExpectedToFail() throws IOException {
+        Set<String> testedIds = new TreeSet<>();
+        for (Path file : findAllSourceFiles()) {
+            testedIds.addAll(findBugIds("@KnownBug\\(\\s*id = \"", file));
+        }
+        assertThat(findBugIds("(?m)^\\| ", HOME.resolve("README.md"))).containsExactlyInAnyOrderElementsOf(testedIds);
+    }
+
+    private static List<String> findBugIds(String prefixPattern, Path file) throws IOException {
+        return Pattern.compile(prefixPattern + "([a-z]+-\\d+)").matcher(Files.readString(file)).results().map(match -> match.group(1)).toList();
+    }
+
+    private static List<Path> findAllSourceFiles() throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (String directory : List.of("core", "cluster", "query", "server", "testing", "benchmark")) {
+            files.addAll(findSourceFiles(HOME.resolve(directory)));
+        }
+        return files;
     }
 
     private static List<Path> findSourceFiles(Path directory) throws IOException {
