@@ -1,8 +1,5 @@
 package io.nyala.testing.harness;
 
-import java.util.regex.Pattern;
-import java.util.TreeSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -16,7 +13,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -99,7 +99,11 @@ class SourceLayoutTest {
     }
 
     private static List<String> findBugIds(String prefixPattern, Path file) throws IOException {
-        return Pattern.compile(prefixPattern + "([a-z]+-\\d+)").matcher(Files.readString(file)).results().map(match -> match.group(1)).toList();
+        return Pattern.compile(prefixPattern + "([a-z]+-\\d+)")
+                .matcher(Files.readString(file))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
     }
 
     private static List<Path> findAllSourceFiles() throws IOException {
