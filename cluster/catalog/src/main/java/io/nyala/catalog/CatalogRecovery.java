@@ -46,6 +46,10 @@ public record CatalogRecovery(RpcTransport transport, List<NodeAddress> catalogA
                         .orElseThrow())
                 .addAllAwaitedWitnessNames(
                         mergeNames(responses.stream().map(RecoveryResponse::getAwaitedWitnessNamesList)))
+                .setOverrideObstacle(responses.stream()
+                        .map(RecoveryResponse::getOverrideObstacle)
+                        .max(String::compareTo)
+                        .orElseThrow())
                 .setStatus(RecoveryStatus.newBuilder()
                         .addAllAwaitedNames(mergeNames(statuses.stream().map(RecoveryStatus::getAwaitedNamesList)))
                         .addAllForkedNames(mergeNames(statuses.stream().map(RecoveryStatus::getForkedNamesList)))

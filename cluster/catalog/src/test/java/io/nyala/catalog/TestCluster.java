@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.common.PortReservation;
 import io.nyala.health.FixedMembership;
+import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.state.WitnessSet;
 import io.nyala.metadata.worker.MetadataConfig;
@@ -137,18 +138,23 @@ final class TestCluster implements AutoCloseable {
         catalogs.put(index, CatalogServer.start(config, startTransport("catalog-" + index)));
     }
 
+    interface WorkerStarter {
+        WorkerMetadataService startService(RpcTransport transport, MembershipService membership) throws IOException;
+    }
+
     WorkerMetadataService startWorker(int index) throws IOException {
+        MetadataConfig config = new MetadataConfig(getWorkerDirectory(index), catalogAddresses);
+        return startWorker(
+                index, (transport, membership) -> WorkerMetadataService.start(config, transport, membership));
+    }
+
+    WorkerMetadataService startWorker(int index, WorkerStarter starter) throws IOException {
         String name = "worker-" + index;
         NettyTransport transport = startTransport(name);
         WorkerInfo info = WorkerInfo.createAlive(
                 name, transport.getLocalIdentity().incarnation(), transport.getLocalAddress(), "rack-" + index);
         members.put(name, info);
-        workers.put(
-                index,
-                WorkerMetadataService.start(
-                        new MetadataConfig(getWorkerDirectory(index), catalogAddresses),
-                        transport,
-                        new FixedMembership(members, info.name())));
+        workers.put(index, starter.startService(transport, new FixedMembership(members, info.name())));
         return workers.get(index);
     }
 

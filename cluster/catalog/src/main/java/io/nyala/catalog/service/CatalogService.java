@@ -237,9 +237,14 @@ public final class CatalogService implements AutoCloseable {
                 term);
         verifier = null;
         waitTickCount = 0;
+        boolean hasAbandonedWitness = workers.getAbandonedNames().stream()
+                .anyMatch(runtime.store().getState().getWitnesses()::includesWorker);
         workers.abandonNodes(Set.of());
         runtime.log().markCaughtUp();
         ServingLeader started = new ServingLeader(config, runtime, workers, announcer, blobServer, clock);
+        if (hasAbandonedWitness) {
+            started.getStabilityMonitor().acceptRecoveredState();
+        }
         leader = started;
         awaitingFirstWorker = false;
         publisher.setAvailable(true);

@@ -195,6 +195,7 @@ final class LogVerifier {
                 new ArrayList<>(restore.map(RestoreRecovery::planClusterId).orElse(List.of()));
         changes.add(new Operation.StartEpoch(runtime.random().nextLong(1, Long.MAX_VALUE), forced));
         ForkHoldPlanner.planForRecovery(state, workers.getAbandonedNames()).ifPresent(changes::add);
+        restore.map(RestoreRecovery::planWitnesses).ifPresent(changes::addAll);
         restore.map(RestoreRecovery::planFileRecovery).ifPresent(changes::addAll);
         runStep(runtime.log()
                 .appendOperations(changes)

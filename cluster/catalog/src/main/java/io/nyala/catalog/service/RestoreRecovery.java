@@ -4,9 +4,11 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.fence.RecoveryState;
+import io.nyala.metadata.fence.Standbys;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.RestoredState;
+import io.nyala.metadata.state.WitnessSet;
 import io.nyala.rpc.ClusterIdentity;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -71,6 +73,23 @@ record RestoreRecovery(
     }
 
     /**
+     * Replaces the witnesses at once if one of them is abandoned. They may all have been retired since the backup, and their
+     * standbys too, so that no later change of the set could be confirmed.
+     */
+    List<Change> planWitnesses() {
+        WitnessSet witnesses = chosen.getWitnesses();
+        List<String> names =
+                listActiveWorkers().stream().limit(WitnessPlanner.TARGET_COUNT).toList();
+        if (names.isEmpty() || abandonedNames.stream().noneMatch(witnesses::includesWorker)) {
+            return List.of();
+        }
+        List<Change> changes = new ArrayList<>(List.of(new Operation.ConfirmWitnesses(witnesses.sinceVersion())));
+        changes.addAll(Standbys.createChanges(chosen, names, List.of()));
+        changes.add(new Operation.ConfirmWitnesses(chosen.getVersion() + 1));
+        return changes;
+    }
+
+    /**
      * Adds the backup to every replica set, in place of the abandoned members, so that repair fetches or verifies all files.
      * A set without a running member gets one at once, because repair cannot commit while the witnesses are lost.
      * Ends the undo history unless a worker has kept it, since a backup lacks the files of earlier versions.
@@ -80,10 +99,7 @@ record RestoreRecovery(
         if (!RestoredState.isCopyWithSourceId(chosen)) {
             changes.addAll(RestoredState.registerBackupMember());
         }
-        List<String> activeNames = workers.stream()
-                .map(WorkerRegistry.Worker::getName)
-                .filter(name -> chosen.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE)
-                .toList();
+        List<String> activeNames = listActiveWorkers();
         for (ReplicaSet set : chosen.getReplicaSets()) {
             List<String> names = new ArrayList<>(set.workerNames());
             names.removeAll(abandonedNames);
@@ -99,5 +115,12 @@ record RestoreRecovery(
             changes.add(new Operation.PurgeRetired(backup.getVersion()));
         }
         return changes;
+    }
+
+    private List<String> listActiveWorkers() {
+        return workers.stream()
+                .map(WorkerRegistry.Worker::getName)
+                .filter(name -> chosen.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE)
+                .toList();
     }
 }

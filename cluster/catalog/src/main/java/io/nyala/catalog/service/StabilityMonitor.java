@@ -17,6 +17,9 @@ final class StabilityMonitor {
     /** Longer than a witness takes to leave a branch without commits. */
     private static final int MAX_CONTRADICTION_TICK_COUNT = 30;
 
+    /** Witnesses that still report may not confirm commits either, for example because their disks block. */
+    private static final int MAX_STALLED_TICK_COUNT = 30;
+
     private final CatalogRuntime runtime;
     private final WorkerRegistry workers;
     private final LeaderAnnouncer announcer;
@@ -25,6 +28,7 @@ final class StabilityMonitor {
     private final CompletableFuture<Void> epochConfirmation;
     private long announcedCommitVersion;
     private int contradictionTickCount;
+    private int stalledTickCount;
 
     StabilityMonitor(
             CatalogRuntime runtime, WorkerRegistry workers, LeaderAnnouncer announcer, SyncTracker syncTracker) {
@@ -62,6 +66,7 @@ final class StabilityMonitor {
 
     void handleTick() {
         updateStableState();
+        stalledTickCount = states.hasPendingCommit() ? stalledTickCount + 1 : 0;
         contradictionTickCount =
                 !epochConfirmation.isDone() && hasContradictingWitness() ? contradictionTickCount + 1 : 0;
     }
@@ -69,6 +74,11 @@ final class StabilityMonitor {
     /** Whether a witness has gained a commit that the provisional epoch lacks, which a new verification would adopt. */
     boolean isEpochContradicted() {
         return contradictionTickCount >= MAX_CONTRADICTION_TICK_COUNT;
+    }
+
+    /** Call if an operator has given up witnesses for this leader's state, whose commits no majority may ever confirm. */
+    void acceptRecoveredState() {
+        states.recordStablePosition(runtime.store().getState().getPosition());
     }
 
     /** Call for a commit that is acknowledged without the witnesses. */
@@ -84,9 +94,10 @@ final class StabilityMonitor {
                 ? StablePositionResponse.getDefaultInstance()
                 : StablePositionResponse.newBuilder()
                         .setPosition(state.getPosition())
-                        .setBlocked(!syncTracker
-                                .findBlockingWitnesses(runtime.store().getState())
-                                .isEmpty())
+                        .setBlocked(stalledTickCount >= MAX_STALLED_TICK_COUNT
+                                || !syncTracker
+                                        .findBlockingWitnesses(runtime.store().getState())
+                                        .isEmpty())
                         .build();
     }
 
@@ -102,6 +113,7 @@ final class StabilityMonitor {
         MetadataState state = states.findStableState();
         if (state != null && Histories.getLastCommitVersion(state) > announcedCommitVersion) {
             announcedCommitVersion = Histories.getLastCommitVersion(state);
+            stalledTickCount = 0;
             announcer.announceStablePosition(state.getPosition(), state.getWitnessNames());
         }
     }

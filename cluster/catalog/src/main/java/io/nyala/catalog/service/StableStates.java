@@ -62,6 +62,11 @@ final class StableStates {
         }
     }
 
+    /** Whether a commit is not known to be stable yet. */
+    boolean hasPendingCommit() {
+        return !pendingStates.isEmpty();
+    }
+
     /** Returns null until the commits of earlier leaders are known to be stable. Thread-safe. */
     @Nullable
     MetadataState findStableState() {

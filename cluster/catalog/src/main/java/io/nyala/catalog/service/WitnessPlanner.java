@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  * fifths of the list of names, since machines with neighbouring names are restarted and cabled together.
  */
 final class WitnessPlanner {
-    private static final int TARGET_COUNT = 5;
+    static final int TARGET_COUNT = 5;
 
     private static final int STANDBY_COUNT = 10;
     /**

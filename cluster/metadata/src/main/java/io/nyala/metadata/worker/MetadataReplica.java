@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -45,6 +46,7 @@ final class MetadataReplica implements TopicSource {
     /** A batch retains the state after each of its deltas, and each of those may have rewritten a table's manifests. */
     private static final long MAX_BATCH_BLOB_BYTES = 8 << 20;
 
+    private static final long MAX_APPEND_NANOS = Duration.ofSeconds(5).toNanos();
     private static final long STORAGE_RETRY_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** Completes with the reason once this replica must serve no more. */
@@ -64,6 +66,7 @@ final class MetadataReplica implements TopicSource {
     private volatile LogPosition durablePosition;
     private Runnable durabilityListener = () -> {};
     private volatile boolean storageFailed;
+    private volatile OptionalLong appendStartNanos = OptionalLong.empty();
     private long storageFailureNanos;
 
     MetadataReplica(RpcTransport transport, ReplicaRuntime runtime, DeletionQueue deletions) throws IOException {
@@ -118,6 +121,11 @@ final class MetadataReplica implements TopicSource {
 
     boolean hasStorageFailed() {
         return storageFailed;
+    }
+
+    /** Whether the disk has kept an append or its fsync waiting for longer than a witness may be silent. */
+    boolean isStorageBlocked() {
+        return appendStartNanos.stream().anyMatch(startNanos -> clock.getNanos() - startNanos > MAX_APPEND_NANOS);
     }
 
     void addSnapshotListener(Consumer<MetadataSnapshot> listener) {
@@ -277,6 +285,7 @@ final class MetadataReplica implements TopicSource {
         if (storageFailed) {
             return;
         }
+        appendStartNanos = OptionalLong.of(clock.getNanos());
         try {
             storage.appendVersions(versions);
             if (isWitness) {
@@ -285,6 +294,8 @@ final class MetadataReplica implements TopicSource {
             }
         } catch (IOException | RuntimeException | Error e) {
             recordStorageFailure(e);
+        } finally {
+            appendStartNanos = OptionalLong.empty();
         }
     }
 

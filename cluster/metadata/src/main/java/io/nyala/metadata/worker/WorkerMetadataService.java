@@ -286,9 +286,14 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     /** Returns what an operator should look at. Thread-safe. */
     public List<String> listAlerts() {
-        return runtime.storage().listArchives().stream()
+        Stream<String> archiveAlerts = runtime.storage().listArchives().stream()
                 .map(name -> "metadata with unacknowledged commits that a recovery has superseded is kept in metadata/"
-                        + name)
+                        + name);
+        return Stream.concat(
+                        archiveAlerts,
+                        replica.isStorageBlocked()
+                                ? Stream.of("the disk blocks the writing of metadata")
+                                : Stream.empty())
                 .toList();
     }
 
@@ -414,7 +419,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         return report.setSupportedFeatureLevel(FeatureLevel.SUPPORTED)
                 .setUnregistered(!membership.isRegistered())
                 .setUnknownToPeers(!membership.isRegistered() && knownWorkers.size() == 1)
-                .setStorageFailed(replica.hasStorageFailed())
+                .setStorageFailed(replica.hasStorageFailed() || replica.isStorageBlocked())
                 .setStartIncarnation(startIncarnation)
                 .setMaxHeapBytes(Runtime.getRuntime().maxMemory())
                 .addAllRetainedWriteIds(retainedWriteIds)

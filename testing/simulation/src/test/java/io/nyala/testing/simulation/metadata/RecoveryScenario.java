@@ -57,6 +57,7 @@ enum RecoveryScenario {
             3, 3, run -> startEmptyReplicasBesideForeignOne(run, Disk.EMPTY)),
     EMPTY_WORKERS_BESIDE_A_FOREIGN_WORKER(3, 3, RecoveryScenario::startEmptyWorkersBesideForeignWorker),
     OLD_CATALOG_DISK_HAS_A_SUPERSEDED_COMMIT(1, 3, RecoveryScenario::restoreSupersededCommit),
+    OPERATOR_ABANDONS_A_MAJORITY_OF_THE_WITNESSES(3, 5, StabilitySchedules::abandonWitnesses),
     OPERATOR_ABANDONS_INTACT_MACHINE(3, 3, RecoveryScenario::abandonIntactMachine);
 
     private static final Duration RECOVERY_TIME = Duration.ofSeconds(15);

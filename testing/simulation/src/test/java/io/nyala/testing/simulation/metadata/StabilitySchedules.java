@@ -105,6 +105,17 @@ final class StabilitySchedules {
         assertThat(RecoveryWorkload.listRows(readSnapshot(run, "worker-1"))).hasSize(2);
     }
 
+    /** No majority can confirm the last commit, so the operator's choice of the history must suffice for reads. */
+    static void abandonWitnesses(RecoveryRun run) {
+        List<String> lostNames = List.of("worker-2", "worker-3", "worker-4");
+        run.killNodes(run.nodeNames);
+        run.startNodes(
+                run.nodeNames.stream().filter(name -> !lostNames.contains(name)).toList());
+        run.simulator.runFor(RECOVERY_TIME);
+        run.abandonNodes(lostNames);
+        assertThat(RecoveryWorkload.listRows(readSnapshot(run, "worker-0"))).hasSize(1);
+    }
+
     /** Leaves the witnesses paused, and returns the name of the worker that has applied the commit. */
     private static String commitWithoutWitnesses(RecoveryRun run) {
         List<String> witnessNames = run.getWitnessNames();
