@@ -14,7 +14,11 @@ mismatch, or a read error under the mapping, throws `CorruptBlobException` (XX00
 
 - A worker notices the mark within a second, fetches that file's blobs from the catalog or a witness, and writes a checkpoint.
 - `CommitProcessor` passes the exception on. As a rejection it would have forked this replica's history. The replica restarts its
-  log, finds the snapshot corrupt, and [sets it aside](bug-catalog-8-9-raft-files.md).
+  log, finds the snapshot corrupt, and [sets it aside](bug-catalog-8-raft-files.md).
+
+The first version of the fix left a worker behind for good if its last chunk of commit ids was corrupt: no other node has that
+chunk after the next commit, and the comparison with a copy read it. The epoch ids now decide in that case
+(`WorkerStorageFaultTest.workerWhoseCommitIdsAreCorruptCatchesUp`, which failed before).
 
 **Tests.** `WorkerStorageFaultTest.packThatIsCorruptedWhileMappedIsNeverUsedAndIsReplaced` read the flipped name before the fix, and
 `CatalogStorageFaultTest.snapshotThatIsCorruptedWhileMappedDecidesNoCommitAndIsNotPassedOn` failed too. `MappedBlobsTest` adds a

@@ -19,6 +19,10 @@ check related a commit to the size of the state.
 Only definitions count. File lists grow by 16 bytes of root per 2,048 files, and the undo log expires. Counting the undo log
 would let a DROP, which adds to it, cause a refusal. Long partition values are limited because 2,048 of them share one manifest.
 
+A model tester of this fix found that views of deeply nested structs took 16 times their encoding on the heap, and so filled it below
+the limit. Each column, field, schema name and comment now adds 32 bytes to the count
+(`MetadataBudgetTest.definitionsCountByTheirObjectsAndNotOnlyByTheirEncoding`, which failed before).
+
 **Room.** With 12,000 tables and 2,002,752 partitions the root had 1.0 MB, which counts as 2.4 MB. The smallest limit, for heaps of
 160 MiB, is 10 MiB; at 2 GiB it is 128 MiB. 11,936 overwrites of one partition added 79 bytes each, which stay for the grace period.
 At 60 such commits a second and the default of 2 hours that is 34 MB, against the 256 MiB of one message.

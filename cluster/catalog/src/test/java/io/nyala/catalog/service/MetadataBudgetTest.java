@@ -22,6 +22,7 @@ import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.StateCodec;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.vector.type.DataType;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,6 +65,26 @@ class MetadataBudgetTest {
         commit(createView(30_000, 5 * MIB));
         commit(new Change.DropRelation(30_001, false), createView(30_002, 10));
         commit(createView(30_003, 4 * MIB));
+    }
+
+    /** The types take about 25 MB of heap, and a sixteenth of that when encoded. */
+    @Test
+    void definitionsCountByTheirObjectsAndNotOnlyByTheirEncoding() {
+        DataType chain = DataType.INTEGER;
+        for (int depth = 0; depth < 20; depth++) {
+            chain = DataType.ofStruct(List.of("a"), List.of(chain));
+        }
+        DataType type = DataType.ofStruct(
+                IntStream.range(0, 30).mapToObj(index -> "f" + index).toList(), Collections.nCopies(30, chain));
+        List<Column> columns = IntStream.rangeClosed(1, 500)
+                .mapToObj(id -> new Column(id, "c" + id, type, false))
+                .toList();
+
+        assertRefused(new Change.CreateTable(30_000, PUBLIC_ID, "nested", ADMINISTRATOR_ID, columns, List.of()));
+        assertRefused(createView(30_000, new ViewDefinition("SELECT", columns, List.of(), List.of())));
+        assertRefused(createView(
+                30_000, new ViewDefinition("SELECT", COLUMNS, Collections.nCopies(500_000, "a"), List.of())));
+        commit(createView(30_000, new ViewDefinition("SELECT", columns.subList(0, 20), List.of(), List.of())));
     }
 
     @Test
@@ -148,12 +169,11 @@ class MetadataBudgetTest {
     }
 
     private static Change createView(int viewId, int textLength) {
-        return new Change.CreateView(
-                viewId,
-                PUBLIC_ID,
-                "v" + viewId,
-                ADMINISTRATOR_ID,
-                new ViewDefinition("x".repeat(textLength), COLUMNS, List.of(), List.of()));
+        return createView(viewId, new ViewDefinition("x".repeat(textLength), COLUMNS, List.of(), List.of()));
+    }
+
+    private static Change createView(int viewId, ViewDefinition definition) {
+        return new Change.CreateView(viewId, PUBLIC_ID, "v" + viewId, ADMINISTRATOR_ID, definition);
     }
 
     private static Change createComment(int objectId, int tag, int length) {

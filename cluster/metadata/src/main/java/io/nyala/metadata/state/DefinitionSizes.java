@@ -2,8 +2,12 @@ package io.nyala.metadata.state;
 
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -21,11 +25,14 @@ public final class DefinitionSizes {
     /** Small objects take far more heap than their encoding. */
     private static final int OBJECT_BYTES = 200;
 
-    private static final int VIEW_COLUMN_BYTES = 32;
-    private static final int GRANT_BYTES = 16;
+    /** Is added for each column, field, name or comment. With it, no definition takes over three times its count on the heap. */
+    private static final int PART_BYTES = 32;
+
+    /** For each grant, and each id in a list. */
+    private static final int ID_BYTES = 16;
 
     /** A blob with the columns, statistics and comments of a table, which is written whole at each change. */
-    public record TableChange(String tableName, int oldBytes, int newBytes) {}
+    public record TableChange(String tableName, long oldBytes, long newBytes) {}
 
     private DefinitionSizes() {}
 
@@ -34,10 +41,11 @@ public final class DefinitionSizes {
         return measureGrowth(oldState.relations, newState.relations, DefinitionSizes::measureRelation)
                 + measureGrowth(oldState.schemas, newState.schemas, _ -> OBJECT_BYTES)
                 + measureGrowth(oldState.roles, newState.roles, DefinitionSizes::measureRole)
-                + measureGrowth(oldState.grants, newState.grants, grants -> (long) grants.size() * GRANT_BYTES)
+                + measureGrowth(oldState.grants, newState.grants, grants -> (long) grants.size() * ID_BYTES)
                 + (oldState.clusterExtensions == newState.clusterExtensions
                         ? 0
-                        : measureFields(newState.clusterExtensions) - measureFields(oldState.clusterExtensions));
+                        : measureExtensions(newState.clusterExtensions)
+                                - measureExtensions(oldState.clusterExtensions));
     }
 
     /** Returns the tables of newState whose definition is not that of oldState. */
@@ -48,23 +56,54 @@ public final class DefinitionSizes {
                     && !(oldRelation instanceof TableState old && old.definitionBlob == table.definitionBlob)) {
                 changes.add(new TableChange(
                         table.getName(),
-                        oldRelation instanceof TableState old ? old.definitionBlob.getSizeBytes() : 0,
-                        table.definitionBlob.getSizeBytes()));
+                        oldRelation instanceof TableState old ? measureTable(old) : 0,
+                        measureTable(table)));
             }
         });
         return changes;
     }
 
     private static long measureRelation(Relation relation) {
-        return OBJECT_BYTES
-                + (relation instanceof ViewMetadata view
-                        ? measureFields(view.getDefinition(), view.getExtensions())
-                                + (long) view.getColumns().size() * VIEW_COLUMN_BYTES
-                        : 0);
+        return OBJECT_BYTES + (relation instanceof ViewMetadata view ? measureView(view.getDefinition()) : 0);
+    }
+
+    private static long measureView(ViewDefinition view) {
+        return measureFields(view)
+                + measureExtensions(view.extensions())
+                + measureColumns(view.columns())
+                + (long) PART_BYTES * view.searchPath().size()
+                + view.dependencies().stream()
+                        .mapToLong(dependency -> PART_BYTES
+                                + (long) ID_BYTES * dependency.columnIds().size())
+                        .sum();
+    }
+
+    private static long measureTable(TableState table) {
+        return table.definitionBlob.getSizeBytes()
+                + measureColumns(table.readDefinition().columns());
+    }
+
+    private static long measureColumns(List<Column> columns) {
+        return columns.stream().mapToLong(column -> measureType(column.type())).sum();
+    }
+
+    private static long measureType(DataType type) {
+        return PART_BYTES
+                + type.children().stream()
+                        .mapToLong(DefinitionSizes::measureType)
+                        .sum();
+    }
+
+    private static long measureExtensions(Extensions extensions) {
+        return measureFields(extensions)
+                + (long) PART_BYTES * extensions.valuesByTag().size();
     }
 
     private static long measureRole(Role role) {
-        return OBJECT_BYTES + measureFields(role, role.extensions());
+        return OBJECT_BYTES
+                + measureFields(role)
+                + measureExtensions(role.extensions())
+                + (long) ID_BYTES * role.memberOfIds().size();
     }
 
     private static long measureFields(Object... fields) {

@@ -1,5 +1,6 @@
 package io.nyala.metadata.state;
 
+import io.nyala.metadata.blob.CorruptBlobException;
 import io.nyala.metadata.proto.LogPosition;
 import java.util.Comparator;
 import java.util.OptionalLong;
@@ -30,7 +31,16 @@ public final class Histories {
 
     /** Whether state is other or a successor of it. The commits decide for versions that precede the epoch ids. */
     public static boolean containsState(MetadataState state, MetadataState other) {
-        return containsPosition(state, other.getPosition()) && containsCommits(state, other);
+        try {
+            return containsPosition(state, other.getPosition()) && containsCommits(state, other);
+        } catch (CorruptBlobException e) {
+            // The positions match. No other node has the last chunk of commit ids of other, so only state can replace
+            // it.
+            if (other.lineage.epochs().isEmpty()) {
+                throw e;
+            }
+            return true;
+        }
     }
 
     /**

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -94,8 +95,20 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
         return BatchCodec.decodeBatch(ByteBuffer.wrap(bytes));
     }
 
+    /** The iterator of a mapped stream would keep its last batch for as long as a cursor stays open. */
     public Iterator<Batch> readBatches() {
-        return IntStream.range(0, getBatchCount()).mapToObj(this::readBatch).iterator();
+        PrimitiveIterator.OfInt indexes = IntStream.range(0, getBatchCount()).iterator();
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return indexes.hasNext();
+            }
+
+            @Override
+            public Batch next() {
+                return readBatch(indexes.nextInt());
+            }
+        };
     }
 
     @Override

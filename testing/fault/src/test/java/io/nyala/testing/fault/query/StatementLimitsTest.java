@@ -6,6 +6,7 @@ import io.nyala.common.Futures;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +102,7 @@ class StatementLimitsTest {
         int valueLength = 30_000_000;
         List<Connection> connections = new ArrayList<>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            while (connections.size() < 12) {
+            while (connections.size() < 20) {
                 connections.add(cluster.openConnection(0));
                 LocalCluster.executeSql(
                         connections.getLast(),
@@ -121,6 +122,21 @@ class StatementLimitsTest {
             for (Connection connection : connections) {
                 connection.close();
             }
+        }
+    }
+
+    /** Each of the eight values alone fits the limit. */
+    @Test
+    void aggregationOfLongValuesSpills() throws SQLException {
+        String sql = """
+                SELECT max(length(joined)) FROM (
+                    SELECT string_agg(repeat(md5(id::text), 3000), '' ORDER BY id) AS joined
+                    FROM generate_series(1, 1600) AS series (id) GROUP BY id % 8) AS groups
+                """;
+        cluster.executeSql(
+                0, "CREATE USER analyst PASSWORD 'secret'; ALTER ROLE analyst SET max_query_memory = '102MB'");
+        try (Connection connection = DriverManager.getConnection(cluster.getJdbcUrl(0), "analyst", "secret")) {
+            assertThat(LocalCluster.executeSql(connection, sql)).containsExactly(List.of("19200000"));
         }
     }
 
