@@ -13,7 +13,9 @@ import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.worker.WorkerMetadataService;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,26 @@ class WorkerStorageFaultTest {
             cluster.stopAll();
             assertThat(hasIntactColumns(cluster.startWorker(1), changesTable ? 2 : 1))
                     .isTrue();
+        }
+    }
+
+    /** No other node has the corrupt chunk of commit ids after the next commit, so the worker must compare without it. */
+    @Test
+    void workerWhoseCommitIdsAreCorruptCatchesUp() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 1).startAll(3)) {
+            commit(cluster.getWorker(0), CREATE_TABLE);
+            WorkerMetadataService worker = cluster.startWorker(3);
+            waitUntil(() -> worker.isCaughtUp()
+                    && worker.getSnapshot().getWitnessNames().size() == 4);
+
+            for (Path pack : FileDamage.listFiles(cluster.getWorkerDirectory(3), "pack-[0-9]+")) {
+                Files.write(pack, new byte[(int) Files.size(pack)], StandardOpenOption.WRITE);
+            }
+            // Drops the verified copies on the heap.
+            System.gc();
+            commit(cluster.getWorker(0), new Change.AddColumn(TABLE_ID, 0, "note", DataType.TEXT, false));
+
+            waitUntil(() -> hasIntactColumns(worker, 2));
         }
     }
 

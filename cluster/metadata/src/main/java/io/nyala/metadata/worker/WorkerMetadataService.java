@@ -321,12 +321,14 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             synchronizeWithLeader();
         }));
         registrations.add(controlLoop.scheduleRepeating(MAINTENANCE_INTERVAL, () -> {
+            // The later steps may read a corrupt blob, and throw.
+            synchronizer.repairCorruptFiles();
             synchronizeWithLeader();
             verifyState();
             sendAborts();
             durabilityWaiters.sendRequest();
             environment.discardStableCopy();
-            synchronizer.repairCorruptFiles();
+
             if (replica.hasStorageFailed()) {
                 runtime.applyExecutor().execute(replica::retryStorage);
             }
