@@ -11,6 +11,3 @@ truncated the table. The commit failed with "wrote 3 rows instead of -1".
 The tester's script passes.
 
 **Cost.** None.
-
-The same test showed that a `SELECT 1` after the `DELETE` failed with 40001, although only compaction had intervened. A query without tables
-applied the transaction's changes to the current snapshot. It now uses the transaction's own.
