@@ -13,4 +13,6 @@ of other replicas wait for a blocked disk.
 
 **Test.** `LeaderPartitionTest.leaderThatReachesNoWorkerMakesWay`, on real processes, which failed without the step-down. `LeadershipMonitorTest` has the decision about the disk; only the original script freezes a real one.
 
+**Original script.** `hung_leader_disk_stops_all_writes.py` and `leader_without_workers_keeps_leadership.py` exit with 0.
+
 **Cost.** An election if the leader's fsync takes over 4 s longer than a follower's. One optional field in the replicas' status.

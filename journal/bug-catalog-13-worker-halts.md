@@ -15,9 +15,11 @@ returned, it halted as a fork until an operator acted.
 - The worker does not know its last commit to be stable.
 
 **What is left.** The worker still halts if that recovery relied on empty disks, since an acknowledged commit may then be lost. The bug's second case, a lost epoch
-with commits of its own, now needs more faults, because a leader takes no commit before a majority of the witnesses has its epoch. It was not shown to be impossible.
+with commits of its own, now needs more faults, because a leader takes no commit before a majority of the witnesses has its epoch. It was not shown to be impossible. `KnownRecoveryBugsTest` has the case with empty disks.
 
 **Test.** The scenario `OBSERVED_COMMIT_LACKS_WITNESSES` requires the worker to write again without an operator, and to show the alert. The simulation's check that a worker
 discards none of its rows now exempts archived rows that were neither acknowledged nor read.
+
+**Original script.** `known_c3_worker_halts_within_fault_budget.py` exits with 0.
 
 **Cost.** Beyond the fault budget, a restarted worker may now leave an acknowledged commit behind instead of halting. The archive keeps its metadata, but not its data files.

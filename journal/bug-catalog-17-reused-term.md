@@ -12,4 +12,6 @@ A random offset in every jump was rejected: later jumps would often get lower te
 
 **Test.** `VotingBarrierTest.jumpsFromTheSameOldDisksGiveDifferentTermsIfTheClockIsBehind`, which failed before the fix.
 
+**Original script.** `clock_step_reuses_raft_term.py` exited with 0 in one run, which is weak evidence: it had failed in only 1 of 4.
+
 **Cost.** None with a right clock.

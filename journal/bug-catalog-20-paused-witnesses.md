@@ -13,4 +13,6 @@ Dropping the protection would turn an operator's mistake about a frozen worker i
 
 **Test.** Two scenarios of `RecoverySimulationTest`, with 5 and 8 workers. Both failed before the fix.
 
+**Original script.** `paused_witnesses_stop_reads.py` exits with 0 for five workers. Its default of two workers is the remaining limit, and was not run again.
+
 **Cost.** Up to ten more polls per query, for the second after a pause.

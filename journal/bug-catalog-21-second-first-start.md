@@ -1,4 +1,4 @@
-# catalog-21: a catalog disk from before the first start served again
+# catalog-21: a catalog disk from before the first start serves again (partly fixed)
 
 **Found by** a model tester of the operator's tools.
 
@@ -7,11 +7,19 @@ loss that machine returned first, with the image. It served the backup's state, 
 
 **Cause.** A state without witnesses satisfies the recovery rule without any worker.
 
-**Fix.** The catalog and an empty worker cannot tell a second first start from the real one, but the health service's disk can. A worker now reports the workers that it
-knows while it has no witnesses. The leader serves such a state only when the health service has listed a reporting worker, and every listed worker has reported (`FirstStart`).
+**What is fixed.** A worker now reports the workers that it knows while it has no witnesses. The leader serves such a state only when the health service has listed a reporting worker, and every
+listed worker has reported (`FirstStart`). That covers the cases in which the health service has kept running, or a running worker has kept its `membership` file.
 
-**What cannot be fixed.** If the health service's disk is from the same image and no other worker runs, all nodes have the disks and messages of the real first start, which must serve.
+**What is not.** The fix was meant for the reported case too, on the wrong assumption that the health service stores its list. `seed_only_disk_hides_acknowledged_writes.py` still exits with 1.
+In run A a new cluster starts for the first time, with one worker. In run B the image of that moment starts again, while all other workers are down. Every running node has the same disk and
+gets the same messages, and A must serve. Only input from outside can separate them:
 
-**Test.** The scenario `ONLY_CATALOG_DISK_PRECEDES_THE_FIRST_START`, in which the health service is late too. It gave a stale read while workers did not report whether they were listed.
+| Option | Why it was not built |
+|---|---|
+| Name the workers, or confirm the first start, in the restore | It changes the documented steps, in which a new cluster has any workers |
+| Bind the seed to its inode and birth time | It would pass the script, which copies files, but not an image of the disk |
 
-**Cost.** A new cluster does not start without the health service. If that lists workers of an earlier cluster, the catalog names them, and needs `nyala recover --without`. New optional fields in the report.
+**Test.** The scenario `ONLY_CATALOG_DISK_PRECEDES_THE_FIRST_START`, with a late health service that has kept its list. It gave a stale read while workers did not report whether they were listed.
+`KnownRecoveryBugsTest` has the open case.
+
+**Cost.** A new cluster does not start without the health service. If that lists workers that do not run, the catalog names them, and needs `nyala recover --without`. New optional fields in the report.

@@ -16,4 +16,6 @@ is not acknowledged. Ratis has no hook in that window, so this part has no test.
 
 **Test.** `LeaderPartitionTest.deposedLeaderInstallsASnapshotWithoutAnAlert`, on real processes, which failed without the truncation.
 
+**Original script.** `snapshot_makes_deposed_leader_diverge.py` exits with 0.
+
 **Cost.** A vote waits for a running append's fsync.

@@ -11,4 +11,6 @@ its storage as failed and raises an alert, so the catalog names it, or replaces 
 
 **Test.** `LostWitnessesTest.witnessWithABlockedDiskStopsWritesButNoReads`, which failed before the fix.
 
+**Original script.** `blocked_witness_disk_stops_all_reads.py` exits with 0 for `1-of-2` and `3-of-5`.
+
 **Cost.** A witness whose disk is merely that slow is replaced too.

@@ -11,4 +11,6 @@ its epoch, so it needs no `--powered-off`. Both are within what `--without` alre
 
 **Test.** `SameClusterRestoreTest`, and the scenario `OPERATOR_ABANDONS_A_MAJORITY_OF_THE_WITNESSES`, which failed before the fix.
 
+**Original script.** `restore_after_replacement_stays_unavailable.py` exits with 0.
+
 **Cost.** None.

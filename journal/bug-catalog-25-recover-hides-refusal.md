@@ -10,4 +10,6 @@
 
 **Test.** `LostWitnessesTest.operatorLearnsWhyTooFewWorkersCannotReplaceTheWitnesses`, which failed before the fix.
 
+**Original script.** `recover_hides_refusal.py` exits with 0.
+
 **Cost.** None.

@@ -11,4 +11,6 @@ a witness nor a standby. Addresses in the metadata were rejected, because nodes 
 
 **Test.** The scenario `WORKERS_JOIN_WITHOUT_HEALTH_SERVICE`. Such workers became witnesses while they did not report this.
 
+**Original script.** `unknown_witnesses_stop_reads.py` exits with 0.
+
 **Cost.** Until the health service returns, such workers replace no lost witness.

@@ -11,4 +11,6 @@ as it already did after a failed transfer. Three paused workers that happen to g
 
 **Test.** `BulkCommitSimulationTest`, which failed before the fix.
 
+**Original script.** `bulk_commit_waits_for_one_subscriber.py` exits with 0.
+
 **Cost.** None was measured.

@@ -30,9 +30,17 @@ final class ForeignDisks {
     }
 
     static CatalogDisk createCatalogDisk() {
+        return createCatalogDisk(IDENTIFIED_STATE);
+    }
+
+    static CatalogDisk createCatalogDiskWithoutId() {
+        return createCatalogDisk(UNIDENTIFIED_STATE);
+    }
+
+    private static CatalogDisk createCatalogDisk(MetadataState state) {
         CatalogDisk disk = new CatalogDisk();
-        AdoptionStep.Builder adoption = AdoptionStep.newBuilder().setRoot(StateCodec.encodeRoot(IDENTIFIED_STATE));
-        IDENTIFIED_STATE.indexBlobs().values().stream().map(Blob::getBytes).forEach(adoption::addBlobs);
+        AdoptionStep.Builder adoption = AdoptionStep.newBuilder().setRoot(StateCodec.encodeRoot(state));
+        state.indexBlobs().values().stream().map(Blob::getBytes).forEach(adoption::addBlobs);
         disk.entries.add(new CatalogDisk.Entry(
                 TERM,
                 CatalogEntry.newBuilder()
@@ -41,8 +49,8 @@ final class ForeignDisks {
                         .build()));
         disk.term = TERM;
         disk.incomplete = false;
-        disk.witnessNames = IDENTIFIED_STATE.getWitnessNames();
-        disk.clusterId = IDENTIFIED_STATE.getLineage().getClusterId();
+        disk.witnessNames = state.getWitnessNames();
+        disk.clusterId = state.getLineage().getClusterId();
         return disk;
     }
 

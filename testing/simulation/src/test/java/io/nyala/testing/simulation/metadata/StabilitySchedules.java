@@ -117,7 +117,7 @@ final class StabilitySchedules {
     }
 
     /** Leaves the witnesses paused, and returns the name of the worker that has applied the commit. */
-    private static String commitWithoutWitnesses(RecoveryRun run) {
+    static String commitWithoutWitnesses(RecoveryRun run) {
         List<String> witnessNames = run.getWitnessNames();
         String holderName = run.listOtherWorkers(witnessNames).getFirst();
         long writeId = run.beginWrite(holderName);

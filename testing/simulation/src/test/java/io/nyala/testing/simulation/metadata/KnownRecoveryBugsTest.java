@@ -1,0 +1,93 @@
+package io.nyala.testing.simulation.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.testing.harness.KnownBug;
+import io.nyala.testing.simulation.metadata.RecoveryRun.Disk;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Schedules within the fault budget that the recovery does not survive yet. */
+class KnownRecoveryBugsTest {
+    private static final Duration RECOVERY_TIME = Duration.ofSeconds(15);
+
+    @Test
+    @KnownBug(id = "catalog-3", failure = "without the acknowledged")
+    void overrideOnTwoWorkersSurvivesTwoOldDisksWithoutTheCatalog() {
+        checkSchedule(3, 5, run -> {
+            List<String> lostNames = List.of("worker-2", "worker-3", "worker-4");
+            run.killNodes(lostNames);
+            run.simulator.runFor(RECOVERY_TIME);
+            run.declarePoweredOff(lostNames);
+            assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isTrue();
+            run.killNodes(run.nodeNames);
+            run.listOtherWorkers(lostNames).forEach(name -> run.replaceDisk(name, Disk.OLD));
+            run.startNodes(run.cluster.getWorkerNames());
+            run.runClients(RECOVERY_TIME);
+        });
+    }
+
+    @Test
+    @KnownBug(id = "catalog-13", failure = "the worker with the unacknowledged commit")
+    void workerRejoinsAfterARecoveryFromEmptyDisks() {
+        checkSchedule(3, 10, run -> {
+            List<String> witnessNames = run.getWitnessNames();
+            run.pauseNodes(run.listOtherWorkers(witnessNames).subList(1, 5));
+            String holderName = StabilitySchedules.commitWithoutWitnesses(run);
+            run.cluster.getDisk(holderName).syncLog();
+            run.killNodes(run.nodeNames);
+            run.cluster.catalog.names.forEach(name -> run.replaceDisk(name, Disk.EMPTY));
+            run.replaceDisk(witnessNames.getFirst(), Disk.EMPTY);
+            run.startNodes(run.nodeNames.stream()
+                    .filter(name -> !name.equals(holderName))
+                    .toList());
+            assertThat(run.waitFor(run.workload.startAppend(witnessNames.getLast(), true)))
+                    .isTrue();
+            run.startNodes(List.of(holderName));
+            run.simulator.runFor(RECOVERY_TIME);
+            assertThat(run.cluster.getService(holderName).getHaltReason())
+                    .as("the worker with the unacknowledged commit")
+                    .isNotDone();
+        });
+    }
+
+    @Test
+    @KnownBug(id = "catalog-15", failure = "a write beside the foreign disk")
+    void emptyReplicasIgnoreAForeignDiskWithoutAClusterId() {
+        checkSchedule(3, 3, run -> {
+            run.killNodes(run.cluster.catalog.names);
+            run.replaceDisk("catalog-0", Disk.FOREIGN_WITHOUT_ID);
+            run.cluster.catalog.disks.put("catalog-0", ForeignDisks.createCatalogDiskWithoutId());
+            Stream.of("catalog-1", "catalog-2").forEach(name -> run.replaceDisk(name, Disk.EMPTY));
+            run.startNodes(run.nodeNames);
+            run.simulator.runFor(RECOVERY_TIME);
+            assertThat(run.waitFor(run.workload.startAppend("worker-0", true)))
+                    .as("a write beside the foreign disk")
+                    .isTrue();
+        });
+    }
+
+    @Test
+    @KnownBug(id = "catalog-21", failure = "without the acknowledged")
+    void catalogDiskFromBeforeTheFirstStartWaitsAfterAPowerLossOfAllNodes() {
+        checkSchedule(1, 3, run -> {
+            run.killNodes(run.nodeNames);
+            run.cluster.catalog.bootstrapDisks();
+            run.replaceDisk("worker-0", Disk.EMPTY);
+            run.cluster.membership.replaceDisk("worker-0", List.of());
+            run.cluster.membership.startHealthService();
+            run.startNodes(List.of("catalog-0", "worker-0"));
+            run.runClients(RECOVERY_TIME);
+        });
+    }
+
+    private static void checkSchedule(int replicaCount, int workerCount, Consumer<RecoveryRun> schedule) {
+        try (RecoveryRun run = new RecoveryRun(1, replicaCount, workerCount, FenceRule.ALL)) {
+            assertThat(run.checkSchedule(schedule, false)).isEmpty();
+        }
+    }
+}
