@@ -21,7 +21,8 @@ would let a DROP, which adds to it, cause a refusal. Long partition values are l
 
 A model tester of this fix found that views of deeply nested structs took 16 times their encoding on the heap, and so filled it below
 the limit. Each column, field, schema name and comment now adds 32 bytes to the count
-(`MetadataBudgetTest.definitionsCountByTheirObjectsAndNotOnlyByTheirEncoding`, which failed before).
+(`MetadataBudgetTest.definitionsCountByTheirObjectsAndNotOnlyByTheirEncoding`, which failed before). That tester's script
+now ends in its set-up, because its table of 400 such columns is refused with 54000. With 200 columns it exits with 0.
 
 **Room.** With 12,000 tables and 2,002,752 partitions the root had 1.0 MB, which counts as 2.4 MB. The smallest limit, for heaps of
 160 MiB, is 10 MiB; at 2 GiB it is 128 MiB. 11,936 overwrites of one partition added 79 bytes each, which stay for the grace period.

@@ -28,11 +28,15 @@ start, without an alert. Once it was elected, all writes failed.
 `StorageWatchdog` restarts a running server whose term stays unstored for 5 s, or which cannot send its entries or its snapshot. A
 failed snapshot raises an alert, and is repeated after 30 s.
 
-**Tests.** `CatalogStorageFaultTest`, on real replicas. All 15 cases failed on 6b86ebf8.
+**Tests.** `CatalogStorageFaultTest`, on real replicas. Its first 15 cases failed on 6b86ebf8. A model tester of the fix pointed out that a
+bad escape in `raft-meta` still stopped a replica; that case failed before its own fix.
 
 **Original scripts.** These exit with 0: `catalog_stays_down_after_full_disk.py` with one and three replicas, and both variants
 of `transient_read_error_deletes_raft_segment.py`, `snapshot_error_breaks_next_catalog_start.py` and
 `corrupt_catalog_file_wedges_all_writes.py`.
+
+**Not covered.** `cluster-id` has no checksum. After a flipped digit the replica counts as foreign, and raises an alert, until an operator
+copies the file from another node.
 
 **Cost.** A start reads the snapshot two more times and the segments once more, and needs space for a copy of the open segment.
 A flipped bit in the format version of a snapshot still stops that replica with an error, since it may be a later release's file.

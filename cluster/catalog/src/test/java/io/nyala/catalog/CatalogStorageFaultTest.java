@@ -47,6 +47,7 @@ class CatalogStorageFaultTest {
         EMPTY_DIGEST(false),
         EMPTY_TERM_FILE(false),
         MISSING_TERM_FILE(false),
+        MALFORMED_TERM_FILE(false),
         /** What a purge leaves after one failed unlink. */
         STALE_SEGMENT(false),
         FLIPPED_SNAPSHOT(true),
@@ -242,6 +243,7 @@ class CatalogStorageFaultTest {
             case FLIPPED_DIGEST -> flipBit(digest, 32);
             case EMPTY_DIGEST -> Files.write(digest, new byte[0]);
             case EMPTY_TERM_FILE -> Files.write(termFile, new byte[0]);
+            case MALFORMED_TERM_FILE -> Files.writeString(termFile, "\\uxyz\n" + Files.readString(termFile));
             case MISSING_TERM_FILE -> Files.delete(termFile);
             case STALE_SEGMENT -> Files.copy(directory.resolve("first-segment"), segment.resolveSibling("log_0-0"));
             case FLIPPED_SNAPSHOT -> flipBit(snapshot, Files.size(snapshot) / 2);

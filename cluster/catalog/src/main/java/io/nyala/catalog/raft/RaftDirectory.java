@@ -93,7 +93,10 @@ final class RaftDirectory {
     long readStoredTerm() throws IOException {
         String content = FileLookups.exists(termFile) ? Files.readString(termFile, StandardCharsets.ISO_8859_1) : "";
         Matcher term = TERM_LINE.matcher(content);
-        return term.find() && VOTE_LINE.matcher(content).find() ? Long.parseLong(term.group(1)) : -1;
+        // Ratis reads it as Properties, which a bad escape in any line fails.
+        return term.find() && VOTE_LINE.matcher(content).find() && !content.contains("\\")
+                ? Long.parseLong(term.group(1))
+                : -1;
     }
 
     /** Call once Ratis has created the directories, or has replaced that of the snapshots. */
