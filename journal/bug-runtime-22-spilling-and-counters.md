@@ -8,4 +8,6 @@ recorded. Values of 19 and 24 MB succeeded with one group and with eight. Values
 `StatementLimitsTest.aggregationOfLongValuesSpills` keeps the case of 19 MB.
 
 **Counters.** A result does not wait for the figures of a worker whose scan a backup has taken over, and the web page says how many
-nodes' figures are missing. No fix was attempted, and there is no test.
+nodes' figures are missing. `AttemptProfile` adds only the processor time of backup scans, so a scan of 30,000 rows showed
+19,000 to 20,000. Adding their rows too would count a file twice where both scans finish. No fix was attempted. `RoutedJoinFaultTest.statementWithBackupScansCountsAllScannedRows` shows it, as an
+intermittent known bug.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.fault.query.QueryCluster.Fault;
 import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -78,6 +79,27 @@ class RoutedJoinFaultTest {
                 }
                 return hasJoinWith(connection, "backup_scan_count > 0 AND attempt_count = 1");
             });
+        }
+    }
+
+    @Test
+    @KnownBug(id = "runtime-22", failure = "statements that report too few scanned rows", isIntermittent = true)
+    void statementWithBackupScansCountsAllScannedRows() throws SQLException {
+        String sql = "SELECT sum(id % 7) FROM lines";
+        try (Connection connection = cluster.openSession(1, FORCE_ROUTING + "; SET query_cache = off")) {
+            for (int index = 0; index < 30; index++) {
+                String workerName = "worker-" + (3 + index % 3);
+                cluster.proxy.setDelay(workerName, Duration.ofMillis(20L * (1 + index / 3)));
+                LocalCluster.executeSql(connection, sql);
+                cluster.proxy.setDelay(workerName, Duration.ZERO);
+            }
+
+            assertThat(LocalCluster.executeSql(
+                            connection,
+                            "SELECT scanned_row_count, backup_scan_count FROM system.queries WHERE text = '%s' AND scanned_row_count < 30000"
+                                    .formatted(sql)))
+                    .as("statements that report too few scanned rows")
+                    .isEmpty();
         }
     }
 
