@@ -43,7 +43,8 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     private final StableStateReader stableStateReader;
     private final Executor applyExecutor;
     private final long startIncarnation;
-    private int nextPeerIndex;
+    private final int catalogHash;
+private int nextPeerIndex;
 
     WorkerFenceEnvironment(
             RpcTransport transport,
@@ -66,14 +67,15 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         for (NodeAddress address : link.listAddresses()) {
             replicaStates.put(address.toString(), RecoveryState.SILENT);
         }
-        nextPeerIndex = transport.getLocalIdentity().name().hashCode();
+        catalogHash = replicaStates.keySet().hashCode();
+nextPeerIndex = transport.getLocalIdentity().name().hashCode();
     }
 
     void start() {
-        transport.registerHandler(MetadataMessages.POLL_WITNESS, message -> message.respond(status.createReply()));
+        transport.registerHandler(MetadataMessages.POLL_WITNESS, message -> message.respond(createReply()));
         transport.registerHandler(MetadataMessages.POLL_FOR_RECOVERY, message -> {
             status.recordRecoveryAnswer();
-            message.respond(status.createReply());
+            message.respond(createReply());
         });
         transport.registerHandler(MetadataMessages.CONFIRM_POSITION, message -> {
             ConfirmationRequest request = message.parsePayload(ConfirmationRequest.parser());
@@ -174,8 +176,9 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
             String name =
                     workers.get(Math.floorMod(nextPeerIndex++, workers.size())).name();
             pollWitness(name, false).thenAccept(reply -> {
-                // The first copy sets the cluster id, and a peer that has not caught up may be of another cluster.
-                if (reply.getCaughtUp() || getState().getVersion() > 0) {
+                // The first copy sets the cluster id. A peer that has not caught up, or has another catalog, may be of another cluster.
+boolean hasSameCatalog = !reply.hasCatalogHash() || reply.getCatalogHash() == catalogHash;
+if ((reply.getCaughtUp() && hasSameCatalog) || getState().getVersion() > 0) {
                     catchUpFromWitness(name, reply.getPosition());
                 }
             });
@@ -187,7 +190,11 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         return link.describeOutage();
     }
 
-    /** The task that has applied position also syncs it, and is ahead of this one on the apply executor. */
+    private WitnessReply createReply() {
+return status.createReply().toBuilder().setCatalogHash(catalogHash).build();
+}
+
+/** The task that has applied position also syncs it, and is ahead of this one on the apply executor. */
     private CompletableFuture<ConfirmationResponse> confirmLocally(LogPosition position) {
         return CompletableFuture.supplyAsync(
                 () -> {
