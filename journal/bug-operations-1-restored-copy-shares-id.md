@@ -17,3 +17,17 @@ source's state, and a worker of the source could take precedence over it. Each r
 **Original script.** Both pass, and so do the variants `worker` and `running` of the one that swaps a disk.
 
 **Cost.** None in format or protocol. A copy that 6b86ebf8 has already restored keeps the shared id; back it up and restore it again to change that.
+
+## A second cause
+
+`restored_copy_takes_replicas_of_source_cluster.py` passed once and failed in a later run, at a load average of 183. The copy's workers were empty and shared the source's
+health service. If their own catalog did not serve first, they copied the metadata of a source worker, and with it the source's id. They also accepted replicas before they had any id.
+
+**Fix.** An empty worker copies only from a peer with the same `catalog-addresses`, and accepts no replica until it has metadata.
+
+**Test.** `OperatorMistakeTest.anEmptyWorkerOfAnotherCatalogTakesNeitherMetadataNorReplicas`, which failed before this fix.
+
+**Original script.** Since catalog-21, the copy's catalog waits for the workers that the shared health service lists, and names them. The script asserts that the copy serves, so its
+set-up no longer holds. With that assertion removed, all 80 files had three replicas in the source, and the rows stayed readable (one run).
+
+**Cost.** One optional field; a peer of 6b86ebf8 does not send it, and is trusted as before. When a second worker joins a cluster of one, writes fail until it has its metadata.

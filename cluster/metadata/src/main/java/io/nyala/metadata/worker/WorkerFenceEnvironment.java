@@ -44,7 +44,7 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     private final Executor applyExecutor;
     private final long startIncarnation;
     private final int catalogHash;
-private int nextPeerIndex;
+    private int nextPeerIndex;
 
     WorkerFenceEnvironment(
             RpcTransport transport,
@@ -68,7 +68,7 @@ private int nextPeerIndex;
             replicaStates.put(address.toString(), RecoveryState.SILENT);
         }
         catalogHash = replicaStates.keySet().hashCode();
-nextPeerIndex = transport.getLocalIdentity().name().hashCode();
+        nextPeerIndex = transport.getLocalIdentity().name().hashCode();
     }
 
     void start() {
@@ -176,9 +176,10 @@ nextPeerIndex = transport.getLocalIdentity().name().hashCode();
             String name =
                     workers.get(Math.floorMod(nextPeerIndex++, workers.size())).name();
             pollWitness(name, false).thenAccept(reply -> {
-                // The first copy sets the cluster id. A peer that has not caught up, or has another catalog, may be of another cluster.
-boolean hasSameCatalog = !reply.hasCatalogHash() || reply.getCatalogHash() == catalogHash;
-if ((reply.getCaughtUp() && hasSameCatalog) || getState().getVersion() > 0) {
+                // The first copy sets the cluster id. A peer that has not caught up, or has another catalog, may be of
+                // another cluster.
+                boolean hasSameCatalog = !reply.hasCatalogHash() || reply.getCatalogHash() == catalogHash;
+                if ((reply.getCaughtUp() && hasSameCatalog) || getState().getVersion() > 0) {
                     catchUpFromWitness(name, reply.getPosition());
                 }
             });
@@ -191,10 +192,10 @@ if ((reply.getCaughtUp() && hasSameCatalog) || getState().getVersion() > 0) {
     }
 
     private WitnessReply createReply() {
-return status.createReply().toBuilder().setCatalogHash(catalogHash).build();
-}
+        return status.createReply().toBuilder().setCatalogHash(catalogHash).build();
+    }
 
-/** The task that has applied position also syncs it, and is ahead of this one on the apply executor. */
+    /** The task that has applied position also syncs it, and is ahead of this one on the apply executor. */
     private CompletableFuture<ConfirmationResponse> confirmLocally(LogPosition position) {
         return CompletableFuture.supplyAsync(
                 () -> {

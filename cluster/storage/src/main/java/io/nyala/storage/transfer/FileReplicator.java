@@ -110,8 +110,9 @@ public final class FileReplicator {
             }
             long slowFailureCount = stalledCopies.size()
                     + failures.values().stream()
-                            .filter(failure -> failure.getSqlState() != SqlState.DISK_FULL && failure.getSqlState() != SqlState.CANNOT_CONNECT_NOW)
-.count();
+                            .filter(failure -> failure.getSqlState() != SqlState.DISK_FULL
+                                    && failure.getSqlState() != SqlState.CANNOT_CONNECT_NOW)
+                            .count();
             if (targetNames.isEmpty()
                     || slowFailureCount >= MAX_FAILURE_COUNT
                     || isPartitioned(holderNames, failures)) {

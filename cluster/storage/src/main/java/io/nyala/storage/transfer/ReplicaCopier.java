@@ -194,10 +194,11 @@ public final class ReplicaCopier {
     }
 
     private Acknowledgement copyFiles(CopyRequest request) {
-if (services.metadata().getSnapshot().getVersion() == 0) {
-// It has no cluster id yet, and may turn out to belong to another cluster.
-throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "worker " + services.getLocalName() + " has no metadata yet");
-}
+        if (services.metadata().getSnapshot().getVersion() == 0) {
+            // It has no cluster id yet, and may turn out to belong to another cluster.
+            throw new NyalaException(
+                    SqlState.CANNOT_CONNECT_NOW, "worker " + services.getLocalName() + " has no metadata yet");
+        }
         List<FileIdentity> files =
                 request.getFilesList().stream().map(FileIdentity::decode).toList();
         try {

@@ -1,9 +1,5 @@
 package io.nyala.testing.fault.membership;
 
-import java.util.HashMap;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -22,12 +18,16 @@ import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -121,30 +121,34 @@ class OperatorMistakeTest {
     }
 
     /** The worker of a restored copy that has kept its source's health service, and whose own catalog has not started. */
-@Test
-void anEmptyWorkerOfAnotherCatalogTakesNeitherMetadataNorReplicas(@TempDir Path root) throws Exception {
-try (LocalCluster source = LocalCluster.start(root.resolve("source"), 1, 1, HEAP_BYTES, Map.of());
-PortReservation ports = Ports.reserveNodePorts(2)) {
-source.executeSql(0, "CREATE TABLE events AS SELECT 0 AS id");
-Map<String, String> flags = new HashMap<>(createFlags(ports, root.resolve("copy")));
-flags.putAll(Map.of("name", "copy", "catalog-addresses", "127.0.0.1:" + (ports.getBasePort() + 3)));
-try (Daemon copy = new Daemon(Settings.load(NodeRole.WORKER, root.resolve("source/run/worker-1.conf"), flags))) {
-FutureTask<Boolean> start = new FutureTask<>(() -> {
-copy.start();
-return true;
-});
-Thread.startVirtualThread(start);
-waitUntil("the worker has joined", () -> source.executeSql(0, LIST_ADDRESSES).size() == 2);
+    @Test
+    void anEmptyWorkerOfAnotherCatalogTakesNeitherMetadataNorReplicas(@TempDir Path root) throws Exception {
+        try (LocalCluster source = LocalCluster.start(root.resolve("source"), 1, 1, HEAP_BYTES, Map.of());
+                PortReservation ports = Ports.reserveNodePorts(2)) {
+            source.executeSql(0, "CREATE TABLE events AS SELECT 0 AS id");
+            Map<String, String> flags = new HashMap<>(createFlags(ports, root.resolve("copy")));
+            flags.putAll(Map.of("name", "copy", "catalog-addresses", "127.0.0.1:" + (ports.getBasePort() + 3)));
+            try (Daemon copy =
+                    new Daemon(Settings.load(NodeRole.WORKER, root.resolve("source/run/worker-1.conf"), flags))) {
+                FutureTask<Boolean> start = new FutureTask<>(() -> {
+                    copy.start();
+                    return true;
+                });
+                Thread.startVirtualThread(start);
+                waitUntil(
+                        "the worker has joined",
+                        () -> source.executeSql(0, LIST_ADDRESSES).size() == 2);
 
-assertThatThrownBy(() -> start.get(10, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-assertThatThrownBy(() -> source.executeSql(0, "INSERT INTO events VALUES (1)")).hasMessageContaining("worker copy has no metadata yet");
-start.cancel(true);
-}
-}
-}
+                assertThatThrownBy(() -> start.get(10, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+                assertThatThrownBy(() -> source.executeSql(0, "INSERT INTO events VALUES (1)"))
+                        .hasMessageContaining("worker copy has no metadata yet");
+                start.cancel(true);
+            }
+        }
+    }
 
-@Test
-void concurrentStartsOfOneNodeStartOneProcess() throws Exception {
+    @Test
+    void concurrentStartsOfOneNodeStartOneProcess() throws Exception {
         cluster.killNodes("worker-2");
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             Callable<Object> start = Executors.callable(() -> cluster.startNodes("worker-2"));
@@ -193,13 +197,13 @@ void concurrentStartsOfOneNodeStartOneProcess() throws Exception {
                 NodeRole.WORKER,
                 cluster.getDirectory().getRoot().resolve("run/worker-3.conf"),
                 createFlags(ports, dataDirectory)));
-}
+    }
 
-private static Map<String, String> createFlags(PortReservation ports, Path dataDirectory) {
-return Map.of(
-"sql-port", Integer.toString(ports.getBasePort()),
-"port", Integer.toString(ports.getBasePort() + 1),
-"http-port", Integer.toString(ports.getBasePort() + 2),
-"data-directory", dataDirectory.toString());
-}
+    private static Map<String, String> createFlags(PortReservation ports, Path dataDirectory) {
+        return Map.of(
+                "sql-port", Integer.toString(ports.getBasePort()),
+                "port", Integer.toString(ports.getBasePort() + 1),
+                "http-port", Integer.toString(ports.getBasePort() + 2),
+                "data-directory", dataDirectory.toString());
+    }
 }
