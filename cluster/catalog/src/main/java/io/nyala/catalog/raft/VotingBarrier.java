@@ -100,6 +100,9 @@ public final class VotingBarrier {
     /** Call when this replica has verified its log as the leader. */
     public synchronized void markCaughtUp() {
         localState = RecoveryState.CONTINUOUS;
+        // Raft now compares candidates with the replica's own log. The last entry seen may exist only on a leader that
+        // then fails.
+        lastEntry = TermIndex.INITIAL_VALUE;
     }
 
     /**

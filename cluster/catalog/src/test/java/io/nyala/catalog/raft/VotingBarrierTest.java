@@ -126,6 +126,22 @@ class VotingBarrierTest {
     }
 
     @Test
+    void caughtUpReplicaDoesNotRequireAnEntryThatOnlyTheLeaderHad() {
+        ReplicaStatus follower = createStatus(5, NEW_ENTRY);
+        ReplicaStatus leader = follower.toBuilder().setServing(true).build();
+        barrier.recordStatuses(OLD_ENTRY, Map.of("b", follower, "c", leader), false, _ -> false, UNUSED_TERM);
+        ReplicaStatus leaderWithPendingEntry =
+                leader.toBuilder().setLastEntryIndex(NEW_ENTRY.getIndex() + 1).build();
+        barrier.recordStatuses(
+                NEW_ENTRY, Map.of("b", follower, "c", leaderWithPendingEntry), false, _ -> false, UNUSED_TERM);
+        assertThat(barrier.isCaughtUp()).isTrue();
+
+        barrier.recordStatuses(NEW_ENTRY, Map.of("b", follower), false, _ -> true, UNUSED_TERM);
+
+        assertThat(barrier.mayVote(false, 6, NEW_ENTRY)).isTrue();
+    }
+
+    @Test
     void leaderCountsOnlyItsFollowers() {
         barrier.recordStatuses(NEW_ENTRY, BOTH_PEERS, false, _ -> false, UNUSED_TERM);
         assertThat(barrier.getReplicaStates(NEW_ENTRY.getTerm()))
