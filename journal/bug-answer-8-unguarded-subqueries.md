@@ -5,11 +5,14 @@
 **Cause.** Only those expressions inside a subquery were guarded that could fail themselves. The left side of `IN`, the arguments
 of set-returning functions and shared volatile values were not, and `FILTER` took a subquery for infallible.
 
-**Fix.** An excluded row passes NULL for every outer reference, in the subquery and in its comparison. An outer operand that can
-fail is guarded as a whole, since `1 / coalesce(x, 0)` fails for NULL too. A volatile `FILTER` is evaluated once, and guards too.
+**Fix.** For an excluded row, every operand that depends on it and can fail is NULL, in the subquery and in its comparison, and so is
+every such argument of a set-returning function. A volatile `FILTER` is evaluated once, and guards too. The first version passed NULL
+for every outer reference, which caused answer-17.
 
-A volatile `CASE` condition still does not guard a subquery, and an uncorrelated subquery still runs once in any case.
+**Still open.** The subquery still runs for an excluded row, so an operator of it can fail: a nested scalar subquery with two rows, for
+example. The complete fix removes those rows from the domain in the decorrelation. A volatile `CASE` condition does not guard a subquery,
+and an uncorrelated subquery runs once in any case.
 
-**Test.** `subquery/guards.slt`, which failed before the fix.
+**Tests.** `subquery/guards.slt`, which failed before the fix. `RepeatedEvaluationTest` has the open case.
 
-**Cost.** Conditions on an outer column are no longer inferred for a guarded subquery. Not timed.
+**Cost.** Not timed.

@@ -13,5 +13,4 @@
 **Cost.** Conditions with other functions, such as `length`, no longer prune below a barrier. More errors of statements on such
 views lose their message and keep only their SQLSTATE.
 
-**Not closed.** A comparison still prunes hidden rows, so it changes a statement's time, and with it a worker's total traffic,
-heap and collection time in `/metrics`. No way to read a value from those totals has been tried.
+**Not closed.** Comparisons still pruned hidden rows; see security-10.

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class SecurityBarrierTest {
     @Test
-    void onlyConditionsThatCannotFailReachTheScan() {
+    void onlyConditionsOnPartitionKeysReachTheScanOfAViewThatHidesRows() {
         ColumnAllocator allocator = new ColumnAllocator();
         AnalyzedQuery query = PlannerFixture.analyzeQuery(
                 "SELECT id FROM (SELECT * FROM shipments WHERE status = 1 ORDER BY id) v"
@@ -29,7 +29,7 @@ class SecurityBarrierTest {
                 .filteredOn(line -> line.contains("Scan shipments"))
                 .singleElement()
                 .asString()
-                .contains("status = 1", "weight > 5")
-                .doesNotContain("/");
+                .contains("status = 1")
+                .doesNotContain("/", "weight > 5");
     }
 }

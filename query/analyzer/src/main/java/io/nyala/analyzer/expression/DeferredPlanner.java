@@ -29,13 +29,11 @@ import io.nyala.plan.PlanNode.Values;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the plan nodes for the subqueries, set-returning functions and shared values of expressions. */
@@ -183,8 +181,8 @@ public final class DeferredPlanner {
     }
 
     /**
-     * The join runs for every row, but must not fail for a row whose guard is false. Such a row passes NULL to the
-     * subquery, and matches nothing, so that it raises no cardinality violation.
+     * The join runs for every row, but must not fail for a row whose guard is false. For such a row, the subquery's operands
+     * that depend on it and can fail are NULL. It matches nothing, so that it raises no cardinality violation.
      */
     private void planSubquery(DeferredExpression.Subquery subquery, Expression guard) {
         PlanNode right = subquery.plan();
@@ -193,11 +191,8 @@ public final class DeferredPlanner {
             Set<Column> inputColumns = Set.copyOf(plan.getOutputColumns());
             Column isAdmitted = scope.allocateColumn("guard", DataType.BOOLEAN);
             appendColumn(isAdmitted, guard);
-            Map<Column, Column> guardedColumns = new HashMap<>();
-            UnaryOperator<Expression> rewriter =
-                    expression -> guardOuterOperands(expression, inputColumns, isAdmitted, guardedColumns);
-            right = PlanExpressions.rewriteExpressions(right, rewriter);
-            condition = rewriter.apply(condition);
+            right = PlanExpressions.rewriteExpressions(right, (node, expression) -> guardOuterOperands(expression, inputColumns, isAdmitted, node instanceof Unnest));
+            condition = guardOuterOperands(condition, inputColumns, isAdmitted, false);
         }
         plan = subquery.kind() == JoinKind.MARK
                 ? new DependentJoin(
@@ -209,25 +204,22 @@ public final class DeferredPlanner {
                 : new DependentJoin(JoinKind.SINGLE, plan, right, hasAtMostOneRow(right) ? Literal.TRUE : guard, null);
     }
 
-    /** An operand that can fail even for NULL, such as 1 / coalesce(x, 0), is guarded as a whole. */
-    private Expression guardOuterOperands(
-            Expression expression, Set<Column> inputColumns, Column guard, Map<Column, Column> guardedColumns) {
-        if (expression instanceof Column column && inputColumns.contains(column)) {
-            return guardedColumns.computeIfAbsent(column, _ -> {
-                Column guardedColumn = scope.allocateColumn(column.name(), column.type());
-                appendColumn(guardedColumn, guardValue(column, guard));
-                return guardedColumn;
-            });
-        }
-        Set<Column> columns = Expressions.getColumns(expression);
-        if (Collections.disjoint(columns, inputColumns)) {
+    /**
+     * Other operands keep their values, since the subquery may fail for a NULL. Conditions keep their form, for the join keys.
+     *
+     * @param isSetArgument whether expression is an argument of a set-returning function, which can fail for any value
+     */
+    private static Expression guardOuterOperands(
+            Expression expression, Set<Column> inputColumns, Column guard, boolean isSetArgument) {
+        if (Collections.disjoint(Expressions.getColumns(expression), inputColumns)
+                || !(isSetArgument || FunctionRegistry.canFail(expression))) {
             return expression;
         }
-        return inputColumns.containsAll(columns) && FunctionRegistry.canFail(expression)
-                ? guardValue(expression, guard)
-                : expression.withChildren(expression.getChildren().stream()
-                        .map(child -> guardOuterOperands(child, inputColumns, guard, guardedColumns))
-                        .toList());
+        return expression instanceof Expression.Condition && !isSetArgument
+                ? expression.withChildren(expression.getChildren().stream()
+                        .map(child -> guardOuterOperands(child, inputColumns, guard, false))
+                        .toList())
+                : guardValue(expression, guard);
     }
 
     private static Expression guardValue(Expression value, Expression guard) {

@@ -1,5 +1,6 @@
 package io.nyala.analyzer.scope;
 
+import java.util.function.BiFunction;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
@@ -17,15 +18,20 @@ public final class PlanExpressions {
 
     /** Unchanged nodes keep their identity, and the references of a WITH query still share one plan afterwards. */
     public static PlanNode rewriteExpressions(PlanNode root, UnaryOperator<Expression> rewriter) {
+        return rewriteExpressions(root, (_, expression) -> rewriter.apply(expression));
+    }
+
+    /** @param rewriter also receives the node that has the expression */
+    public static PlanNode rewriteExpressions(PlanNode root, BiFunction<PlanNode, Expression, Expression> rewriter) {
         return rewriteTree(root, rewriter, new IdentityHashMap<>());
     }
 
     private static PlanNode rewriteTree(
-            PlanNode node, UnaryOperator<Expression> rewriter, IdentityHashMap<PlanNode, PlanNode> results) {
+            PlanNode node, BiFunction<PlanNode, Expression, Expression> rewriter, IdentityHashMap<PlanNode, PlanNode> results) {
         PlanNode result = results.get(node);
         if (result == null) {
             result = PlanTraversal.rewriteInputs(node, input -> rewriteTree(input, rewriter, results));
-            PlanNode rewritten = ExpressionRewrites.rewriteExpressions(result, rewriter);
+            PlanNode rewritten = ExpressionRewrites.rewriteExpressions(result, expression -> rewriter.apply(node, expression));
             result = rewritten.equals(result) ? result : rewritten;
             results.put(node, result);
         }

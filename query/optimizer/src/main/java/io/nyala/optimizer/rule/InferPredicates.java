@@ -1,5 +1,6 @@
 package io.nyala.optimizer.rule;
 
+import java.util.stream.Collectors;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
@@ -29,11 +30,13 @@ import java.util.Set;
 /**
  * Adds to scans the filters that conditions elsewhere imply: a condition on one join key holds for the other, and an
  * OR over several tables restricts each of them. The original conditions stay, so an implied filter that does not reach
- * a scan is dropped. Below a security barrier, only LeakproofConditions are added.
+ * a scan is dropped. Below a security barrier, only LeakproofConditions are added. If its view hides rows, only
+ * those on partition keys are, because errors and counters show whether a file with a hidden value was pruned.
  */
 public final class InferPredicates implements OptimizerRule {
     private final ExpressionSimplifier simplifier;
     private int barrierDepth;
+    private boolean areRowsHidden;
 
     public InferPredicates(EvaluationContext context) {
         simplifier = new ExpressionSimplifier(context);
@@ -47,13 +50,13 @@ public final class InferPredicates implements OptimizerRule {
     /** @param implied conditions on the outputs of node; a row that fails one cannot affect the result */
     private PlanNode rewriteNode(PlanNode node, List<Expression> implied) {
         return switch (node) {
-            case TableScan scan ->
-                addToScan(
-                        scan,
-                        barrierDepth == 0 ? implied : Plans.filterList(implied, LeakproofConditions::isLeakproof));
+            case TableScan scan -> addToScan(scan, barrierDepth == 0 ? implied : selectPermitted(scan, implied));
             case SecurityBarrier barrier -> {
+                boolean wereRowsHidden = areRowsHidden;
+                areRowsHidden = wereRowsHidden || PlanTraversal.containsNode(barrier, InferPredicates::canHideRows);
                 barrierDepth++;
                 PlanNode input = rewriteNode(barrier.input(), implied);
+                areRowsHidden = wereRowsHidden;
                 barrierDepth--;
                 yield PlanTraversal.replaceInput(barrier, input);
             }
@@ -88,6 +91,22 @@ public final class InferPredicates implements OptimizerRule {
             }
             default -> PlanTraversal.rewriteInputs(node, this::rewritePlan);
         };
+    }
+
+    private static boolean canHideRows(PlanNode node) {
+        return switch (node) {
+            case TableScan scan -> !splitConjuncts(scan.filter()).isEmpty();
+            case PlanNode.Project _, UnionAll _, SecurityBarrier _ -> false;
+            default -> true;
+        };
+    }
+
+    private List<Expression> selectPermitted(TableScan scan, List<Expression> implied) {
+        Set<Column> permittedColumns = scan.columns().stream()
+                .filter(column -> !areRowsHidden || column.partitionKeyIndex() >= 0)
+                .map(PlanNode.ScanColumn::column)
+                .collect(Collectors.toSet());
+        return Plans.filterList(implied, conjunct -> LeakproofConditions.isLeakproof(conjunct) && Predicates.usesOnly(conjunct, permittedColumns));
     }
 
     private PlanNode rewriteJoin(Join join, List<Expression> implied) {

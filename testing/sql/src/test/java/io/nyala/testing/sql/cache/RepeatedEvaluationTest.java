@@ -1,5 +1,7 @@
 package io.nyala.testing.sql.cache;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import io.nyala.testing.harness.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.function.FunctionKind;
@@ -93,6 +95,15 @@ class RepeatedEvaluationTest extends CacheTestBase {
         execute(truncation);
         execute(truncation);
         assertThat(checkQuery(truncation).isCacheUsed()).isTrue();
+    }
+
+    @Test
+    @KnownBug(id = "answer-8", failure = "the guarded subquery")
+    void caseGuardsEveryOperatorOfASubquery() throws SQLException {
+        execute("CREATE TABLE stocked AS SELECT id FROM generate_series(1, 2) id");
+
+        assertThatCode(() -> execute("SELECT sum(CASE WHEN n = 2 THEN (SELECT max(id) FROM stocked WHERE id = (SELECT id FROM stocked WHERE id >= n)) END) FROM generate_series(1, 2) n"))
+                .as("the guarded subquery").doesNotThrowAnyException();
     }
 
     @Test

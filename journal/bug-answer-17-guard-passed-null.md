@@ -1,0 +1,12 @@
+# answer-17: a guarded subquery failed for a NULL that the data did not have
+
+**Found by** a model tester of the fixes to answers. Eleven valid queries that 6b86ebf answered failed, or did not end.
+
+**Cause.** The first fix of answer-8 passed NULL for every outer reference of an excluded row. A correlated `count(*)` was then 0, and
+`coalesce(t.k, u.k)` matched every row.
+
+**Fix.** Outer references keep their values. Only an operand that can fail is replaced by NULL, as a whole.
+
+**Test.** `subquery/guards.slt`, whose five new cases also run on PostgreSQL. It failed before the fix.
+
+**Cost.** None measured.
