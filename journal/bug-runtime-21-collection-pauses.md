@@ -7,5 +7,5 @@
 **Cause.** From outside, such a pause is a freeze. The worker is declared dead, its queries are retried, and it rejoins.
 
 No fix was attempted. A higher threshold would delay the detection of real freezes, and touching the whole heap at start would
-take its memory for good; `docs/memory.md` leaves that choice to the operator. There is no test, since the pause depends on the
-host and a signal would only test the failure detector.
+take its memory for good; `docs/memory.md` leaves that choice to the operator. `CollectionPauseTest` is marked as intermittent, since the pause
+depends on the host.
