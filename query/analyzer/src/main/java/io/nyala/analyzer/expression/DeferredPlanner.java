@@ -191,7 +191,10 @@ public final class DeferredPlanner {
             Set<Column> inputColumns = Set.copyOf(plan.getOutputColumns());
             Column isAdmitted = scope.allocateColumn("guard", DataType.BOOLEAN);
             appendColumn(isAdmitted, guard);
-            right = PlanExpressions.rewriteExpressions(right, (node, expression) -> guardOuterOperands(expression, inputColumns, isAdmitted, node instanceof Unnest));
+            right = PlanExpressions.rewriteExpressions(
+                    right,
+                    (node, expression) ->
+                            guardOuterOperands(expression, inputColumns, isAdmitted, node instanceof Unnest));
             condition = guardOuterOperands(condition, inputColumns, isAdmitted, false);
         }
         plan = subquery.kind() == JoinKind.MARK

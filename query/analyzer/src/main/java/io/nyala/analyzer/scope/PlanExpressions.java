@@ -1,6 +1,5 @@
 package io.nyala.analyzer.scope;
 
-import java.util.function.BiFunction;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
@@ -10,6 +9,7 @@ import io.nyala.plan.PlanTraversal;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /** Traverses the expressions of the plans that the analyzer builds. */
@@ -27,11 +27,14 @@ public final class PlanExpressions {
     }
 
     private static PlanNode rewriteTree(
-            PlanNode node, BiFunction<PlanNode, Expression, Expression> rewriter, IdentityHashMap<PlanNode, PlanNode> results) {
+            PlanNode node,
+            BiFunction<PlanNode, Expression, Expression> rewriter,
+            IdentityHashMap<PlanNode, PlanNode> results) {
         PlanNode result = results.get(node);
         if (result == null) {
             result = PlanTraversal.rewriteInputs(node, input -> rewriteTree(input, rewriter, results));
-            PlanNode rewritten = ExpressionRewrites.rewriteExpressions(result, expression -> rewriter.apply(node, expression));
+            PlanNode rewritten =
+                    ExpressionRewrites.rewriteExpressions(result, expression -> rewriter.apply(node, expression));
             result = rewritten.equals(result) ? result : rewritten;
             results.put(node, result);
         }

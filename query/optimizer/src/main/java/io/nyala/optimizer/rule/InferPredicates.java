@@ -1,6 +1,5 @@
 package io.nyala.optimizer.rule;
 
-import java.util.stream.Collectors;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
@@ -26,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Adds to scans the filters that conditions elsewhere imply: a condition on one join key holds for the other, and an
@@ -106,7 +106,10 @@ public final class InferPredicates implements OptimizerRule {
                 .filter(column -> !areRowsHidden || column.partitionKeyIndex() >= 0)
                 .map(PlanNode.ScanColumn::column)
                 .collect(Collectors.toSet());
-        return Plans.filterList(implied, conjunct -> LeakproofConditions.isLeakproof(conjunct) && Predicates.usesOnly(conjunct, permittedColumns));
+        return Plans.filterList(
+                implied,
+                conjunct ->
+                        LeakproofConditions.isLeakproof(conjunct) && Predicates.usesOnly(conjunct, permittedColumns));
     }
 
     private PlanNode rewriteJoin(Join join, List<Expression> implied) {

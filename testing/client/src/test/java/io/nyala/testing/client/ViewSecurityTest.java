@@ -1,13 +1,11 @@
 package io.nyala.testing.client;
 
-import java.util.stream.Collectors;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import io.nyala.testing.harness.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -15,6 +13,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,12 +108,16 @@ class ViewSecurityTest extends ClientTestBase {
         String sql =
                 "EXPLAIN SELECT * FROM %s WHERE part IN (1, 2) AND (id < 5 OR code IS NULL) AND (ARRAY[code, 'long'])[id] = ''"
                         + " AND greatest(code, 'long') <> '' AND code <> '" + "long".repeat(2000) + "'";
-        assertThat(explainScan(sql.formatted("projected"))).contains("part IN", "id < 5").doesNotContain("long");
+        assertThat(explainScan(sql.formatted("projected")))
+                .contains("part IN", "id < 5")
+                .doesNotContain("long");
         assertThat(explainScan(sql.formatted("joined"))).contains("part IN").doesNotContain("id < 5", "long");
     }
 
     private String explainScan(String sql) throws SQLException {
-        return query(reader, sql).stream().filter(line -> line.contains("Scan t ")).collect(Collectors.joining());
+        return query(reader, sql).stream()
+                .filter(line -> line.contains("Scan t "))
+                .collect(Collectors.joining());
     }
 
     @Test
@@ -138,7 +142,10 @@ class ViewSecurityTest extends ClientTestBase {
 
     @Test
     void outcomeDoesNotDependOnTheValuesOfExcludedRows() throws SQLException {
-        execute("INSERT INTO t VALUES (7001, 1, 'secret', 7)", "CREATE VIEW unchecked AS SELECT * FROM t WHERE code::int > 0", "GRANT SELECT ON unchecked TO " + readerName);
+        execute(
+                "INSERT INTO t VALUES (7001, 1, 'secret', 7)",
+                "CREATE VIEW unchecked AS SELECT * FROM t WHERE code::int > 0",
+                "GRANT SELECT ON unchecked TO " + readerName);
 
         assertFails(reader, "SELECT count(*) FROM unchecked WHERE id > 7000", "22P02");
         assertFails(reader, "SELECT count(*) FROM unchecked WHERE id > 7001", "22P02");
@@ -147,13 +154,17 @@ class ViewSecurityTest extends ClientTestBase {
     @Test
     @KnownBug(id = "security-10", failure = "the outcome with the excluded row")
     void outcomeDoesNotDependOnThePartitionsOfExcludedRows() throws SQLException {
-        execute("CREATE VIEW unchecked AS SELECT * FROM t WHERE code::int > 0", "GRANT SELECT ON unchecked TO " + readerName);
+        execute(
+                "CREATE VIEW unchecked AS SELECT * FROM t WHERE code::int > 0",
+                "GRANT SELECT ON unchecked TO " + readerName);
         ThrowingCallable statement = () -> query(reader, "SELECT count(*) FROM unchecked WHERE part = 7");
         boolean hasFailed = catchThrowable(statement) != null;
 
         execute("INSERT INTO t VALUES (7001, 1, 'secret', 7)");
 
-        assertThat(catchThrowable(statement) != null).as("the outcome with the excluded row").isEqualTo(hasFailed);
+        assertThat(catchThrowable(statement) != null)
+                .as("the outcome with the excluded row")
+                .isEqualTo(hasFailed);
     }
 
     @Test

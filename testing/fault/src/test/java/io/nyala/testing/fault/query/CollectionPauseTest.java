@@ -18,10 +18,13 @@ class CollectionPauseTest {
         try (LocalCluster cluster = LocalCluster.start(directory, 1)) {
             double incarnation = cluster.readMetric("worker-1", "nyala_incarnation");
 
-            assertThat(cluster.executeSql(0, "SELECT count(DISTINCT md5(id::text)) FROM generate_series(1, 5000000) AS id"))
+            assertThat(cluster.executeSql(
+                            0, "SELECT count(DISTINCT md5(id::text)) FROM generate_series(1, 5000000) AS id"))
                     .containsExactly(List.of("5000000"));
 
-            assertThat(cluster.readMetric("worker-1", "nyala_incarnation")).as("the worker's incarnation").isEqualTo(incarnation);
+            assertThat(cluster.readMetric("worker-1", "nyala_incarnation"))
+                    .as("the worker's incarnation")
+                    .isEqualTo(incarnation);
         }
     }
 }

@@ -1,13 +1,13 @@
 package io.nyala.testing.sql.cache;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import io.nyala.testing.harness.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.nyala.function.FunctionKind;
 import io.nyala.function.library.BuiltInLibrary;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -102,8 +102,11 @@ class RepeatedEvaluationTest extends CacheTestBase {
     void caseGuardsEveryOperatorOfASubquery() throws SQLException {
         execute("CREATE TABLE stocked AS SELECT id FROM generate_series(1, 2) id");
 
-        assertThatCode(() -> execute("SELECT sum(CASE WHEN n = 2 THEN (SELECT max(id) FROM stocked WHERE id = (SELECT id FROM stocked WHERE id >= n)) END) FROM generate_series(1, 2) n"))
-                .as("the guarded subquery").doesNotThrowAnyException();
+        assertThatCode(
+                        () -> execute(
+                                "SELECT sum(CASE WHEN n = 2 THEN (SELECT max(id) FROM stocked WHERE id = (SELECT id FROM stocked WHERE id >= n)) END) FROM generate_series(1, 2) n"))
+                .as("the guarded subquery")
+                .doesNotThrowAnyException();
     }
 
     @Test
