@@ -1,4 +1,7 @@
 package io.nyala.cli.load;
+import io.nyala.common.NyalaException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 import com.github.luben.zstd.ZstdInputStream;
 import io.nyala.storage.local.StorageErrors;
@@ -33,7 +36,10 @@ final class CsvChunks {
     /** The parser refuses a record long before this length. */
     private static final int MAX_CHUNK_LENGTH = 128 << 20;
 
-    /** @param firstLineNumber from 1 */
+    /** Programs on Windows may write CR CR LF. */
+ private static final Pattern LINE_BREAK = Pattern.compile("\\r*+\\n|\\r++");
+
+ /** @param firstLineNumber from 1 */
     record Chunk(String text, long firstLineNumber) {}
 
     private final Reader reader;
@@ -42,6 +48,9 @@ final class CsvChunks {
     private String remainder = "";
     private long nextLineNumber;
     private boolean isEnded;
+
+ /** The last character of the first line break outside quotes, or 0 before it. */
+ private char lineEnd;
 
     /** @param reader positioned at the start of line firstLineNumber */
     CsvChunks(Reader reader, char delimiter, long firstLineNumber, int chunkLength) {
@@ -78,8 +87,7 @@ final class CsvChunks {
         CsvChunks chunks = new CsvChunks(text, delimiter, options.getFirstLineNumber(), chunkLength);
         return Stream.generate(() -> {
                     try {
-                        return chunks.readChunk();
-                    } catch (IOException e) {
+                        Chunk chunk = chunks.readChunk(); if (chunk != null) { chunks.checkLineEnds(chunk); } return chunk; } catch (IOException | NyalaException e) {
                         throw StorageErrors.addFileName(file.name(), e);
                     }
                 })
@@ -115,6 +123,31 @@ final class CsvChunks {
         return chunk;
     }
 
+    /** Among lines that end with LF, a lone CR outside quotes could end a record or be part of a value, and vice versa. */
+    private void checkLineEnds(Chunk chunk) {
+        if (lineEnd == '\n' && !hasLoneCarriageReturn(chunk.text)) {
+            return;
+        }
+        String text = chunk.text + remainder;
+        for (int start = 0; start >= 0; ) {
+            int opening = findOpeningQuote(chunk.text, start);
+            Matcher lineBreak = LINE_BREAK.matcher(text).region(start, opening < 0 ? text.length() : opening + 1);
+            while (lineBreak.find() && lineBreak.start() < chunk.text.length()) {
+                char character = text.charAt(lineBreak.end() - 1);
+                if (character == '\r' && lineBreak.end() == text.length()) {
+                    return;
+                } else if (lineEnd != 0 && lineEnd != character) {
+                    throw CsvRecords.createError(
+                                    chunk.firstLineNumber + countLines(text.substring(0, lineBreak.start())),
+                                    "some lines end with a lone carriage return and others with a line feed")
+                            .withHint("Quote the values that contain a line break, or give all lines the same end.");
+                }
+                lineEnd = character;
+            }
+            start = opening < 0 ? -1 : findQuotedEnd(chunk.text, opening);
+        }
+    }
+
     /** Returns the end of the last line break outside quotes, or 0. The last character could be half of a CR LF. */
     private int findLastBoundary(String text) {
         int boundary = 0;
@@ -146,7 +179,12 @@ final class CsvChunks {
         return -1;
     }
 
-    private boolean endsField(char character) {
+    private static boolean hasLoneCarriageReturn(String text) {
+ int index = text.indexOf('\r');
+ while (index >= 0 && text.startsWith("\n", index + 1)) { index = text.indexOf('\r', index + 1); }
+ return index >= 0; }
+
+ private boolean endsField(char character) {
         return character == delimiter || character == '\n' || character == '\r';
     }
 

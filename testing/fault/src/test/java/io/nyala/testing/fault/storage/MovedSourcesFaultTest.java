@@ -27,8 +27,7 @@ class MovedSourcesFaultTest {
                     () -> cluster.nodes().readLog("catalog-1").contains("Raising the feature level"));
             checkCommitDuringOutageOfHolder(cluster);
             checkDeathOfCoordinator(cluster);
-            checkRestartWithDisplacedSource(cluster);
-        }
+            checkRestartWithDisplacedSource(cluster); checkLateImportDirectory(cluster); }
     }
 
     private static void checkCommitDuringOutageOfHolder(StorageCluster cluster) throws Exception {
@@ -81,6 +80,21 @@ class MovedSourcesFaultTest {
         cluster.nodes().startNodes(holderName);
         waitUntil("the import succeeds", () -> cluster.query(2, importNew).isEmpty());
         assertThat(cluster.query(2, "TABLE t ORDER BY id")).containsExactly("2", "4");
+    }
+
+    private static void checkLateImportDirectory(StorageCluster cluster) throws Exception {
+        String holderName = cluster.getName(2);
+        Path source = cluster.writeSource(2, 5);
+        try (Connection connection = cluster.nodes().openConnection(1)) {
+            LocalCluster.executeSql(connection, "BEGIN; " + MOVE.replace("FILES", "NEW FILES"));
+            cluster.nodes().killNodes(holderName);
+        }
+        Path staging = cluster.nodes().getImportDirectory(holderName).resolve(".moving-" + holderName);
+        Path savedStaging = Files.move(staging, staging.resolveSibling("saved"));
+        cluster.nodes().startNodes(holderName);
+        waitUntil("the holder has listed its tree", () -> cluster.query(2, MOVE.replace("FILES", "NEW FILES")).isEmpty());
+        Files.move(savedStaging, staging);
+        waitUntil("the source is back", () -> Files.exists(source));
     }
 
     private static void checkDeathOfCoordinator(StorageCluster cluster) throws Exception {
