@@ -16,7 +16,3 @@ is no original script.
 Both new tests failed before the fix.
 
 **Cost.** None.
-
-**A gap.** A second model tester found that `nyala load` still split the row. It now applies the same rule outside quotes, and
-accepts CR CR LF. `LoadInputTest.refusesAStrayCarriageReturn` covers it; it was not run without the fix, but the script of the
-tester failed there.

@@ -12,7 +12,3 @@
 The original script passes.
 
 **Cost.** None.
-
-**A gap.** A second model tester mounted the import directory after the start, and the staged sources were never found. The worker
-now looks every second and before each import. The last part of `MovedSourcesFaultTest` covers it; it was not run without the fix,
-but the script of the tester failed there.

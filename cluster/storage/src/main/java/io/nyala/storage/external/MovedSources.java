@@ -79,8 +79,6 @@ public final class MovedSources {
     @GuardedBy("this")
     private final Map<Thread, Path> listedRoots = new HashMap<>();
 
-    
-
     /** Does no I/O, since a worker serves queries without its import directory. */
     public MovedSources(Path importDirectory, ClusterServices services) {
         this.importDirectory = importDirectory;
@@ -95,9 +93,13 @@ public final class MovedSources {
         try {
             loadWrites();
         } catch (NyalaException e) {
-            LOG.debug("Each import reports this error", e); } finishKnownWrites(); }
+            LOG.debug("Each import reports this error", e);
+        }
+        finishKnownWrites();
+    }
 
- private synchronized void finishKnownWrites() { updateOutcomes();
+    private synchronized void finishKnownWrites() {
+        updateOutcomes();
         Map.copyOf(outcomesByWriteId).forEach((writeId, outcome) -> {
             if (outcome.durability.isCompletedExceptionally()) {
                 outcomesByWriteId.remove(writeId);
@@ -169,13 +171,17 @@ public final class MovedSources {
 
     /** Finds the writes of earlier processes. It is repeated, since the import directory may be mounted after the start. */
     private synchronized void loadWrites() {
-        
+
         try {
             for (StagingDirectory directory :
                     StagingDirectory.listDirectories(importDirectory, services.getLocalName())) {
-                if (!rootsByWriteId.containsKey(directory.writeId())) { rootsByWriteId.put(directory.writeId(), importDirectory.resolve(directory.readPaths().rootPath())); }
+                if (!rootsByWriteId.containsKey(directory.writeId())) {
+                    rootsByWriteId.put(
+                            directory.writeId(),
+                            importDirectory.resolve(directory.readPaths().rootPath()));
+                }
             }
-            
+
         } catch (IOException e) {
             throw new NyalaException(
                     SqlState.IO_ERROR, "could not look for the sources of an unfinished MOVE: " + e, e);
@@ -198,16 +204,19 @@ public final class MovedSources {
 
     /** Waits until no source under root can return any more, and runs action before another write can take one. */
     private void awaitSettledTree(Path root, Runnable action) {
-        loadWrites(); long startNanos = System.nanoTime();
+        loadWrites();
+        long startNanos = System.nanoTime();
         while (!runIfSettled(root, action)) {
             if (System.nanoTime() - startNanos > SETTLE_TIMEOUT.toNanos()) {
                 throw new NyalaException(SqlState.OBJECT_IN_USE, "an open transaction is moving files from this path");
             }
-            Throttle.sleepFor(POLL_INTERVAL); finishKnownWrites();
+            Throttle.sleepFor(POLL_INTERVAL);
+            finishKnownWrites();
         }
     }
 
-    private synchronized boolean runIfSettled(Path root, Runnable action) { for (Map.Entry<Long, Path> write : rootsByWriteId.entrySet()) {
+    private synchronized boolean runIfSettled(Path root, Runnable action) {
+        for (Map.Entry<Long, Path> write : rootsByWriteId.entrySet()) {
             Outcome outcome = outcomesByWriteId.get(write.getKey());
             if (isOverlapping(root, write.getValue()) && (outcome == null || !outcome.isCommitted)) {
                 return false;

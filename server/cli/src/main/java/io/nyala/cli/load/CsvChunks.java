@@ -1,9 +1,7 @@
 package io.nyala.cli.load;
-import io.nyala.common.NyalaException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 import com.github.luben.zstd.ZstdInputStream;
+import io.nyala.common.NyalaException;
 import io.nyala.storage.local.StorageErrors;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -15,6 +13,8 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -37,9 +37,9 @@ final class CsvChunks {
     private static final int MAX_CHUNK_LENGTH = 128 << 20;
 
     /** Programs on Windows may write CR CR LF. */
- private static final Pattern LINE_BREAK = Pattern.compile("\\r*+\\n|\\r++");
+    private static final Pattern LINE_BREAK = Pattern.compile("\\r*+\\n|\\r++");
 
- /** @param firstLineNumber from 1 */
+    /** @param firstLineNumber from 1 */
     record Chunk(String text, long firstLineNumber) {}
 
     private final Reader reader;
@@ -49,8 +49,8 @@ final class CsvChunks {
     private long nextLineNumber;
     private boolean isEnded;
 
- /** The last character of the first line break outside quotes, or 0 before it. */
- private char lineEnd;
+    /** The last character of the first line break outside quotes, or 0 before it. */
+    private char lineEnd;
 
     /** @param reader positioned at the start of line firstLineNumber */
     CsvChunks(Reader reader, char delimiter, long firstLineNumber, int chunkLength) {
@@ -87,7 +87,12 @@ final class CsvChunks {
         CsvChunks chunks = new CsvChunks(text, delimiter, options.getFirstLineNumber(), chunkLength);
         return Stream.generate(() -> {
                     try {
-                        Chunk chunk = chunks.readChunk(); if (chunk != null) { chunks.checkLineEnds(chunk); } return chunk; } catch (IOException | NyalaException e) {
+                        Chunk chunk = chunks.readChunk();
+                        if (chunk != null) {
+                            chunks.checkLineEnds(chunk);
+                        }
+                        return chunk;
+                    } catch (IOException | NyalaException e) {
                         throw StorageErrors.addFileName(file.name(), e);
                     }
                 })
@@ -180,11 +185,14 @@ final class CsvChunks {
     }
 
     private static boolean hasLoneCarriageReturn(String text) {
- int index = text.indexOf('\r');
- while (index >= 0 && text.startsWith("\n", index + 1)) { index = text.indexOf('\r', index + 1); }
- return index >= 0; }
+        int index = text.indexOf('\r');
+        while (index >= 0 && text.startsWith("\n", index + 1)) {
+            index = text.indexOf('\r', index + 1);
+        }
+        return index >= 0;
+    }
 
- private boolean endsField(char character) {
+    private boolean endsField(char character) {
         return character == delimiter || character == '\n' || character == '\r';
     }
 

@@ -3,6 +3,7 @@ package io.nyala.testing.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.cli.NyalaCommand;
+import io.nyala.testing.harness.KnownBug;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,6 +86,17 @@ class ExportTest extends ClientTestBase {
         assertThat(runCommand("load", "copy", directory.resolve("tree"))).isZero();
         assertThat(query("SELECT id, CASE WHEN key IS NOT NULL THEN concat(key) END FROM copy ORDER BY id"))
                 .containsExactly("1|" + first, "2|" + second, "3|null");
+    }
+
+    @Test
+    @KnownBug(id = "load-29", failure = "the export loads")
+    void loadsAnExportedCharAbove127() throws Exception {
+        execute("CREATE TABLE t (id int, key \"char\") PARTITIONED BY (key)", "INSERT INTO t VALUES (1, '\\377')");
+        assertThat(runCommand("export", "t", directory.resolve("tree"))).isZero();
+        assertThat(runCommand("load", "t", directory.resolve("tree")))
+                .as("the export loads")
+                .isZero();
+        assertThat(query("SELECT count(*) FROM t GROUP BY key")).containsExactly("2");
     }
 
     private int runCommand(String command, String tableName, Path path, String... options) {

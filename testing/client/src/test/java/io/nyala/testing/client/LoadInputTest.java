@@ -183,7 +183,9 @@ class LoadInputTest extends LoadTestBase {
     @Test
     void refusesAStrayCarriageReturn() throws Exception {
         execute("CREATE TABLE t (note text)");
-        assertLoadFails(writeText("a.csv", "note\nfirst\nleft\rright\nlast\n"), "line 3: some lines end with a lone carriage return");
+        assertLoadFails(
+                writeText("a.csv", "note\nfirst\nleft\rright\nlast\n"),
+                "line 3: some lines end with a lone carriage return");
         assertLoadSucceeds(writeText("a.csv", "note\r\n\"a\rb\"\nc\r\r\n"));
         assertThat(query("TABLE t ORDER BY 1")).startsWith("a\rb", "c");
     }

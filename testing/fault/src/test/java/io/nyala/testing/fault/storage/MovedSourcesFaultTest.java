@@ -27,7 +27,9 @@ class MovedSourcesFaultTest {
                     () -> cluster.nodes().readLog("catalog-1").contains("Raising the feature level"));
             checkCommitDuringOutageOfHolder(cluster);
             checkDeathOfCoordinator(cluster);
-            checkRestartWithDisplacedSource(cluster); checkLateImportDirectory(cluster); }
+            checkRestartWithDisplacedSource(cluster);
+            checkLateImportDirectory(cluster);
+        }
     }
 
     private static void checkCommitDuringOutageOfHolder(StorageCluster cluster) throws Exception {
@@ -92,7 +94,9 @@ class MovedSourcesFaultTest {
         Path staging = cluster.nodes().getImportDirectory(holderName).resolve(".moving-" + holderName);
         Path savedStaging = Files.move(staging, staging.resolveSibling("saved"));
         cluster.nodes().startNodes(holderName);
-        waitUntil("the holder has listed its tree", () -> cluster.query(2, MOVE.replace("FILES", "NEW FILES")).isEmpty());
+        waitUntil(
+                "the holder has listed its tree",
+                () -> cluster.query(2, MOVE.replace("FILES", "NEW FILES")).isEmpty());
         Files.move(savedStaging, staging);
         waitUntil("the source is back", () -> Files.exists(source));
     }

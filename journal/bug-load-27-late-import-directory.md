@@ -1,0 +1,14 @@
+# load-27: an import directory that was mounted late hid staged sources
+
+**Found by** a second model tester of the fixes.
+
+**Symptom.** The sources of an aborted `MOVE` stayed staged, and the next import succeeded without them.
+
+**Cause.** The worker looked for the writes of earlier processes only once.
+
+**Fix.** It looks every second and before each import.
+
+**Test.** The last part of `MovedSourcesFaultTest`, which was not run without the fix. The original script failed before the fix
+and passes.
+
+**Cost.** One directory listing per second and worker.
