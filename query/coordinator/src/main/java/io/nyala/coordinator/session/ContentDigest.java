@@ -3,6 +3,7 @@ package io.nyala.coordinator.session;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.file.ImportedFiles;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.relation.KeyCondition;
 import java.util.Comparator;
@@ -29,6 +30,8 @@ final class ContentDigest {
                     hashRows(add.files(), add.statistics().valueDigest());
                 case Change.OverwritePartitions overwrite ->
                     hashRows(overwrite.files(), overwrite.statistics().valueDigest()) + 1;
+                case Change.RecordImport record
+                when record.tableId() != ImportedFiles.MOVED_WRITES_ID -> hashSources(record);
                 case Change.DropPartitions drop ->
                     hashFields(drop.conditions().stream()
                             .sorted(Comparator.comparingInt(KeyCondition::columnId))
@@ -63,6 +66,14 @@ final class ContentDigest {
 
     static long hashBytes(BinaryWriter writer) {
         return BlobId.computeId(writer.toBytes().asReadOnlyByteBuffer()).high();
+    }
+
+    private static long hashSources(Change.RecordImport record) {
+        return ImportedFiles.EMPTY
+                .appendEntries(record.entries())
+                .streamEntries()
+                .mapToLong(entry -> hashFields(entry.pathHash(), entry.fingerprint()))
+                .sum();
     }
 
     /** The rows of imported files are not hashed, so these count by their checksum, size and partition. */

@@ -322,12 +322,8 @@ public final class StatementContext {
         }
         if (!isDescribing()) {
             ParsedStatement parsed = Objects.requireNonNull(prepared).getParsedStatement();
-            WriteStatement statement = new WriteStatement(
-                    Objects.requireNonNull(parsed),
-                    parameters,
-                    session.getSettings(),
-                    getUnfencedSnapshot(),
-                    readTableIds);
+            WriteStatement statement =
+                    new WriteStatement(Objects.requireNonNull(parsed), parameters, session.getSettings(), readTableIds);
             getTransaction().recordWriteStatement(getTrackedQuery().getQueryId(), statement);
         }
     }

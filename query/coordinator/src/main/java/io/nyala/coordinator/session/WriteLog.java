@@ -258,6 +258,14 @@ final class WriteLog {
                         .filter(Change.DropPartitions.class::isInstance)
                         .forEach(excludedChanges::add);
             }
+            // The paths of an import count only if it adds no files, as with RECORD_ONLY.
+            if (statement.changes.stream()
+                    .anyMatch(change -> change instanceof Change.AddFiles add
+                            && !add.files().isEmpty())) {
+                statement.changes.stream()
+                        .filter(Change.RecordImport.class::isInstance)
+                        .forEach(excludedChanges::add);
+            }
         }
         boolean hasRowChange = hasPermanentTable(rewrittenIds);
         return changes.stream()

@@ -3,7 +3,6 @@ package io.nyala.coordinator.session;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.parser.SourceToken;
 import io.nyala.parser.ast.AlterAction;
@@ -59,15 +58,10 @@ final class WriteStatement {
 
     boolean hasTemporaryTarget;
     boolean hasPermanentTarget;
-    private final boolean isConditionalDrop;
+    private final boolean isConditional;
     private @Nullable Runnable digestComputation;
 
-    WriteStatement(
-            ParsedStatement parsed,
-            Parameters parameters,
-            SessionSettings settings,
-            MetadataSnapshot snapshot,
-            Set<Integer> readTableIds) {
+    WriteStatement(ParsedStatement parsed, Parameters parameters, SessionSettings settings, Set<Integer> readTableIds) {
         Statement statement = parsed.statement();
         label = settings.getValue(Setting.LOAD_LABEL);
         this.readTableIds = readTableIds;
@@ -75,15 +69,15 @@ final class WriteStatement {
         createdTableName = statement instanceof Statement.CreateTable create
                 ? create.name().getName()
                 : null;
-        isConditionalDrop = statement instanceof Statement.Drop drop && drop.ifExists();
+        isConditional = (statement instanceof Statement.Drop drop && drop.ifExists())
+                || (statement instanceof Statement.Alter change && change.ifExists());
         importsNewFiles = statement instanceof Statement.Alter alter
                 && alter.actions().stream()
                         .allMatch(action -> action instanceof AlterAction.ImportFiles files && files.isNewOnly());
         digestComputation = () -> {
             String roleName = getRoleName(settings);
-            // "$user" counts only if that schema exists, so that another user can repeat a labelled statement.
-            List<String> scope =
-                    settings.getSearchPath(snapshot.findSchema(roleName).isPresent() ? roleName : "");
+            // "$user" stays unresolved, since its schema may exist in only one of two executions.
+            List<String> scope = settings.getSearchPath("$user");
             textDigest = computeTextDigest(
                     parsed,
                     parameters,
@@ -107,9 +101,9 @@ final class WriteStatement {
         return hasTemporaryTarget && !hasPermanentTarget;
     }
 
-    /** DROP ... IF EXISTS may find a temporary table in only one of two executions, so its text always counts. */
+    /** A statement with IF EXISTS may find a temporary table in only one of two executions, so its text always counts. */
     boolean isIdentifiedByText() {
-        return kind != Kind.LOAD && (!isTemporary() || isConditionalDrop || kind == Kind.ROW_CHANGE);
+        return kind != Kind.LOAD && (!isTemporary() || isConditional || kind == Kind.ROW_CHANGE);
     }
 
     void addTarget(boolean isTemporary) {

@@ -48,7 +48,6 @@ class WriteLogTest {
                 SqlParser.parseStatements("INSERT INTO t VALUES (1)").getFirst(),
                 Parameters.NONE,
                 new SessionSettings("admin", true, Map.of("load_label", "monday")),
-                snapshot,
                 Set.of()));
         log.recordRowWrite(snapshot.findTable(TABLE_ID).orElseThrow(), snapshot);
         Change load = new Change.AddFiles(TABLE_ID, List.of(), new WriteStatistics(Map.of(), 5, 6));

@@ -1,7 +1,9 @@
 package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -62,6 +64,7 @@ class LoadLabelTest extends ClientTestBase {
                 "ALTER TABLE t DROP PARTITION (part = 3)",
                 "ALTER TABLE t DROP PARTITION (part < 10 + metadata_version()::int)",
                 "CREATE TEMP TABLE IF NOT EXISTS s (n int); INSERT INTO s VALUES (1); TRUNCATE t",
+                "ALTER TABLE IF EXISTS z RENAME TO z2; CREATE TEMP TABLE IF NOT EXISTS z (n int); TRUNCATE t",
                 "DELETE FROM t WHERE part = 3",
                 "INSERT INTO u SELECT * FROM t; DELETE FROM t",
                 "INSERT INTO u VALUES (5, 1); ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u",
@@ -125,21 +128,53 @@ class LoadLabelTest extends ClientTestBase {
 
     @Test
     void repeatedTruncateBeforeAnImportOfNewFilesKeepsTheirRows() throws IOException, SQLException {
-        Path directory =
-                Files.createDirectories(cluster.getImportDirectory("worker-1").resolve(schemaName));
         String sql = "ALTER TABLE v IMPORT NEW FILES FROM '" + schemaName + "'";
         execute("CREATE TABLE v (n int)");
-        try (OutputStream output = Files.newOutputStream(directory.resolve("rows.parquet"))) {
-            connection
-                    .unwrap(PGConnection.class)
-                    .getCopyAPI()
-                    .copyOut("COPY (SELECT 5 AS n) TO STDOUT (FORMAT parquet)", output);
-        }
+        writeSource(schemaName);
         query(labelled, "TRUNCATE v; " + sql);
 
         assertFails(labelled, "TRUNCATE v; " + sql, "42710");
         query(labelled, "SET load_label = 'tuesday'; " + sql);
         assertThat(query("SELECT n, has_load_label('v', 'tuesday') FROM v")).containsExactly("5|f");
+    }
+
+    @Test
+    void repetitionIsRecognizedAfterTheSchemaOfItsRoleHasAppeared() throws SQLException {
+        String roleName = schemaName + "_job";
+        execute("CREATE ROLE " + roleName + " SUPERUSER");
+        query(labelled, "SET ROLE %s; SET search_path = \"$user\", %s".formatted(roleName, schemaName));
+        String sql = "CREATE SCHEMA IF NOT EXISTS " + roleName + "; TRUNCATE t";
+        query(labelled, sql);
+        execute("INSERT INTO t VALUES (9, 3)");
+        query(labelled, sql);
+
+        assertThat(query("SELECT n FROM t")).containsExactly("9");
+        execute("DROP SCHEMA " + roleName, "DROP ROLE " + roleName);
+    }
+
+    @Test
+    void recordOfOtherFilesIsAnError() throws IOException, SQLException {
+        String sql = "ALTER TABLE v IMPORT FILES FROM '%s' (RECORD_ONLY)";
+        execute("CREATE TABLE v (n int)");
+        writeSource(schemaName + "/a");
+        writeSource(schemaName + "/b");
+        query(labelled, sql.formatted(schemaName + "/a"));
+        query(labelled, sql.formatted(schemaName + "/a"));
+
+        assertFails(labelled, sql.formatted(schemaName + "/b"), "42710");
+    }
+
+    @Test
+    @KnownBug(id = "commit-33", failure = "the DELETE with another source")
+    void sameStatementWithOtherSourceRowsIsAnError() throws SQLException {
+        String sql = "DELETE FROM t USING s WHERE t.n = s.n";
+        query(labelled, "CREATE TEMP TABLE s AS SELECT 1 AS n");
+        query(labelled, sql);
+        query(labelled, "UPDATE s SET n = 2");
+
+        assertThat(catchThrowable(() -> query(labelled, sql)))
+                .as("the DELETE with another source")
+                .isInstanceOf(SQLException.class);
     }
 
     @Test
@@ -180,5 +215,16 @@ class LoadLabelTest extends ClientTestBase {
         query(labelled, "DROP TABLE t");
 
         execute("DROP SCHEMA " + otherSchema);
+    }
+
+    private void writeSource(String path) throws IOException, SQLException {
+        Path directory =
+                Files.createDirectories(cluster.getImportDirectory("worker-1").resolve(path));
+        try (OutputStream output = Files.newOutputStream(directory.resolve("rows.parquet"))) {
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (SELECT 5 AS n) TO STDOUT (FORMAT parquet)", output);
+        }
     }
 }
