@@ -27,7 +27,7 @@ Small quorums include all catalog replicas. Three restarted replicas then outnum
 and the catalog is down. In run B no override happened, all seven restart, and the catalog is down. Every node has the same disk and gets the same messages, and B must serve
 reads. With a single catalog replica there is a second pair: an old catalog disk, one old holder and the other absent, against a power loss with one worker absent.
 Only refusing every override on two workers would close these, and with it the replacement of three of five witnesses. So such an override tolerates one old disk, not two,
-until two replicas answer. The fault budget has its earlier wording, and names this exception; `KnownRecoveryBugsTest` shows it.
+until two replicas answer. The fault budget has its earlier wording, and this case is a known issue; `KnownRecoveryBugsTest` shows it.
 
 **Test.** `OverrideSimulationTest`, on 2 to 17 workers and 1 or 3 replicas, with old and empty holders, a cut-off worker and late workers. With the earlier rule
 (`RECOVERY_HEARS_OVERRIDE_HOLDERS` disabled) it finds the stale read. `RemovalSchedules` had required an override on one worker of four or more; it now requires the

@@ -72,6 +72,21 @@ class KnownRecoveryBugsTest {
     }
 
     @Test
+    @KnownBug(id = "catalog-20", failure = "a read after the pause")
+    void lastOfTwoWorkersReadsAfterAPauseWithoutTheCatalog() {
+        checkSchedule(3, 2, run -> {
+            run.killNodes(run.cluster.catalog.names);
+            run.killNodes(List.of("worker-1"));
+            run.pauseNodes(List.of("worker-0"));
+            run.simulator.runFor(Duration.ofSeconds(4));
+            run.resumeNodes(List.of("worker-0"));
+            assertThat(run.waitFor(run.workload.startRead("worker-0")))
+                    .as("a read after the pause")
+                    .isTrue();
+        });
+    }
+
+    @Test
     @KnownBug(id = "catalog-21", failure = "without the acknowledged")
     void catalogDiskFromBeforeTheFirstStartWaitsAfterAPowerLossOfAllNodes() {
         checkSchedule(1, 3, run -> {

@@ -1,4 +1,4 @@
-# catalog-26: two intact replicas elected no leader
+# catalog-30: two intact replicas elected no leader
 
 **Found by** a model developer, from two failures of `CommitTest.concurrentWritesAreAppliedExactlyOnceAcrossFailovers` in 134 runs.
 
