@@ -6,7 +6,7 @@
 
 **Cause and fix.** See [operations-23](bug-operations-23-compaction-writes-unreadable-footer.md): a row group now also ends at a tenth of the heap.
 
-**Test.** None in the project, since the limit follows the heap of the JVM.
+**Test.** `RowGroupMemoryTest`, added with operations-25, covers the limit for flat columns. No test covers nested ones.
 
 **Original script.** `compaction_exhausts_heap.py` passes. The tester's other case, imported dictionaries of 100 kB texts, was not rerun.
 

@@ -104,12 +104,14 @@ public final class BatchFileWriter implements Closeable {
             Batch slice = batch.sliceRows(firstRow, sliceRowCount);
             firstRow += sliceRowCount;
             bufferedRowCount += sliceRowCount;
-            for (ColumnBuffer buffer : buffers) {
-                buffer.appendRows(buffer.column.selectLeaf(slice.getColumn(buffer.batchColumnIndex)));
+            long openPageBytes = 0;
+for (ColumnBuffer buffer : buffers) {
+buffer.appendRows(buffer.column.selectLeaf(slice.getColumn(buffer.batchColumnIndex)));
+openPageBytes += buffer.openPage == null ? 0 : buffer.openPage.getRetainedBytes();
             }
             if (bufferedRowCount == ROW_GROUP_ROW_COUNT
                     || bufferedBytes >= MAX_ROW_GROUP_BYTES
-                    || retainedBytes >= MAX_RETAINED_BYTES) {
+                    || retainedBytes + openPageBytes >= MAX_RETAINED_BYTES) {
                 flushRowGroup();
             }
         }
