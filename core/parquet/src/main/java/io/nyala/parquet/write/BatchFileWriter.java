@@ -105,9 +105,9 @@ public final class BatchFileWriter implements Closeable {
             firstRow += sliceRowCount;
             bufferedRowCount += sliceRowCount;
             long openPageBytes = 0;
-for (ColumnBuffer buffer : buffers) {
-buffer.appendRows(buffer.column.selectLeaf(slice.getColumn(buffer.batchColumnIndex)));
-openPageBytes += buffer.openPage == null ? 0 : buffer.openPage.getRetainedBytes();
+            for (ColumnBuffer buffer : buffers) {
+                buffer.appendRows(buffer.column.selectLeaf(slice.getColumn(buffer.batchColumnIndex)));
+                openPageBytes += buffer.openPage == null ? 0 : buffer.openPage.getRetainedBytes();
             }
             if (bufferedRowCount == ROW_GROUP_ROW_COUNT
                     || bufferedBytes >= MAX_ROW_GROUP_BYTES

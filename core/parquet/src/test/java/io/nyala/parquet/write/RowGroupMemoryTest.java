@@ -1,5 +1,7 @@
 package io.nyala.parquet.write;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.nyala.vector.Batch;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.Vector;
@@ -10,7 +12,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RowGroupMemoryTest {
     private static final int BATCH_COUNT = 3;
 
