@@ -8,5 +8,6 @@ TRUNCATE staging` truncated again. So did a transaction whose `ALTER TABLE IF EX
 **Fix.** The key has the search path as it was set, and the text of every statement with `IF EXISTS`.
 
 **Tests.** Two cases of `LoadLabelTest` failed before the fix.
+The tester's script passes.
 
 **Cost.** Two roles that run the same statement on their own schemas under one label get 42710 for the second.

@@ -7,5 +7,6 @@
 **Fix.** It covers the recorded sources of an import without files. The second import fails with 42710.
 
 **Test.** `LoadLabelTest.recordOfOtherFilesIsAnError` failed before the fix.
+The tester's script passes.
 
 **Cost.** None known.
