@@ -1,5 +1,11 @@
 package io.nyala.testing.fault.storage;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.nyala.testing.harness.KnownBug;
+import java.sql.SQLException;
+import java.nio.file.Files;
+import java.util.Set;
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,6 +63,48 @@ class SameClusterRestoreTest {
             waitUntil(
                     "the later commit is served",
                     () -> cluster.query("SELECT sum(id) FROM orders").equals(List.of("1210")));
+        }
+    }
+
+    @Test
+    @KnownBug(id = "operations-26", failure = "the files after the second restore")
+    void twoRestoresOfOneBackupShareNoFileId() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(clusterRoot, 1, Map.of())) {
+            cluster.query("CREATE TABLE orders (id integer)");
+            backups.createBackup(cluster).checkSuccess();
+
+            Set<Path> firstFiles = restoreAndInsert(cluster);
+
+            assertThat(restoreAndInsert(cluster)).as("the files after the second restore").doesNotContainAnyElementsOf(firstFiles);
+        }
+    }
+
+    private Set<Path> restoreAndInsert(StorageCluster cluster) throws SQLException {
+        backups.restoreSameCluster(cluster, List.of("worker-1"));
+        cluster.nodes().startAllNodes();
+        for (int id = 0; id < 10; id++) {
+            cluster.query("INSERT INTO orders VALUES (" + id + ")");
+        }
+        return cluster.listAssignedFiles("worker-1");
+    }
+
+    @Test
+    @KnownBug(id = "operations-27", failure = "the restored table")
+    void adoptsNoMetadataWhoseFilesAreDeleted() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(clusterRoot, 1, Map.of())) {
+            cluster.query("CREATE TABLE orders AS SELECT 1 AS id");
+            backups.createBackup(cluster).checkSuccess();
+            cluster.query("UPDATE orders SET id = 2");
+            cluster.nodes().stopNodes("worker-1");
+            // A worker that was stopped while the others replaced and deleted these files has the same metadata.
+            for (Path file : cluster.listStoredFiles("worker-1")) {
+                Files.delete(file);
+            }
+
+            backups.restoreSameCluster(cluster, List.of());
+            cluster.nodes().startAllNodes();
+
+            assertThatCode(() -> cluster.query("SELECT sum(id) FROM orders")).as("the restored table").doesNotThrowAnyException();
         }
     }
 
