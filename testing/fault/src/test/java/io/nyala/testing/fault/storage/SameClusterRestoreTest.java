@@ -1,20 +1,20 @@
 package io.nyala.testing.fault.storage;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.nyala.testing.harness.KnownBug;
-import java.sql.SQLException;
-import java.nio.file.Files;
-import java.util.Set;
 import static io.nyala.testing.harness.Await.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.FileTrees;
 import io.nyala.testing.harness.CommandRun;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,7 +75,9 @@ class SameClusterRestoreTest {
 
             Set<Path> firstFiles = restoreAndInsert(cluster);
 
-            assertThat(restoreAndInsert(cluster)).as("the files after the second restore").doesNotContainAnyElementsOf(firstFiles);
+            assertThat(restoreAndInsert(cluster))
+                    .as("the files after the second restore")
+                    .doesNotContainAnyElementsOf(firstFiles);
         }
     }
 
@@ -104,7 +106,9 @@ class SameClusterRestoreTest {
             backups.restoreSameCluster(cluster, List.of());
             cluster.nodes().startAllNodes();
 
-            assertThatCode(() -> cluster.query("SELECT sum(id) FROM orders")).as("the restored table").doesNotThrowAnyException();
+            assertThatCode(() -> cluster.query("SELECT sum(id) FROM orders"))
+                    .as("the restored table")
+                    .doesNotThrowAnyException();
         }
     }
 
