@@ -9,4 +9,6 @@
 
 **Test.** `subquery/guards.slt`, whose five new cases also run on PostgreSQL. It failed before the fix.
 
-**Cost.** None measured.
+**What remains.** An operand that can fail, such as `t.k + 1`, is still NULL for an excluded row, and now also under `FILTER`. Of 252 queries
+that a second model tester generated, 6 so fail that 6b86ebf answered, 28 are newly right, 22 fail in both, and none returns wrong rows.
+The fix stays for that reason. The open part of answer-8 covers the rest.

@@ -61,9 +61,11 @@ public final class PortalRegistry {
         List.copyOf(entries.keySet()).forEach(this::closePortal);
     }
 
+    /** Leaves out the unnamed portal, which clients do not close because the next statement replaces it. */
     long getRetainedBytes() {
-        return entries.values().stream()
-                .mapToLong(entry -> entry.portal().getRetainedBytes())
+        return entries.entrySet().stream()
+                .filter(entry -> !entry.getKey().isEmpty())
+                .mapToLong(entry -> entry.getValue().portal().getRetainedBytes())
                 .sum();
     }
 

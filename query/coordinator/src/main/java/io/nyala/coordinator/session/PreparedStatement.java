@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.parser.ast.Statement;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.StaleStatementException;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * PostgreSQL, its literals keep the time zone and time of its preparation, and a change of search_path prepares it again.
  */
 public final class PreparedStatement {
+    private static final int MAX_TRANSACTION_END_BYTES = 8 << 10;
     private static final int OVERHEAD_BYTES = 1024;
     private static final int TREE_BYTES_PER_CHARACTER = 16;
 
@@ -76,6 +78,14 @@ public final class PreparedStatement {
         boolean isRepeated = hasBeenPlanned;
         hasBeenPlanned = true;
         return isRepeated;
+    }
+
+    /** Drivers prepare COMMIT and ROLLBACK under a name. No quota may refuse them, since they free memory. */
+    boolean isShortTransactionEnd() {
+        ParsedStatement parsedStatement = getParsedStatement();
+        return parsedStatement != null
+                && (parsedStatement.statement() instanceof Statement.Commit || parsedStatement.statement() instanceof Statement.Rollback)
+                && getRetainedBytes() <= MAX_TRANSACTION_END_BYTES;
     }
 
     long getRetainedBytes() {

@@ -252,7 +252,7 @@ public final class Session implements ClientSession {
 
     /** Throws if the statement has a name and the worker's sessions retain too much. */
     public void addStatement(String statementName, PreparedStatement statement) {
-        if (!statementName.isEmpty() && isOverMemoryQuota()) {
+        if (!statementName.isEmpty() && !statement.isShortTransactionEnd() && isOverMemoryQuota()) {
             throw new NyalaException(
                             SqlState.OUT_OF_MEMORY,
                             "out of memory: the prepared statements of this worker's sessions exceed their quota")

@@ -1,5 +1,6 @@
 package io.nyala.testing.fault.query;
 
+import java.sql.PreparedStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.Futures;
@@ -42,6 +43,21 @@ class StatementLimitsTest {
     @AfterAll
     static void stopCluster() {
         cluster.close();
+    }
+
+    /** pgjdbc prepares COMMIT under a name while the portal of the INSERT is still open. */
+    @Test
+    void transactionWithALongParameterCommits() throws SQLException {
+        cluster.executeSql(0, "CREATE TABLE documents (length integer)");
+        try (Connection connection = cluster.openConnection(0)) {
+            connection.setAutoCommit(false);
+            try (PreparedStatement insert = connection.prepareStatement("INSERT INTO documents VALUES (length(?))")) {
+                insert.setString(1, "x".repeat(30 << 20));
+                insert.executeUpdate();
+            }
+            connection.commit();
+        }
+        assertThat(cluster.executeSql(1, "SELECT length FROM documents")).containsExactly(List.of("31457280"));
     }
 
     static Stream<Named<String>> listDeepStatements() {
