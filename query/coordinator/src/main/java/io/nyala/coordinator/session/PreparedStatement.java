@@ -1,6 +1,5 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.parser.ast.Statement;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.StaleStatementException;
@@ -10,6 +9,7 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
+import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.setting.Setting;
 import io.nyala.vector.type.DataType;
 import java.lang.ref.SoftReference;
@@ -84,7 +84,8 @@ public final class PreparedStatement {
     boolean isShortTransactionEnd() {
         ParsedStatement parsedStatement = getParsedStatement();
         return parsedStatement != null
-                && (parsedStatement.statement() instanceof Statement.Commit || parsedStatement.statement() instanceof Statement.Rollback)
+                && (parsedStatement.statement() instanceof Statement.Commit
+                        || parsedStatement.statement() instanceof Statement.Rollback)
                 && getRetainedBytes() <= MAX_TRANSACTION_END_BYTES;
     }
 

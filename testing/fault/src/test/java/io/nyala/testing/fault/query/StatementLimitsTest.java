@@ -1,6 +1,5 @@
 package io.nyala.testing.fault.query;
 
-import java.sql.PreparedStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.Futures;
@@ -8,6 +7,7 @@ import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
