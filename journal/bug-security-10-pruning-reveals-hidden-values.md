@@ -9,7 +9,9 @@ in the counts of started fragments and of bytes, and in whether a condition of t
 if they are on partition keys.
 
 **Still open.** Partition keys still prune, since a view of a large table would otherwise scan all of it for every query. Their values in
-hidden rows can so be learned. Runtime filters of joins were not examined.
+hidden rows can so be learned. So can those of any other column of the view: a second model tester showed that a join, `IN`
+or a scalar subquery still filters the scan, and read the same salary through an error. Key queries, routing by bounds and
+runtime filters must stop at the barrier too.
 
 **Tests.** `ViewSecurityTest`, where the fixed case failed before the fix and the open one is marked. `SecurityBarrierTest` had required
 that a comparison of an ordinary column reaches the scan, and now requires that it does not.

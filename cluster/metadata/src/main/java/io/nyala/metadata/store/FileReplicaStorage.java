@@ -1,5 +1,6 @@
 package io.nyala.metadata.store;
 
+import io.nyala.common.FileTrees;
 import com.google.protobuf.ByteString;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
@@ -68,7 +69,7 @@ public final class FileReplicaStorage implements ReplicaStorage {
 
     @Override
     public MetadataState loadState(Consumer<MetadataEditor.Result> replayListener) throws IOException {
-        Files.createDirectories(directory);
+        FileTrees.createPrivateDirectory(directory);
         DurableFiles.syncPath(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
         findArchives();
         Map<BlobId, Blob> blobs = packs.loadBlobs();

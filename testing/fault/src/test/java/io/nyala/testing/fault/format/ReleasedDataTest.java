@@ -86,7 +86,7 @@ class ReleasedDataTest {
             }
             if (source == MetadataSource.BACKUP) {
                 // The data directories existed with wider permissions, and these two hold the password verifiers.
-                for (String directory : List.of("catalog-1/catalog")) {
+                for (String directory : List.of("catalog-1/catalog", "worker-1/metadata")) {
                     assertThat(Files.getPosixFilePermissions(
                                     root.resolve("data").resolve(directory)))
                             .isEqualTo(PosixFilePermissions.fromString("rwx------"));

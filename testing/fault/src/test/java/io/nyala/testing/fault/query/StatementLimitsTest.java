@@ -1,5 +1,7 @@
 package io.nyala.testing.fault.query;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import io.nyala.testing.harness.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.Futures;
@@ -58,6 +60,15 @@ class StatementLimitsTest {
             connection.commit();
         }
         assertThat(cluster.executeSql(1, "SELECT length FROM documents")).containsExactly(List.of("31457280"));
+    }
+
+    @Test
+    @KnownBug(id = "load-30", failure = "the insert of one long value")
+    void storesAValueBelowTheLimitAlone() throws SQLException {
+        cluster.executeSql(0, "CREATE TABLE manuals (body text)");
+
+        assertThatCode(() -> cluster.executeSql(0, "INSERT INTO manuals VALUES (repeat('x', 17000000))"))
+                .as("the insert of one long value").doesNotThrowAnyException();
     }
 
     static Stream<Named<String>> listDeepStatements() {
