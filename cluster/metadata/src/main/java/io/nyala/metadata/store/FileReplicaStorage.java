@@ -1,9 +1,9 @@
 package io.nyala.metadata.store;
 
-import io.nyala.common.FileTrees;
 import com.google.protobuf.ByteString;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
+import io.nyala.common.FileTrees;
 import io.nyala.common.RepeatedErrors;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;

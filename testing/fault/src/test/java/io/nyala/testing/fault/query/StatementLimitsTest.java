@@ -1,10 +1,10 @@
 package io.nyala.testing.fault.query;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import io.nyala.testing.harness.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.nyala.common.Futures;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -68,7 +68,8 @@ class StatementLimitsTest {
         cluster.executeSql(0, "CREATE TABLE manuals (body text)");
 
         assertThatCode(() -> cluster.executeSql(0, "INSERT INTO manuals VALUES (repeat('x', 17000000))"))
-                .as("the insert of one long value").doesNotThrowAnyException();
+                .as("the insert of one long value")
+                .doesNotThrowAnyException();
     }
 
     static Stream<Named<String>> listDeepStatements() {
