@@ -1,5 +1,7 @@
 package io.nyala.testing.fault.query;
 
+import java.time.Duration;
+import io.nyala.testing.harness.KnownBug;
 import static io.nyala.testing.harness.Await.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -133,6 +135,24 @@ class OverloadTest {
         });
         assertThat(cluster.executeSql(0, "SELECT sum(id) FROM loaded"))
                 .containsExactly(List.of(Integer.toString(20 * 1024 * CLIENT_COUNT)));
+    }
+
+    @Test
+    @KnownBug(id = "runtime-14", failure = "the load has given up its permit", isIntermittent = true)
+    void aLoadThatStallsInsideALongRowGivesUpItsPermit() throws Exception {
+        cluster.executeSql(0, "CREATE TABLE unfinished (id int, note text)");
+        try (Connection connection = cluster.openConnection(0)) {
+            CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY unfinished FROM STDIN");
+            sendMebibytes(copy, 100);
+            byte[] rowStart = ("1\t" + "x".repeat(10 << 20)).getBytes(UTF_8);
+            copy.writeToCopy(rowStart, 0, rowStart.length);
+            copy.flushCopy();
+            try {
+                waitUntil("the load has given up its permit", Duration.ofSeconds(15), () -> cluster.getWorkerNames().stream().allMatch(name -> cluster.readMetric(name, "nyala_permits") == 0));
+            } finally {
+                copy.cancelCopy();
+            }
+        }
     }
 
     @Test

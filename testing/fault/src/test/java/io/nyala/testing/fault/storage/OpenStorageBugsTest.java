@@ -1,5 +1,8 @@
 package io.nyala.testing.fault.storage;
 
+import io.nyala.storage.local.StorageErrors;
+import io.nyala.common.SqlState;
+import java.io.IOException;
 import static io.nyala.testing.fault.storage.StorageCluster.SUM_QUERY;
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,6 +36,14 @@ class OpenStorageBugsTest {
                     REPAIR_TIMEOUT,
                     () -> !cluster.listAssignedFiles("worker-4").isEmpty());
         }
+    }
+
+    @Test
+    @KnownBug(id = "runtime-20", failure = "the SQLSTATE of a full disk")
+    void recognizesAFullDiskInAnotherLocale() {
+        IOException error = new IOException("Auf dem Gerät ist kein Speicherplatz mehr verfügbar");
+
+        assertThat(StorageErrors.getSqlState(error)).as("the SQLSTATE of a full disk").isEqualTo(SqlState.DISK_FULL);
     }
 
     @Test

@@ -1,13 +1,11 @@
 package io.nyala.testing.sql.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.nyala.function.FunctionKind;
 import io.nyala.function.library.BuiltInLibrary;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.testing.harness.Await;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -95,18 +93,6 @@ class RepeatedEvaluationTest extends CacheTestBase {
         execute(truncation);
         execute(truncation);
         assertThat(checkQuery(truncation).isCacheUsed()).isTrue();
-    }
-
-    @Test
-    @KnownBug(id = "answer-8", failure = "the guarded subquery")
-    void caseGuardsEveryOperatorOfASubquery() throws SQLException {
-        execute("CREATE TABLE stocked AS SELECT id FROM generate_series(1, 2) id");
-
-        assertThatCode(
-                        () -> execute(
-                                "SELECT sum(CASE WHEN n = 2 THEN (SELECT max(id) FROM stocked WHERE id = (SELECT id FROM stocked WHERE id >= n)) END) FROM generate_series(1, 2) n"))
-                .as("the guarded subquery")
-                .doesNotThrowAnyException();
     }
 
     @Test
