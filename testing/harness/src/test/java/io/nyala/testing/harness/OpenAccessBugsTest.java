@@ -2,13 +2,13 @@ package io.nyala.testing.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.nio.file.Path;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,8 +34,10 @@ class OpenAccessBugsTest {
             try {
                 Await.waitUntil("the guesses are delayed", () -> guessCount.get() > 400);
 
-                assertThat(web.post("login", "user=admin&password=" + cluster.getAdminPassword(), "other=1").statusCode())
-                        .as("the login beside the guesses").isEqualTo(200);
+                assertThat(web.post("login", "user=admin&password=" + cluster.getAdminPassword(), "other=1")
+                                .statusCode())
+                        .as("the login beside the guesses")
+                        .isEqualTo(200);
             } finally {
                 isFinished.set(true);
             }
@@ -53,7 +55,9 @@ class OpenAccessBugsTest {
                 web.post("login", "password=wrong&user=absent" + index, "other=1");
             }
 
-            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as("the duration of the last guess").isGreaterThan(Duration.ofMillis(250));
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .as("the duration of the last guess")
+                    .isGreaterThan(Duration.ofMillis(250));
         }
     }
 }

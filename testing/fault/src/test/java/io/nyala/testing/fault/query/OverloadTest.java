@@ -1,13 +1,12 @@
 package io.nyala.testing.fault.query;
 
-import java.time.Duration;
-import io.nyala.testing.harness.KnownBug;
 import static io.nyala.testing.harness.Await.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.parquet.write.BatchFileWriter;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -148,7 +148,11 @@ class OverloadTest {
             copy.writeToCopy(rowStart, 0, rowStart.length);
             copy.flushCopy();
             try {
-                waitUntil("the load has given up its permit", Duration.ofSeconds(15), () -> cluster.getWorkerNames().stream().allMatch(name -> cluster.readMetric(name, "nyala_permits") == 0));
+                waitUntil(
+                        "the load has given up its permit",
+                        Duration.ofSeconds(15),
+                        () -> cluster.getWorkerNames().stream()
+                                .allMatch(name -> cluster.readMetric(name, "nyala_permits") == 0));
             } finally {
                 copy.cancelCopy();
             }

@@ -1,15 +1,15 @@
 package io.nyala.testing.fault.storage;
 
-import io.nyala.storage.local.StorageErrors;
-import io.nyala.common.SqlState;
-import java.io.IOException;
 import static io.nyala.testing.fault.storage.StorageCluster.SUM_QUERY;
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.FileTrees;
+import io.nyala.common.SqlState;
+import io.nyala.storage.local.StorageErrors;
 import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -43,7 +43,9 @@ class OpenStorageBugsTest {
     void recognizesAFullDiskInAnotherLocale() {
         IOException error = new IOException("Auf dem Gerät ist kein Speicherplatz mehr verfügbar");
 
-        assertThat(StorageErrors.getSqlState(error)).as("the SQLSTATE of a full disk").isEqualTo(SqlState.DISK_FULL);
+        assertThat(StorageErrors.getSqlState(error))
+                .as("the SQLSTATE of a full disk")
+                .isEqualTo(SqlState.DISK_FULL);
     }
 
     @Test

@@ -24,13 +24,16 @@ class OpenAnswerBugsTest extends CacheTestBase {
     @Test
     @KnownBug(id = "answer-7", failure = "the captured groups")
     void capturesAnEmptyGroupAsPostgresqlDoes() throws SQLException {
-        assertThat(execute("SELECT regexp_match('a', '((){1,1}?)*')")).as("the captured groups").isEqualTo("[[{\"\",\"\"}]]");
+        assertThat(execute("SELECT regexp_match('a', '((){1,1}?)*')"))
+                .as("the captured groups")
+                .isEqualTo("[[{\"\",\"\"}]]");
     }
 
     @Test
     @KnownBug(id = "answer-9", failure = "the value under the first key")
     void jsonPathSearchesEveryDuplicateKey() throws SQLException {
         assertThat(execute("SELECT '{\"a\":{\"x\":1},\"a\":{\"y\":2}}'::json #>> '{a,x}'"))
-                .as("the value under the first key").isEqualTo("[[1]]");
+                .as("the value under the first key")
+                .isEqualTo("[[1]]");
     }
 }
