@@ -13,7 +13,9 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -390,24 +392,36 @@ class QueryCacheTest extends CacheTestBase {
     @Order(Integer.MAX_VALUE) // The scheduler avoids that worker for a while afterwards.
     void frozenHolderOfStatesIsReplaced() throws SQLException {
         insertFacts(1, 600_000, "i % 12");
-        execute("SET hedging = on");
         String expected = execute(TOTALS + " WHERE id + 1 > 0");
-        Await.waitUntil("worker-3 has cached states", () -> {
-            double formerBytes = cluster.readMetric("worker-3", "nyala_query_cache_bytes");
+        // The scheduler may leave out any one worker that it has measured as slow.
+        List<String> holderNames = new ArrayList<>();
+        Await.waitUntil("a worker other than the coordinator has cached states", () -> {
+            Map<String, Double> formerBytes =
+                    Map.of("worker-2", readCacheBytes("worker-2"), "worker-3", readCacheBytes("worker-3"));
             execute("SET query_cache_tag = " + System.nanoTime());
             // A coordinator that gets no hits stores only plans that recur.
             execute(TOTALS + " WHERE part < 11");
             checkQuery(TOTALS + " WHERE part < 11");
-            return cluster.readMetric("worker-3", "nyala_query_cache_bytes") > formerBytes;
+            formerBytes.forEach((name, byteCount) -> {
+                if (readCacheBytes(name) > byteCount) {
+                    holderNames.add(name);
+                }
+            });
+            return !holderNames.isEmpty();
         });
-        cluster.freezeNodes("worker-3");
+        execute("SET hedging = on");
+        cluster.freezeNodes(holderNames.getFirst());
         try {
             assertThat(execute(TOTALS + " WHERE part < 12")).isEqualTo(expected);
         } finally {
-            cluster.resumeNodes("worker-3");
+            cluster.resumeNodes(holderNames.getFirst());
         }
         appendFile();
         checkQuery(TOTALS + " WHERE part < 12");
+    }
+
+    private static double readCacheBytes(String workerName) {
+        return cluster.readMetric(workerName, "nyala_query_cache_bytes");
     }
 
     @Test
