@@ -2,19 +2,25 @@
 
 **Found by** a model that read the documents.
 
-**Symptom.** A padded header made the loader remove all spaces around text. `""` is NULL in a fully quoted row. A pandas duration
-becomes an integer.
+**Symptom.** A padded header made the loader remove all spaces around text. `""` was NULL in a fully quoted row. A pandas duration
+became an integer.
 
-**Cause.** The first two are guesses. Parquet marks a duration only in the Arrow schema of the footer, which is not read.
+**Cause.** The first two were guesses. Parquet marks a duration only in the Arrow schema of the footer, which was not read.
 
-**Fix.** Partly fixed. Spaces beyond those of the header are an error that names `--trim` and the new `--no-trim`, unless the
-header aligns its columns.
+**Fix.**
 
-The other two stay open. A writer that quotes every field has no other notation for NULL, so an error would refuse every such file
-with a missing text. Durations need a reader of the Arrow schema, and files that were imported as integers must stay readable.
+- Spaces beyond those of the header are an error that names `--trim` and the new `--no-trim`, unless the header aligns its columns.
+- `""` in a text column of a row that quotes even its numbers is an error that names `--quoted-null`. Such a writer has one notation
+  for NULL and the empty string, so neither reading is safe. A quoted marker that `--null` names is still NULL there.
+- `ArrowDurations` reads the Arrow schema, with the library `arrow-format`, and marks durations at any depth. They are inferred as
+  `interval`. A scan still reads one as a number if the table says so, because earlier releases imported such files. A load refuses
+  that without `--allow-rounding`, since two files can have different units.
 
-**Test.** `LoadInputTest.refusesSpacesThatThePaddingOfTheHeaderDoesNotExplain`. Two cases of that class are expected to fail.
-There is no original script.
-The first test failed before the fix.
+**Test.** In `LoadInputTest`: `refusesSpacesThatThePaddingOfTheHeaderDoesNotExplain`, `doesNotGuessThatAQuotedEmptyFieldIsNull` and three
+tests of durations. All failed before their fix. One case of `LoadCommandTest.readsCsvAsPeopleSaveIt` asserted the guess, and now
+leaves its missing text unquoted. There is no original script.
 
-**Cost.** A file with a narrow header and aligned text needs `--trim`.
+**Cost.** A file with a narrow header and aligned text needs `--trim`, and a fully quoted one with a missing text needs
+`--quoted-null`. Durations no longer load into an existing `bigint` column without `--allow-rounding`, and cannot be imported into
+one. Durations with nanoseconds need that option too, as timestamps do. During a rolling upgrade, a worker of the earlier release
+fails with 42804 on a duration that was imported as `interval`.

@@ -9,11 +9,15 @@ import java.util.HexFormat;
 public record BlobId(long high, long low) {
     /** Consumes content. */
     public static BlobId computeId(ByteBuffer content) {
+        MessageDigest digest = createDigest();
+        digest.update(content);
+        ByteBuffer hash = ByteBuffer.wrap(digest.digest());
+        return new BlobId(hash.getLong(), hash.getLong());
+    }
+
+    public static MessageDigest createDigest() {
         try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            digest.update(content);
-            ByteBuffer hash = ByteBuffer.wrap(digest.digest());
-            return new BlobId(hash.getLong(), hash.getLong());
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The source files that a table has imported, as 16 bytes each in append-only chunks. It is independent of the table's
+ * The source files that a table has imported, as entries of 16 bytes in append-only chunks. It is independent of the table's
  * data files, so that neither compaction nor a dropped partition makes a source look new.
  */
 public record ImportedFiles(List<Blob> chunks) {

@@ -6,6 +6,7 @@ import io.nyala.common.FileLookups;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.parquet.ChannelInput;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.FooterParser;
@@ -31,8 +32,10 @@ import io.nyala.storage.proto.TakeSourcesRequest;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +45,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -149,20 +153,17 @@ public final class ImportServer {
                 sourceChecksums.loadChecksums(cacheFile);
             }
             ImportEntry[] entries = new ImportEntry[files.size()];
-            runInParallel(
-                    files,
-                    client,
-                    (file, index) -> entries[index] = ImportEntry.newBuilder()
-                            .setPath(pathFormatter.apply(file))
-                            .setSizeBytes(file.attributes().size())
-                            .setChecksum(
-                                    request.getSkipsChecksums()
-                                            ? 0
-                                            : sourceChecksums.getChecksum(
-                                                    file.path(),
-                                                    path -> computeChecksums(path, new Inode(file.attributes()))
-                                                            .fileChecksum()))
-                            .build());
+            runInParallel(files, client, (file, index) -> {
+                SourceChecksums.Checksums content = request.getSkipsChecksums()
+                        ? new SourceChecksums.Checksums(0, 0)
+                        : sourceChecksums.getChecksums(file.path(), _ -> hashSource(file));
+                entries[index] = ImportEntry.newBuilder()
+                        .setPath(pathFormatter.apply(file))
+                        .setSizeBytes(file.attributes().size())
+                        .setChecksum(content.checksum())
+                        .setDigest(request.getIncludesDigests() ? content.digest() : 0)
+                        .build();
+            });
             if (request.getSavesChecksums()) {
                 sourceChecksums.saveChecksums(cacheFile);
             }
@@ -316,10 +317,22 @@ public final class ImportServer {
         return value == null ? computeChecksums(path, inode) : value;
     }
 
+    private SourceChecksums.Checksums hashSource(SourceFile file) throws IOException {
+        MessageDigest digest = BlobId.createDigest();
+        BlockChecksums value = computeChecksums(file.path(), new Inode(file.attributes()), digest::update);
+        return new SourceChecksums.Checksums(
+                value.fileChecksum(), ByteBuffer.wrap(digest.digest()).getLong());
+    }
+
     private BlockChecksums computeChecksums(Path path, Inode inode) throws IOException {
+        return computeChecksums(path, inode, _ -> {});
+    }
+
+    private BlockChecksums computeChecksums(Path path, Inode inode, Consumer<ByteBuffer> contentListener)
+            throws IOException {
         // Before the link, which dirties the inode, this costs no journal commit for a file that is on the disk.
         directory.syncFile(path);
-        BlockChecksums value = ChecksumFiles.computeChecksums(path);
+        BlockChecksums value = ChecksumFiles.computeSourceChecksums(path, contentListener);
         checksums.put(inode, value);
         return value;
     }

@@ -2,8 +2,8 @@ package io.nyala.storage.external;
 
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.storage.local.BlockChecksums;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -27,20 +27,23 @@ import org.slf4j.LoggerFactory;
  */
 final class SourceChecksums {
     private static final Logger LOG = LoggerFactory.getLogger(SourceChecksums.class);
-    private static final int FORMAT_VERSION = 1;
-    private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int FORMAT_VERSION = 2;
+    private static final int ENTRY_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
     /** A second write within the resolution of the file system's clock leaves the change time as it is. */
     private static final Duration TIMESTAMP_RESOLUTION = Duration.ofSeconds(2);
 
+    /** As in ImportEntry. */
+    record Checksums(int checksum, long digest) {}
+
     @FunctionalInterface
     interface ChecksumFunction {
-        int computeChecksum(Path source) throws IOException;
+        Checksums computeChecksums(Path source) throws IOException;
     }
 
     private final InstantSource clock;
-    private final Long2IntMap previousChecksums = new Long2IntOpenHashMap();
-    private final Map<Long, Integer> checksums = new ConcurrentHashMap<>();
+    private final Long2ObjectMap<Checksums> previousChecksums = new Long2ObjectOpenHashMap<>();
+    private final Map<Long, Checksums> checksums = new ConcurrentHashMap<>();
     private final Set<Long> recentlyChangedKeys = ConcurrentHashMap.newKeySet();
 
     SourceChecksums(InstantSource clock) {
@@ -59,12 +62,12 @@ final class SourceChecksums {
                 && buffer.getInt() == FORMAT_VERSION
                 && buffer.getInt(contentLength) == BlockChecksums.computeChecksum(buffer.array(), 0, contentLength)) {
             while (buffer.position() < contentLength) {
-                previousChecksums.put(buffer.getLong(), buffer.getInt());
+                previousChecksums.put(buffer.getLong(), new Checksums(buffer.getInt(), buffer.getLong()));
             }
         }
     }
 
-    int getChecksum(Path source, ChecksumFunction function) throws IOException {
+    Checksums getChecksums(Path source, ChecksumFunction function) throws IOException {
         Map<String, Object> attributes =
                 new TreeMap<>(Files.readAttributes(source, "unix:dev,ino,size,lastModifiedTime,ctime"));
         long key = hashText(attributes.toString());
@@ -72,21 +75,21 @@ final class SourceChecksums {
         if (changeTime.toInstant().plus(TIMESTAMP_RESOLUTION).isAfter(clock.instant())) {
             recentlyChangedKeys.add(key);
         }
-        Integer checksum = checksums.get(key);
-        if (checksum == null) {
-            checksum =
-                    previousChecksums.containsKey(key) ? previousChecksums.get(key) : function.computeChecksum(source);
-            checksums.put(key, checksum);
+        Checksums value = checksums.get(key);
+        if (value == null) {
+            value = previousChecksums.containsKey(key) ? previousChecksums.get(key) : function.computeChecksums(source);
+            checksums.put(key, value);
         }
-        return checksum;
+        return value;
     }
 
-    /** Saves the results of getChecksum. The file is only a cache, so it is neither fsynced nor replaced atomically. */
+    /** Saves the results of getChecksums. The file is only a cache, so it is neither fsynced nor replaced atomically. */
     void saveChecksums(Path cacheFile) {
         checksums.keySet().removeAll(recentlyChangedKeys);
         ByteBuffer buffer = ByteBuffer.allocate(checksums.size() * ENTRY_BYTES + 2 * Integer.BYTES)
                 .putInt(FORMAT_VERSION);
-        checksums.forEach((key, checksum) -> buffer.putLong(key).putInt(checksum));
+        checksums.forEach(
+                (key, value) -> buffer.putLong(key).putInt(value.checksum).putLong(value.digest));
         buffer.putInt(BlockChecksums.computeChecksum(buffer.array(), 0, buffer.position()));
         try {
             Files.write(cacheFile, buffer.array());

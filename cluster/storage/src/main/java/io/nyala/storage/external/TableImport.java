@@ -39,10 +39,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Coordinates one IMPORT FILES: every worker lists its tree; equal paths become one file; its holders copy or link it and one
@@ -91,7 +93,7 @@ public final class TableImport {
         if (options.isRecordOnly()) {
             return new ImportResult(
                     new Change.AddFiles(table.getId(), List.of(), WriteStatistics.EMPTY),
-                    recordSources(candidates, false));
+                    recordSources(candidates, null));
         }
         List<Map<Column, Object>> pathValues = candidates.stream()
                 .map(candidate -> parsePathValues(path, candidate.entry.getPath(), coverage))
@@ -136,17 +138,22 @@ public final class TableImport {
                 records.add(new Change.RecordImport(ImportedFiles.MOVED_WRITES_ID, entry, false));
             }
         }
-        boolean isNewOnly = options.skippedFiles() != null;
+        ImportedFiles skippedFiles = options.skippedFiles();
         // No later listing finds a source that was taken from every worker.
-        if (!options.isMove() || isNewOnly || listing.hasSkippedWorker()) {
-            records.addAll(recordSources(candidates, isNewOnly));
+        if (!options.isMove() || skippedFiles != null || listing.hasSkippedWorker()) {
+            records.addAll(recordSources(candidates, skippedFiles));
         }
         return new ImportResult(new Change.AddFiles(table.getId(), replicatedFiles, statistics), records);
     }
 
-    private List<Change.RecordImport> recordSources(List<Candidate> candidates, boolean isNewOnly) {
+    /** @param skippedFiles null unless the commit must fail if another import records one of candidates first */
+    private List<Change.RecordImport> recordSources(List<Candidate> candidates, @Nullable ImportedFiles skippedFiles) {
+        boolean isNewOnly = skippedFiles != null;
+        KnownSources knownSources = new KnownSources(
+                Objects.requireNonNullElse(skippedFiles, ImportedFiles.EMPTY),
+                candidates.stream().map(Candidate::entry));
         List<ImportedFiles.Entry> sources = candidates.stream()
-                .map(candidate -> TreeListing.identifyFile(candidate.entry))
+                .flatMap(candidate -> knownSources.listUnknownEntries(candidate.entry).stream())
                 .toList();
         return sources.isEmpty()
                 ? List.of()
@@ -186,7 +193,7 @@ public final class TableImport {
     private static void addHolder(Map<String, Candidate> candidates, ImportEntry entry, String workerName) {
         Candidate candidate =
                 candidates.computeIfAbsent(entry.getPath(), _ -> new Candidate(entry, new ArrayList<>(3)));
-        if (!candidate.entry.equals(entry)) {
+        if (!hasEqualContent(candidate.entry, entry)) {
             throw new NyalaException(
                             SqlState.DATA_EXCEPTION,
                             "file \"%s\" differs between workers %s and %s"
@@ -198,6 +205,11 @@ public final class TableImport {
                     "one import cannot add more than " + SourceTree.MAX_FILE_COUNT + " files");
         }
         candidate.holderNames.add(workerName);
+    }
+
+    private static boolean hasEqualContent(ImportEntry left, ImportEntry right) {
+        return new Content(left).equals(new Content(right))
+                && (left.getDigest() == right.getDigest() || left.getDigest() == 0 || right.getDigest() == 0);
     }
 
     /** If more workers than needed have a file, as with a shared mount, spreads the files over them. */

@@ -13,17 +13,12 @@ import io.nyala.storage.proto.ImportEntry;
 import io.nyala.storage.proto.ListImportRequest;
 import io.nyala.storage.proto.ListImportResponse;
 import io.nyala.storage.transfer.ClusterServices;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -74,8 +69,10 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
     /** Lists, with their checksums, the files that an import with options adds. */
     static TreeListing listImportedFiles(ClusterServices services, ImportOptions options) {
         ImportedFiles skippedFiles = options.skippedFiles();
-        TreeListing listing =
-                listTree(services, options, ListImportRequest.newBuilder().setSavesChecksums(skippedFiles != null));
+        TreeListing listing = listTree(
+                services,
+                options,
+                ListImportRequest.newBuilder().setIncludesDigests(true).setSavesChecksums(skippedFiles != null));
         return skippedFiles == null ? listing : listing.selectNewFiles(skippedFiles, options.isMove());
     }
 
@@ -101,11 +98,6 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
                         .toList());
     }
 
-    static ImportedFiles.Entry identifyFile(ImportEntry entry) {
-        return ImportedFiles.Entry.of(
-                entry.getPath(), entry.getSizeBytes() << Integer.SIZE | Integer.toUnsignedLong(entry.getChecksum()));
-    }
-
     /** Returns a file once for each worker that has it. */
     Stream<ImportEntry> streamEntries() {
         return responsesByWorker.values().stream().flatMap(response -> response.getEntriesList().stream());
@@ -113,20 +105,13 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
 
     /** @param isMove whether sources leave the tree, so that other content at a known path is a new file */
     private TreeListing selectNewFiles(ImportedFiles importedFiles, boolean isMove) {
-        Set<ImportedFiles.Entry> newEntries =
-                streamEntries().map(TreeListing::identifyFile).collect(Collectors.toCollection(HashSet::new));
-        LongSet knownPathHashes = new LongOpenHashSet();
-        importedFiles.streamEntries().forEach(entry -> {
-            newEntries.remove(entry);
-            knownPathHashes.add(entry.pathHash());
-        });
+        KnownSources knownSources = new KnownSources(importedFiles, streamEntries());
         Map<String, ListImportResponse> responses = new TreeMap<>();
         responsesByWorker.forEach((workerName, response) -> {
             ListImportResponse.Builder selection = ListImportResponse.newBuilder();
             for (ImportEntry file : response.getEntriesList()) {
-                ImportedFiles.Entry entry = identifyFile(file);
-                if (newEntries.contains(entry)) {
-                    if (!isMove && knownPathHashes.contains(entry.pathHash())) {
+                if (!knownSources.isContentKnown(file)) {
+                    if (!isMove && knownSources.isPathKnown(file)) {
                         throw createChangedError(file.getPath(), workerName);
                     }
                     selection.addEntries(file);

@@ -3,9 +3,13 @@ package io.nyala.storage.local;
 import io.nyala.parquet.ChannelInput;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +32,15 @@ public final class ChecksumFiles {
     static BlockChecksums computeChecksums(Path dataPath, LongConsumer readListener) throws IOException {
         try (ChannelInput input = new ChannelInput(dataPath)) {
             return BlockChecksums.computeChecksums(input, readListener);
+        }
+    }
+
+    /** Reads sourcePath once, and also passes its bytes to contentListener. */
+    public static BlockChecksums computeSourceChecksums(Path sourcePath, Consumer<ByteBuffer> contentListener)
+            throws IOException {
+        try (SeekableByteChannel channel = Files.newByteChannel(sourcePath)) {
+            return BlockChecksums.computeChecksums(
+                    Channels.newInputStream(channel), channel.size(), (_, bytes) -> contentListener.accept(bytes));
         }
     }
 

@@ -45,8 +45,10 @@ class SourceChecksumsTest {
     private int listSource(Path source, Clock clock) throws IOException {
         SourceChecksums checksums = new SourceChecksums(clock);
         checksums.loadChecksums(directory.resolve("cache"));
-        int checksum = checksums.getChecksum(source, _ -> ++readCount);
+        SourceChecksums.Checksums value =
+                checksums.getChecksums(source, _ -> new SourceChecksums.Checksums(++readCount, -readCount));
         checksums.saveChecksums(directory.resolve("cache"));
-        return checksum;
+        assertThat(value.digest()).isEqualTo(-value.checksum());
+        return value.checksum();
     }
 }

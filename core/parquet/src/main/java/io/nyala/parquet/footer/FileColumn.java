@@ -6,6 +6,7 @@ import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.Names;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,8 @@ public sealed interface FileColumn {
         /** @param nullType the type of the parts that are always NULL */
         default DataType getType(DataType nullType) {
             return switch (this) {
-                case Leaf leaf -> isAlwaysNull() ? nullType : leaf.scalar.type;
+                case Leaf leaf ->
+                    isAlwaysNull() ? nullType : leaf.scalar.durationUnit != null ? DataType.INTERVAL : leaf.scalar.type;
                 case Absent _ -> nullType;
                 case Struct struct ->
                     DataType.ofStruct(
@@ -116,6 +118,7 @@ public sealed interface FileColumn {
      * @param valueBytes the size of a physical value; 0 for BOOLEAN and BYTE_ARRAY
      * @param decimalScale the scale of a DECIMAL, which type lacks beyond 38 digits
      * @param hybridCalendarZone the writer's zone if it counted days in the hybrid Julian calendar, and otherwise null
+     * @param durationUnit the unit of a duration, and otherwise null. Its type is bigint, as which earlier releases imported it
      */
     record ScalarType(
             Type physicalType,
@@ -123,13 +126,18 @@ public sealed interface FileColumn {
             PhysicalFormat format,
             DataType type,
             int decimalScale,
-            @Nullable ZoneId hybridCalendarZone) {
+            @Nullable ZoneId hybridCalendarZone,
+            @Nullable TimeUnit durationUnit) {
         ScalarType(Type physicalType, int valueBytes, PhysicalFormat format, DataType type, int decimalScale) {
-            this(physicalType, valueBytes, format, type, decimalScale, null);
+            this(physicalType, valueBytes, format, type, decimalScale, null, null);
         }
 
         ScalarType withHybridCalendar(ZoneId zone) {
-            return new ScalarType(physicalType, valueBytes, format, type, decimalScale, zone);
+            return new ScalarType(physicalType, valueBytes, format, type, decimalScale, zone, durationUnit);
+        }
+
+        ScalarType withDurationUnit(TimeUnit unit) {
+            return new ScalarType(physicalType, valueBytes, format, type, decimalScale, hybridCalendarZone, unit);
         }
     }
 }

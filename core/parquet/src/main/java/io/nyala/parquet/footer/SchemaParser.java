@@ -26,7 +26,7 @@ final class SchemaParser {
             int chunkIndex = parser.chunkCount;
             columns.add(ColumnParser.parseColumn(parser.readSubtree(), chunkIndex, metadata));
         }
-        return new FileSchema(List.copyOf(columns), parser.chunkCount);
+        return new FileSchema(ArrowDurations.markDurations(List.copyOf(columns), metadata), parser.chunkCount);
     }
 
     /** Returns the elements of the next column in depth-first order. */

@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Turns physical values without NULLs into the vector encoding of the file column's own SQL type. */
@@ -38,7 +39,7 @@ final class LogicalValues {
      */
     static FlatVector decodeValues(ScalarType scalar, FlatVector physical, boolean requiresExactValues) {
         if (requiresExactValues) {
-            checkMicroseconds(scalar.format(), physical);
+            checkMicroseconds(scalar, physical);
         }
         FlatVector values = decodeFormat(scalar, physical);
         ZoneId zone = scalar.hybridCalendarZone();
@@ -50,8 +51,10 @@ final class LogicalValues {
         return values;
     }
 
-    private static void checkMicroseconds(PhysicalFormat format, FlatVector physical) {
-        boolean hasNanoseconds = format == PhysicalFormat.NANOSECONDS || format == PhysicalFormat.INT96_TIMESTAMP;
+    private static void checkMicroseconds(ScalarType scalar, FlatVector physical) {
+        boolean hasNanoseconds = scalar.format() == PhysicalFormat.NANOSECONDS
+                || scalar.format() == PhysicalFormat.INT96_TIMESTAMP
+                || scalar.durationUnit() == TimeUnit.NANOSECONDS;
         for (int row = 0; hasNanoseconds && row < physical.size(); row++) {
             long nanos = physical instanceof BytesVector bytes
                     ? LittleEndian.getLong(bytes.data(), bytes.starts()[row])

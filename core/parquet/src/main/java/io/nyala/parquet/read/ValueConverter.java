@@ -14,7 +14,9 @@ import io.nyala.vector.type.PhysicalType;
 import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,21 +42,31 @@ final class ValueConverter {
 
     /** Returns null if targetType cannot hold every value. A length limit of targetType is not considered. */
     static @Nullable ValueConverter findConverter(ScalarType source, DataType targetType) {
+        TimeUnit unit = source.durationUnit();
+        if (unit != null && targetType.kind() == TypeKind.INTERVAL) {
+            return new ValueConverter(source, targetType, vector -> convertDurations(vector, unit), false);
+        }
         UnaryOperator<FlatVector> widening =
                 source.format() == PhysicalFormat.ALWAYS_NULL ? IDENTITY : findWidening(source.type(), targetType);
         return widening == null ? null : new ValueConverter(source, targetType, widening, false);
     }
 
-    /** Returns a converter that throws InexactValueException where this one truncates nanoseconds or moves a date. */
+    /** Returns a converter that throws InexactValueException where this one truncates nanoseconds, drops a unit or moves a date. */
     ValueConverter requireExactValues() {
         return new ValueConverter(source, targetType, widening, true);
     }
 
     /** physical must be a new vector without NULLs, since conversions work in place. */
     FlatVector convertValues(FlatVector physical) {
-        return physical.size() == 0
-                ? createEmptyVector()
-                : widening.apply(LogicalValues.decodeValues(source, physical, requiresExactValues));
+        if (physical.size() == 0) {
+            return createEmptyVector();
+        }
+        TimeUnit unit = source.durationUnit();
+        if (requiresExactValues && unit != null && targetType.kind() != TypeKind.INTERVAL) {
+            throw new InexactValueException("a duration in %s would lose its unit as type %s; type interval holds it"
+                    .formatted(unit.name().toLowerCase(Locale.ROOT), targetType));
+        }
+        return widening.apply(LogicalValues.decodeValues(source, physical, requiresExactValues));
     }
 
     FlatVector createEmptyVector() {
@@ -136,6 +148,19 @@ final class ValueConverter {
             values[row] = Math.multiplyExact(values[row], factor);
         }
         return (LongVector) vector;
+    }
+
+    /** A duration is elapsed time, so it has no days, whose length depends on the time zone. */
+    private static FlatVector convertDurations(FlatVector vector, TimeUnit unit) {
+        long[] counts = ((LongVector) vector).values();
+        VectorBuilder builder = VectorBuilder.create(DataType.INTERVAL, vector.size());
+        for (int row = 0; row < vector.size(); row++) {
+            long micros = unit == TimeUnit.NANOSECONDS
+                    ? unit.toMicros(counts[row])
+                    : Math.multiplyExact(counts[row], unit.toMicros(1));
+            builder.appendValue(new Interval(0, 0, micros));
+        }
+        return builder.build();
     }
 
     private static DoubleVector convertToDoubles(FlatVector vector) {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the records of one CSV file into lines of COPY's text format, with all columns of the table. Thread-safe. */
 final class CsvRowEncoder {
+    private static final String QUOTED_NULL_HINT = "Use --quoted-null TEXT or --quoted-null NULL.";
+
     /**
      * @param fieldIndex -1 if the column has directoryText in every row
      * @param isText whether spaces and emptiness are part of the column's values
@@ -92,7 +94,7 @@ final class CsvRowEncoder {
             options.checkDecimalPoint(source.column.type(), text, layout.delimiter() == ';');
             return notation.normalizeValue(source.column.type(), text);
         } else if (isQuoted && source.isText) {
-            return isQuotedMarkerNull(row) ? null : text;
+            return isQuotedMarkerNull(row, text) ? null : text;
         } else if (!isQuoted && !hasUnquotedNull) {
             hasUnquotedNull = true;
             checkNullNotation();
@@ -100,13 +102,21 @@ final class CsvRowEncoder {
         return null;
     }
 
-    /** Quotes make a NULL marker text, except from a program that quotes even numbers, and has no other way. */
-    private boolean isQuotedMarkerNull(Row row) {
+    /**
+     * Quotes make a NULL marker text, except from a program that quotes even numbers. That writes NULL as a marker of the
+     * user's choice, or else exactly as the empty string.
+     */
+    private boolean isQuotedMarkerNull(Row row, String marker) {
         if (options.quotedNull != null) {
             return options.quotedNull == CsvOptions.QuotedNull.NULL;
         }
         boolean isNull = hasTypedField && row.isFullyQuoted();
-        if (isNull && !hasQuotedNull) {
+        if (isNull && marker.isEmpty()) {
+            throw new NyalaException(
+                            SqlState.BAD_COPY_FILE_FORMAT,
+                            "the row quotes every field, so \"\" could be NULL or the empty string")
+                    .withHint(QUOTED_NULL_HINT);
+        } else if (isNull && !hasQuotedNull) {
             hasQuotedNull = true;
             checkNullNotation();
         }
@@ -118,7 +128,7 @@ final class CsvRowEncoder {
             throw new NyalaException(
                             SqlState.BAD_COPY_FILE_FORMAT,
                             "the file has missing values with and without quotes, so a quoted one could be NULL or text")
-                    .withHint("Use --quoted-null TEXT or --quoted-null NULL.");
+                    .withHint(QUOTED_NULL_HINT);
         }
     }
 

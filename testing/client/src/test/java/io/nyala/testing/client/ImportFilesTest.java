@@ -5,12 +5,11 @@ import static io.nyala.testing.client.ParquetFixtures.writeFile;
 import static io.nyala.testing.harness.Await.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -250,21 +249,26 @@ class ImportFilesTest extends ClientTestBase {
     }
 
     @Test
-    @KnownBug(id = "load-18", failure = "the changed file is noticed")
     void importNewFilesDetectsARewriteWithTheSameChecksum() throws Exception {
         String importNew = "ALTER TABLE readings IMPORT NEW FILES FROM '" + schemaName + "/t'";
         Path source =
                 writeFile(getPath(0, "t/day=2026-01-01/site=a/0.parquet"), "id,note", ID_AND_NOTE, createRow(1L, "a"));
         execute(importNew);
         byte[] content = Files.readAllBytes(source);
+        // The name of the writer is the one part of the file that can change freely.
+        int offset = new String(content, StandardCharsets.ISO_8859_1).lastIndexOf("nyala version");
         byte[] crc32cPolynomial = HexFormat.of().parseHex("f176ec0501");
         for (int index = 0; index < crc32cPolynomial.length; index++) {
-            content[20 + index] ^= crc32cPolynomial[index];
+            content[offset + index] ^= crc32cPolynomial[index];
         }
         Files.write(source, content);
-        assertThat(catchThrowable(() -> execute(importNew)))
-                .as("the changed file is noticed")
-                .isNotNull();
+        assertFails(importNew, "55000").hasMessageContaining("has changed since it was imported");
+
+        execute(importNew + " MOVE");
+        Files.createDirectories(source.getParent());
+        Files.write(source, content);
+        execute(importNew);
+        assertThat(query("SELECT id FROM readings")).containsExactly("1", "1");
     }
 
     @Test

@@ -94,7 +94,7 @@ class LoadCommandTest extends LoadTestBase {
                 "id,full_name,weight,day\n1,\"Zoë, \"\"Z\"\"\",1234.5,2026-02-01\n2,,,",
                 "\uFEFFID;Full Name;Weight;Day;\r\n1;\"Zoë, \"\"Z\"\"\";1234.5;2026-02-01;\r\n\r\n2;;;;\r\n",
                 "\r\rday\tweight\tfull_name\tid\r2026-02-01\t1234.5\tZoë, \"Z\"\t1\r\t\t\t2\r",
-                "sep=|\n\"id\"|\"full_name\"|\"weight\"|\"day\"\n1 |Zoë, \"Z\"| 1234.5 | 2026-02-01\n\"2\"|\"\"|\"\"|\"\"\n",
+                "sep=|\n\"id\"|\"full_name\"|\"weight\"|\"day\"\n1 |Zoë, \"Z\"| 1234.5 | 2026-02-01\n\"2\"||\"\"|\"\"\n",
                 "id | full_name | weight | day\n1 | Zoë, \"Z\" | 1234.5 | 2026-02-01\n2 | | | \n"
             })
     void readsCsvAsPeopleSaveIt(String content) throws Exception {

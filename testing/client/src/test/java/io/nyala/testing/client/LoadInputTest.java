@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.nyala.cli.NyalaCommand;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.vector.type.DataType;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -162,7 +161,6 @@ class LoadInputTest extends LoadTestBase {
     }
 
     @Test
-    @KnownBug(id = "load-16", failure = "a duration keeps its unit")
     void loadsAnArrowDurationAsAnInterval() throws Exception {
         assertLoadSucceeds(RESOURCES.resolve("pyarrow-duration.parquet"), "--create");
         assertThat(query("SELECT age::text FROM t"))
@@ -171,13 +169,45 @@ class LoadInputTest extends LoadTestBase {
     }
 
     @Test
-    @KnownBug(id = "load-16", failure = "the empty string is stored or refused")
+    void loadsAndImportsDurationsOfEveryUnitAndDepth() throws Exception {
+        Path tree = Files.createDirectories(
+                cluster.getImportDirectory(cluster.getWorkerNames().getFirst()).resolve(schemaName));
+        assertLoadSucceeds(
+                Files.copy(RESOURCES.resolve("pyarrow-durations.parquet"), tree.resolve("a.parquet")), "--create");
+        execute("CREATE TABLE imported FROM FILES '" + schemaName + "'");
+        for (String table : List.of("t", "imported")) {
+            assertThat(query("SELECT concat_ws(' ', id, s, ms, us, ns, legs) FROM " + table + " ORDER BY id"))
+                    .containsExactly(
+                            "1 00:01:30 00:01:30 00:01:30 00:01:30 {\"a\":{\"stops\":2,\"waits\":[\"00:00:01.5\",null]}}",
+                            "2 -49:00:00 -49:00:00 -49:00:00 -49:00:00",
+                            "3");
+            assertThat(query("SELECT id FROM " + table + " WHERE s = '-2 days -1 hour' AND ns < '-1 day'"))
+                    .containsExactly("2");
+        }
+    }
+
+    @Test
+    void refusesADurationThatWouldLoseItsUnitOrItsNanoseconds() throws Exception {
+        Path file = RESOURCES.resolve("pyarrow-nanosecond-duration.parquet");
+        assertLoadFails(file, "SQL types hold only microseconds", "--create");
+        assertLoadSucceeds(file, "--create", "--allow-rounding");
+        assertThat(query("SELECT age::text FROM t")).containsExactly("00:00:01");
+
+        execute("DROP TABLE t", "CREATE TABLE t (age bigint)");
+        assertLoadFails(file, "a duration in nanoseconds would lose its unit");
+        assertLoadSucceeds(file, "--allow-rounding");
+        assertThat(query("TABLE t")).containsExactly("1000000001");
+    }
+
+    @Test
     void doesNotGuessThatAQuotedEmptyFieldIsNull() throws Exception {
         execute("CREATE TABLE t (id int, note text)");
-        runLoad(writeText("a.csv", "id,note\n\"1\",\"\"\n"));
-        assertThat(query("SELECT id FROM t WHERE note IS NULL"))
-                .as("the empty string is stored or refused")
-                .isEmpty();
+        Path file = writeText("a.csv", "id,note\n\"1\",\"\"\n");
+        assertLoadFails(file, "line 2, column note: the row quotes every field");
+        assertLoadSucceeds(file, "--quoted-null", "TEXT");
+        assertLoadSucceeds(file, "--quoted-null", "NULL");
+        assertLoadSucceeds(writeText("a.csv", "id,note\n\"2\",\"NA\"\n\"\",\"a\"\n"), "--null", "NA");
+        assertThat(query("TABLE t ORDER BY 1, 2")).containsExactly("1|", "1|null", "2|null", "null|a");
     }
 
     @Test
