@@ -272,8 +272,23 @@ public sealed interface PlanNode {
      * Emits its input, the rows of a view whose reader cannot read the view's relations. No expression from above that
      * can fail may be evaluated below this node, where it would see the rows that the view excludes. Fragmentation
      * removes it.
+     *
+     * @param canFail whether an error of the view can quote a value of its tables
      */
-    record SecurityBarrier(PlanNode input, String viewName) implements Unary {}
+    record SecurityBarrier(PlanNode input, String viewName, Pruning pruning, boolean canFail) implements Unary {
+        /** The columns by which the operators above may skip rows below. Errors and counters show what was skipped. */
+        public enum Pruning {
+            /** The view excludes no row. */
+            ALL_COLUMNS,
+            PARTITION_KEYS,
+            /** The view can fail on a row that it excludes. */
+            NONE
+        }
+
+        public boolean hidesRows() {
+            return pruning != Pruning.ALL_COLUMNS;
+        }
+    }
 
     record Sort(PlanNode input, List<SortKey> keys) implements Unary {}
 

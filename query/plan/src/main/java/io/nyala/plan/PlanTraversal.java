@@ -121,7 +121,8 @@ public final class PlanTraversal {
             case Window window -> new Window(first, window.partitionBy(), window.orderBy(), window.calls());
             case PlanNode.RankFilter filter ->
                 new PlanNode.RankFilter(first, filter.partitionBy(), filter.key(), filter.maxRank(), filter.isDense());
-            case PlanNode.SecurityBarrier barrier -> new PlanNode.SecurityBarrier(first, barrier.viewName());
+            case PlanNode.SecurityBarrier barrier ->
+                new PlanNode.SecurityBarrier(first, barrier.viewName(), barrier.pruning(), barrier.canFail());
             case Sort sort -> new Sort(first, sort.keys());
             case TopN topN -> new TopN(first, topN.keys(), topN.rowCount());
             case Limit limit -> new Limit(first, limit.offset(), limit.rowCount());

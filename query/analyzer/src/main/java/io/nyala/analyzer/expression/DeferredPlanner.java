@@ -248,7 +248,7 @@ public final class DeferredPlanner {
                 : new Case(failures, Collections.nCopies(guards.size(), Literal.FALSE), Literal.TRUE, DataType.BOOLEAN);
     }
 
-    private static boolean hasAtMostOneRow(PlanNode node) {
+    public static boolean hasAtMostOneRow(PlanNode node) {
         return switch (node) {
             case Aggregate aggregate -> aggregate.keys().isEmpty();
             case Limit limit -> limit.rowCount() <= 1;

@@ -32,7 +32,6 @@ import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.TableReference;
 import io.nyala.parser.ast.TableReference.NamedRelation;
 import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.VirtualScan;
 import io.nyala.plan.VirtualTable;
 import io.nyala.vector.type.DataType;
@@ -214,7 +213,7 @@ public final class RelationResolver {
             case TableMetadata table -> planTable(table, table.getId());
             case ViewMetadata nestedView ->
                 needsBarrier(nestedView)
-                        ? new SecurityBarrier(planView(nestedView), nestedView.getName())
+                        ? ViewBarriers.createBarrier(planView(nestedView), nestedView.getName())
                         : planView(nestedView);
         };
         return nameColumns(plan, relation, schemaName, bound);

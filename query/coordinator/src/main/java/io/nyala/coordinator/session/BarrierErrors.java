@@ -20,11 +20,11 @@ final class BarrierErrors {
         SqlState sqlState = error.getSqlState();
         if (VALUE_FREE_ERROR_CLASSES.contains(sqlState.getCode().substring(0, 2))
                 || sqlState == SqlState.DIVISION_BY_ZERO
-                || !SecurityBarriers.canQuoteExcludedRows(analyzedRoot)) {
+                || !SecurityBarriers.canQuoteHiddenValues(analyzedRoot)) {
             return error;
         }
         return new NyalaException(
                         sqlState, sqlState.name().toLowerCase(Locale.ROOT).replace('_', ' '))
-                .withHint("The value is not shown, because it may belong to a row that a view excludes.");
+                .withHint("The value is not shown, because a view may hide it.");
     }
 }

@@ -215,6 +215,12 @@ public final class CardinalityEstimator {
             case TopN topN -> rowCount = Math.min(rowCount, (double) topN.rowCount());
             case Limit limit -> rowCount = Math.min(rowCount, (double) limit.rowCount());
             case TableWrite _ -> rowCount = 1;
+            // The plan, and so the order of the rows, must not show how a constant compares with a hidden extreme.
+            case SecurityBarrier barrier
+            when barrier.hidesRows() ->
+                barrier.getOutputColumns()
+                        .forEach(column -> columns.putEstimate(
+                                column, columns.estimateExpression(column).withRange(Double.NaN, Double.NaN)));
             case Sort _, SecurityBarrier _ -> {}
         }
         return rowCount;

@@ -120,7 +120,8 @@ public final class Fragmenter {
             case Unary unary
             when NodeExpressions.containsExpression(unary, FunctionRegistry::requiresCoordinator) ->
                 gatherPlan(unary.input()).addOperator(unary);
-            case SecurityBarrier barrier -> distributePlan(barrier.input(), preference);
+            case SecurityBarrier barrier ->
+                distributePlan(barrier.input(), preference).addOperator(input -> lowerBarrier(barrier, input));
             case Project project -> distributeProject(project, preference);
             case Unary unary -> distributeUnary(unary, preference.keys);
             case Join join -> joinDistributor.distributeJoin(join, preference.keys);
@@ -140,6 +141,11 @@ public final class Fragmenter {
                     estimator.estimateNode(node).rowCount());
         }
         return distribution;
+    }
+
+    /** Returns what executes for barrier above input. No runtime filter passes a Limit, even one that keeps all rows. */
+    static PlanNode lowerBarrier(SecurityBarrier barrier, PlanNode input) {
+        return barrier.hidesRows() ? new Limit(input, 0, Long.MAX_VALUE) : input;
     }
 
     private Distribution distributeProject(Project project, Preference preference) {

@@ -230,7 +230,7 @@ final class JoinDistributor {
 
     private PlanNode replicatePlan(PlanNode root) {
         if (root instanceof SecurityBarrier barrier) {
-            return replicatePlan(barrier.input());
+            return Fragmenter.lowerBarrier(barrier, replicatePlan(barrier.input()));
         }
         PlanNode node = root instanceof TableScan scan
                 ? builder.createScan(scan, true, Long.MAX_VALUE).node()

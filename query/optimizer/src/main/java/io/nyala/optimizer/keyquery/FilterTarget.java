@@ -6,6 +6,8 @@ import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.UnionAll;
@@ -28,6 +30,13 @@ record FilterTarget(TableScan scan, Column column, boolean isExchanged) {
         return search.targets;
     }
 
+    ScanColumn getScanColumn() {
+        return scan.columns().stream()
+                .filter(candidate -> candidate.column().equals(column))
+                .findFirst()
+                .orElseThrow();
+    }
+
     private record Search(PlanningState state, List<FilterTarget> targets) {
         void visitNode(PlanNode node, Column column, boolean isExchanged, int depth) {
             if (depth > MAX_DEPTH) {
@@ -35,6 +44,13 @@ record FilterTarget(TableScan scan, Column column, boolean isExchanged) {
             }
             switch (node) {
                 case TableScan scan -> targets.add(new FilterTarget(scan, column, isExchanged));
+                case SecurityBarrier barrier
+                when barrier.pruning() == SecurityBarrier.Pruning.PARTITION_KEYS -> {
+                    Search search = new Search(state, new ArrayList<>());
+                    search.visitNode(barrier.input(), column, true, depth + 1);
+                    targets.addAll(Plans.filterList(
+                            search.targets, target -> target.getScanColumn().partitionKeyIndex() >= 0));
+                }
                 case Unary unary
                 when new PredicateTransfer(unary).transferConjunct(column) instanceof Column inputColumn ->
                     visitNode(unary.input(), inputColumn, isExchanged || Plans.groupsRows(unary), depth + 1);

@@ -313,10 +313,7 @@ public final class KeyQueryPlanner {
     /** Whether the column is a partition key, or the bounds of most files exclude a value in the middle of its range. */
     private boolean isClustered(FilterTarget target) {
         TableScan scan = target.scan();
-        ScanColumn column = scan.columns().stream()
-                .filter(candidate -> candidate.column().equals(target.column()))
-                .findFirst()
-                .orElseThrow();
+        ScanColumn column = target.getScanColumn();
         if (column.partitionKeyIndex() >= 0) {
             return true;
         }

@@ -1,9 +1,6 @@
 package io.nyala.optimizer.planner;
 
-import io.nyala.function.registry.FunctionRegistry;
-import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanTraversal;
 
@@ -15,20 +12,8 @@ public final class SecurityBarriers {
         return PlanTraversal.findNodes(root, SecurityBarrier.class).size();
     }
 
-    /** Whether an expression of such a view can fail on a row that the view excludes, and quote a value of that row. */
-    public static boolean canQuoteExcludedRows(PlanNode root) {
-        for (SecurityBarrier barrier : PlanTraversal.findNodes(root, SecurityBarrier.class)) {
-            PlanNode selection = barrier.input();
-            while (selection instanceof Project project) {
-                selection = project.input();
-            }
-            if (PlanTraversal.containsNode(
-                    selection,
-                    node -> node instanceof PlanNode.Unnest
-                            || NodeExpressions.containsExpression(node, FunctionRegistry::canFail))) {
-                return true;
-            }
-        }
-        return false;
+    /** Whether an expression of such a view can fail, and quote a value that the view does not show. */
+    public static boolean canQuoteHiddenValues(PlanNode root) {
+        return PlanTraversal.containsNode(root, node -> node instanceof SecurityBarrier barrier && barrier.canFail());
     }
 }

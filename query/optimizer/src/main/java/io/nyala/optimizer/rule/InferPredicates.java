@@ -30,15 +30,16 @@ import java.util.stream.Collectors;
 /**
  * Adds to scans the filters that conditions elsewhere imply: a condition on one join key holds for the other, and an
  * OR over several tables restricts each of them. The original conditions stay, so an implied filter that does not reach
- * a scan is dropped. Below a security barrier, only LeakproofConditions are added. If its view hides rows, only
- * those on partition keys are, because errors and counters show whether a file with a hidden value was pruned.
+ * a scan is dropped. Below a security barrier, only LeakproofConditions on the columns that it permits are added.
  */
 public final class InferPredicates implements OptimizerRule {
+    private final EvaluationContext context;
     private final ExpressionSimplifier simplifier;
     private int barrierDepth;
     private boolean areRowsHidden;
 
     public InferPredicates(EvaluationContext context) {
+        this.context = context;
         simplifier = new ExpressionSimplifier(context);
     }
 
@@ -51,9 +52,12 @@ public final class InferPredicates implements OptimizerRule {
     private PlanNode rewriteNode(PlanNode node, List<Expression> implied) {
         return switch (node) {
             case TableScan scan -> addToScan(scan, barrierDepth == 0 ? implied : selectPermitted(scan, implied));
+            case SecurityBarrier barrier
+            when barrier.pruning() == SecurityBarrier.Pruning.NONE || implied.isEmpty() ->
+                PlanTraversal.replaceInput(barrier, new InferPredicates(context).rewritePlan(barrier.input()));
             case SecurityBarrier barrier -> {
                 boolean wereRowsHidden = areRowsHidden;
-                areRowsHidden = wereRowsHidden || PlanTraversal.containsNode(barrier, InferPredicates::canHideRows);
+                areRowsHidden = wereRowsHidden || barrier.hidesRows();
                 barrierDepth++;
                 PlanNode input = rewriteNode(barrier.input(), implied);
                 areRowsHidden = wereRowsHidden;
@@ -90,14 +94,6 @@ public final class InferPredicates implements OptimizerRule {
                 yield PlanTraversal.replaceInputs(union, inputs);
             }
             default -> PlanTraversal.rewriteInputs(node, this::rewritePlan);
-        };
-    }
-
-    private static boolean canHideRows(PlanNode node) {
-        return switch (node) {
-            case TableScan scan -> !splitConjuncts(scan.filter()).isEmpty();
-            case PlanNode.Project _, UnionAll _, SecurityBarrier _ -> false;
-            default -> true;
         };
     }
 

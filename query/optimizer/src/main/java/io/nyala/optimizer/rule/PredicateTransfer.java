@@ -11,6 +11,7 @@ import io.nyala.plan.PlanNode.Expand;
 import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.RankFilter;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.TableWrite;
 import io.nyala.plan.PlanNode.TopN;
 import io.nyala.plan.PlanNode.Unary;
@@ -30,6 +31,7 @@ public final class PredicateTransfer {
         isBarrier = switch (node) {
             case Limit _, TopN _, TableWrite _ -> true;
             case Aggregate aggregate -> aggregate.keys().isEmpty();
+            case SecurityBarrier barrier -> barrier.hidesRows();
             default -> false;
         };
         inputValues = switch (node) {

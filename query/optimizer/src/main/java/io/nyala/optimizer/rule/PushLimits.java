@@ -57,7 +57,8 @@ public final class PushLimits implements OptimizerRule {
                 PlanNode topN = pushTopN(sort.input(), sort.keys(), readCount);
                 yield limit.offset() == 0 ? topN : PlanTraversal.replaceInput(limit, topN);
             }
-            case SecurityBarrier barrier ->
+            case SecurityBarrier barrier
+            when !barrier.hidesRows() ->
                 PlanTraversal.replaceInput(barrier, new Limit(barrier.input(), limit.offset(), limit.rowCount()));
             case UnionAll union ->
                 PlanTraversal.replaceInput(
@@ -87,7 +88,7 @@ public final class PushLimits implements OptimizerRule {
         if (averages != null) {
             return pushTopN(averages, keys, rowCount);
         }
-        if (input instanceof SecurityBarrier barrier) {
+        if (input instanceof SecurityBarrier barrier && !barrier.hidesRows()) {
             return PlanTraversal.replaceInput(barrier, pushTopN(barrier.input(), keys, rowCount));
         }
         if (input instanceof Join join

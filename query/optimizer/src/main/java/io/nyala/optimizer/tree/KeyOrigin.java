@@ -67,6 +67,7 @@ public record KeyOrigin(TableScan scan, Column column, boolean isNullExtended, b
                     visitNode(project.input(), inputColumn, depth + 1);
                 case Aggregate aggregate
                 when aggregate.keys().contains(column) -> visitNode(aggregate.input(), column, depth + 1);
+                case PlanNode.SecurityBarrier barrier when barrier.hidesRows() -> null;
                 case PlanNode.Filter _, PlanNode.Unnest _, PlanNode.SecurityBarrier _ ->
                     visitNode(((Unary) node).input(), column, depth + 1);
                 case PlanNode.Window _, PlanNode.RankFilter _ ->

@@ -3,7 +3,6 @@ package io.nyala.testing.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
@@ -13,8 +12,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +128,30 @@ class ViewSecurityTest extends ClientTestBase {
         assertThat(readScannedRowMetric()).isEqualTo(expectedCount);
     }
 
+    @Test
+    @KnownBug(id = "security-10", failure = "the started fragments with the excluded row", isIntermittent = true)
+    void metricsDoNotDependOnThePartitionsOfExcludedRows() throws Exception {
+        long expectedCount = countStartedFragments("SELECT id FROM filtered WHERE part = 7");
+
+        execute("INSERT INTO t VALUES (7001, 1, 'secret', 7)");
+
+        assertThat(countStartedFragments("SELECT id FROM filtered WHERE part = 7"))
+                .as("the started fragments with the excluded row")
+                .isEqualTo(expectedCount);
+    }
+
+    private long countStartedFragments(String sql) throws Exception {
+        long initialCount = sumReceivedStarts();
+        query(reader, sql);
+        return sumReceivedStarts() - initialCount;
+    }
+
+    private static long sumReceivedStarts() {
+        return cluster.getWorkerNames().stream()
+                .mapToLong(name -> (long) cluster.readMetric(name, "nyala_received_starts_total"))
+                .sum();
+    }
+
     private static String readScannedRowMetric() throws IOException {
         URI url = URI.create("http://127.0.0.1:" + cluster.getNode("worker-2").getHttpPort() + "/metrics");
         try (InputStream metrics = url.toURL().openStream()) {
@@ -140,31 +163,84 @@ class ViewSecurityTest extends ClientTestBase {
         }
     }
 
-    @Test
-    void outcomeDoesNotDependOnTheValuesOfExcludedRows() throws SQLException {
+    /** The only row on which the view fails has the id 7001, in a partition of its own. No statement selects that row. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WHERE id > 7001",
+                "WHERE part = 8",
+                "WHERE id > (SELECT max(n) FROM generate_series(7001, 7001) n)",
+                "WHERE id IN (SELECT n FROM generate_series(7002, 7003) n)",
+                "JOIN (VALUES (7002), (7003)) AS keys (id) USING (id)",
+                "JOIN (VALUES (8), (9)) AS keys (part) USING (part)",
+                "JOIN allowed USING (id)",
+                "ORDER BY part LIMIT 1"
+            })
+    void failureOfTheViewDoesNotDependOnTheStatement(String clause) throws SQLException {
         execute(
+                "DELETE FROM t WHERE tenant = 1",
                 "INSERT INTO t VALUES (7001, 1, 'secret', 7)",
                 "CREATE VIEW unchecked AS SELECT * FROM t WHERE code::int > 0",
-                "GRANT SELECT ON unchecked TO " + readerName);
+                "GRANT SELECT ON unchecked, allowed TO " + readerName);
 
-        assertFails(reader, "SELECT count(*) FROM unchecked WHERE id > 7000", "22P02");
-        assertFails(reader, "SELECT count(*) FROM unchecked WHERE id > 7001", "22P02");
+        for (String rules : List.of("", "check_benefits")) {
+            query(reader, "SET disabled_optimizer_rules = '" + rules + "'");
+            assertFails(reader, "SELECT id FROM unchecked " + clause, "22P02");
+        }
+    }
+
+    /** The scan emits all 3000 rows of the view, so it has skipped none by the values of the statement. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WHERE id > 7001",
+                "WHERE id > (SELECT max(n) FROM generate_series(7001, 7001) n)",
+                "WHERE id IN (SELECT n FROM generate_series(7002, 7003) n)",
+                "JOIN (VALUES (7002), (7003)) AS keys (id) USING (id)",
+                "JOIN (SELECT id FROM allowed WHERE id < 9) AS keys USING (id)",
+                "ORDER BY id LIMIT 1"
+            })
+    void scanOfTheViewDoesNotDependOnTheStatement(String clause) throws SQLException {
+        execute("INSERT INTO t VALUES (7001, 1, 'secret', 7)", "GRANT SELECT ON allowed TO " + readerName);
+
+        for (String rules : List.of("", "check_benefits")) {
+            query(reader, "SET disabled_optimizer_rules = '" + rules + "'");
+            assertThat(countScannedRows("SELECT id FROM filtered " + clause)).isGreaterThanOrEqualTo(3000);
+        }
+    }
+
+    private long countScannedRows(String sql) throws SQLException {
+        String text = sql.replaceFirst("SELECT", "SELECT 0 AS \"" + UUID.randomUUID() + "\",");
+        query(reader, text);
+        return Long.parseLong(query("SELECT scanned_row_count FROM system.queries WHERE text = $$" + text + "$$")
+                .getFirst());
     }
 
     @Test
-    @KnownBug(id = "security-10", failure = "the outcome with the excluded row")
-    void outcomeDoesNotDependOnThePartitionsOfExcludedRows() throws SQLException {
+    void partitionKeysPruneUnlessTheViewCanFailOnAnExcludedRow() throws SQLException {
         execute(
-                "CREATE VIEW unchecked AS SELECT * FROM t WHERE code::int > 0",
-                "GRANT SELECT ON unchecked TO " + readerName);
-        ThrowingCallable statement = () -> query(reader, "SELECT count(*) FROM unchecked WHERE part = 7");
-        boolean hasFailed = catchThrowable(statement) != null;
+                "CREATE VIEW recent AS SELECT * FROM t WHERE id < current_date - date '2000-01-01' + 6000",
+                "CREATE VIEW totals AS SELECT part, sum(id * 2) FROM t WHERE tenant = 0 GROUP BY part",
+                "CREATE VIEW expanded AS SELECT part FROM t, unnest(ARRAY[1, 2]) AS n WHERE tenant = n",
+                "GRANT SELECT ON recent, totals, expanded TO " + readerName);
 
-        execute("INSERT INTO t VALUES (7001, 1, 'secret', 7)");
+        for (String viewName : List.of("recent", "totals", "expanded")) {
+            assertThat(countScannedRows("SELECT * FROM " + viewName + " WHERE part = 1"))
+                    .as(viewName)
+                    .isBetween(1L, 2000L);
+        }
+        query(reader, "SET disabled_optimizer_rules = 'check_benefits'");
+        assertThat(countScannedRows("SELECT * FROM recent WHERE part IN (SELECT n FROM generate_series(1, 1) n)"))
+                .isBetween(1L, 2000L);
+    }
 
-        assertThat(catchThrowable(statement) != null)
-                .as("the outcome with the excluded row")
-                .isEqualTo(hasFailed);
+    @Test
+    void errorOfAColumnOfTheViewQuotesNoValue() throws SQLException {
+        execute(
+                "CREATE VIEW masked AS SELECT code::int % 2 AS parity FROM t",
+                "GRANT SELECT ON masked TO " + readerName);
+
+        assertFails(reader, "SELECT * FROM masked", "22P02").hasMessageNotContaining("secret");
     }
 
     @Test

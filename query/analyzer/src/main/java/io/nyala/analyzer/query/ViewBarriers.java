@@ -1,0 +1,72 @@
+package io.nyala.analyzer.query;
+
+import io.nyala.analyzer.expression.DeferredPlanner;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
+import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.plan.ExpressionRewrites;
+import io.nyala.plan.JoinKind;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.SecurityBarrier;
+import io.nyala.plan.PlanNode.SecurityBarrier.Pruning;
+import io.nyala.plan.PlanTraversal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Decides from the plan of a view what its security barrier must stop. */
+public final class ViewBarriers {
+    private ViewBarriers() {}
+
+    public static SecurityBarrier createBarrier(PlanNode view, String viewName) {
+        return new SecurityBarrier(
+                view, viewName, choosePruning(view), PlanTraversal.containsNode(view, ViewBarriers::canFailOnRow));
+    }
+
+    /** The operators above the last one that excludes rows see only rows that contribute to the view's result. */
+    private static Pruning choosePruning(PlanNode node) {
+        Pruning pruning;
+        switch (node) {
+            case PlanNode.TableScan _, PlanNode.Values _, PlanNode.Project _, PlanNode.UnionAll _, SecurityBarrier _ ->
+                pruning = Pruning.ALL_COLUMNS;
+            case PlanNode.Aggregate _, PlanNode.Expand _, PlanNode.Window _, PlanNode.Sort _ ->
+                pruning = Pruning.PARTITION_KEYS;
+            default -> {
+                return PlanTraversal.containsNode(node, ViewBarriers::canFailOnRow)
+                        ? Pruning.NONE
+                        : Pruning.PARTITION_KEYS;
+            }
+        }
+        for (PlanNode input : node.getInputs()) {
+            pruning = Collections.max(List.of(pruning, choosePruning(input)));
+        }
+        return pruning;
+    }
+
+    private static boolean canFailOnRow(PlanNode node) {
+        return switch (node) {
+            case PlanNode.Unnest unnest
+            when unnest.calls().stream().anyMatch(call -> !call.name().equals("unnest")) -> true;
+            case PlanNode.DependentJoin join
+            when join.kind() == JoinKind.SINGLE && !DeferredPlanner.hasAtMostOneRow(join.right()) -> true;
+            default -> {
+                List<Expression> expressions = new ArrayList<>();
+                ExpressionRewrites.rewriteExpressions(node, expression -> {
+                    expressions.add(removeConstants(expression));
+                    return expression;
+                });
+                yield expressions.stream().anyMatch(FunctionRegistry::canFail);
+            }
+        };
+    }
+
+    /** The error of an operand without columns, such as current_date - 30, depends on no row. */
+    private static Expression removeConstants(Expression expression) {
+        return Expressions.getColumns(expression).isEmpty()
+                ? new Literal(null, expression.type())
+                : expression.withChildren(expression.getChildren().stream()
+                        .map(ViewBarriers::removeConstants)
+                        .toList());
+    }
+}
