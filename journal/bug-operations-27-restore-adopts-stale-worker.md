@@ -1,10 +1,21 @@
-# operations-27: a restore adopts metadata whose files are deleted (open)
+# operations-27: a restore adopted metadata whose files were deleted
 
-**Found by** a model tester of recovery, also on 6b86ebf. A worker had been stopped while a table was rewritten. After a restore, its
-metadata took precedence over the backup, and the table failed with XX001.
+**Found by** a model tester of recovery, also on 6b86ebf.
 
-**Cause.** `LogVerifier` adopts the most advanced state. Nothing checks that its files exist.
+**Symptom.** A worker had been stopped while a table was rewritten. After a restore, its metadata took precedence over the backup,
+and the table failed with XX001. Nothing named the cause or a remedy.
 
-**Not attempted.** That state has commits that the backup lacks, so the choice may have to be the operator's.
+**Cause.** `LogVerifier` adopted the most advanced state. Nothing checked that its files exist.
 
-**Test.** `SameClusterRestoreTest`, marked as expected to fail. It deletes the files itself, on one worker.
+**Fix.** Before a restore adopts later metadata, `LaterStateCheck` asks the workers for the files that it has added to the backup.
+If all exist, it is adopted as before. Otherwise the catalog waits, and names the workers, the tables and both remedies. It forgets that
+state once no worker reports it, so moving `metadata` away or `recover --without` restores the backup.
+`recover --accept-missing-files` keeps the later state.
+
+Neither automatic choice is safe. The backup lacks acknowledged commits to other tables, and one lost file would halt every worker
+with later metadata. Taking single tables from the backup would mix two versions.
+
+**Test.** `SameClusterRestoreTest.asksBeforeItAdoptsMetadataWhoseFilesAreDeleted` takes both choices. It replaces a test, marked as
+expected to fail, that asked for an automatic choice.
+
+**Cost.** A new request to workers; those of earlier releases count as having the files. Such a restore waits for the operator.

@@ -53,6 +53,7 @@ public record CatalogRecovery(RpcTransport transport, List<NodeAddress> catalogA
                 .setStatus(RecoveryStatus.newBuilder()
                         .addAllAwaitedNames(mergeNames(statuses.stream().map(RecoveryStatus::getAwaitedNamesList)))
                         .addAllForkedNames(mergeNames(statuses.stream().map(RecoveryStatus::getForkedNamesList)))
+                        .setLaterFilesMissing(statuses.stream().anyMatch(RecoveryStatus::getLaterFilesMissing))
                         .setReason(statuses.stream()
                                 .map(RecoveryStatus::getReason)
                                 .max(String::compareTo)

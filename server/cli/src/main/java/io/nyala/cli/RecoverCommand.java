@@ -9,6 +9,7 @@ import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
 import io.nyala.metadata.proto.RecoveryRequest;
 import io.nyala.metadata.proto.RecoveryResponse;
+import io.nyala.metadata.state.RestoredState;
 import io.nyala.rpc.netty.NettyTransport;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,6 +56,12 @@ final class RecoverCommand implements Callable<Integer> {
                     "States that the awaited witnesses do not run, and replaces them. If they are only cut off, their clients read stale data.")
     private List<String> poweredOffNames = new ArrayList<>();
 
+    @Option(
+            names = "--accept-missing-files",
+            description =
+                    "In a restore, keeps a worker's later metadata although no worker has some of its data files. Their tables fail until those partitions are dropped.")
+    private boolean acceptsMissingFiles;
+
     @Override
     public Integer call() throws InterruptedException {
         Settings settings = Settings.load(NodeRole.CATALOG, configFile, Map.of(DaemonSetting.NAME.key(), "recover"));
@@ -68,16 +75,24 @@ final class RecoverCommand implements Callable<Integer> {
                     STATUS_TIMEOUT,
                     answer -> answer.getServing()
                             || !answer.getStatus().getReason().isEmpty());
-            if (!response.getServing() && !abandonedNames.isEmpty()) {
-                checkNames(listBlockingNames(response));
-                System.out.println(describeLoss(abandonedNames, response.getVersion()));
+            if (!response.getServing() && (!abandonedNames.isEmpty() || acceptsMissingFiles)) {
+                if (!abandonedNames.isEmpty()) {
+                    checkNames(response);
+                    System.out.println(describeLoss(abandonedNames, response.getVersion()));
+                }
+                String firstReason = response.getStatus().getReason();
                 response = waitForResponse(
                         recovery,
                         RecoveryRequest.newBuilder()
                                 .addAllAbandonedNames(abandonedNames)
+                                .addAllAbandonedNames(
+                                        acceptsMissingFiles ? List.of(RestoredState.BACKUP_MEMBER_NAME) : List.of())
                                 .build(),
                         RECOVERY_TIMEOUT,
                         answer -> answer.getServing()
+                                || (answer.getStatus().getLaterFilesMissing()
+                                        && !acceptsMissingFiles
+                                        && !answer.getStatus().getReason().equals(firstReason))
                                 || (!abandonedNames.containsAll(listBlockingNames(answer))
                                         && listBlockingNames(answer).stream().noneMatch(abandonedNames::contains)));
             }
@@ -141,8 +156,11 @@ final class RecoverCommand implements Callable<Integer> {
                 .formatted(String.join(", ", names));
     }
 
-    private void checkNames(List<String> blockingNames) {
-        if (abandonedNames.stream().noneMatch(blockingNames::contains)) {
+    /** While later files are missing, the catalog may no longer name the workers that an earlier command gave up. */
+    private void checkNames(RecoveryResponse response) {
+        List<String> blockingNames = listBlockingNames(response);
+        if (!response.getStatus().getLaterFilesMissing()
+                && abandonedNames.stream().noneMatch(blockingNames::contains)) {
             throw new NyalaException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "the catalog waits for none of " + abandonedNames + ", but for " + blockingNames);
@@ -160,6 +178,8 @@ final class RecoverCommand implements Callable<Integer> {
             System.out.println("Start them if you can. If their disks are lost, go on without them:");
             System.out.println("  nyala recover --config " + configFile + " --without " + String.join(",", names));
             System.out.println(describeLoss(names, response.getVersion()));
+        } else if (response.getStatus().getLaterFilesMissing() && !names.isEmpty()) {
+            System.out.println("Either way, repeat --without " + String.join(",", names) + ".");
         }
     }
 

@@ -26,6 +26,7 @@ import io.nyala.health.ProcessorMeter;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.proto.RecoveryStatus;
+import io.nyala.metadata.protocol.FileSearch;
 import io.nyala.metadata.worker.MetadataConfig;
 import io.nyala.metadata.worker.WorkerMetadataService;
 import io.nyala.parquet.write.PageCompression;
@@ -35,6 +36,7 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.config.TlsConfig;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.storage.config.StorageConfig;
+import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.service.StorageService;
 import io.nyala.topic.Topic;
 import java.io.IOException;
@@ -85,14 +87,21 @@ final class WorkerNode implements Node {
                 MembershipConfig.forWorker(settings.getValue(DaemonSetting.HEALTH_ADDRESS), rack), dataDirectory);
         membership.checkNameIsFree();
         membership.setCalibrationSupplier(new ProcessorMeter()::measureMicros);
+        StorageConfig storageConfig = createStorageConfig(settings, dataDirectory);
+        // A recovering catalog acts on this worker's first report, so the data files are listed before it is sent.
+        ReplicaDirectory replicas = new ReplicaDirectory(storageConfig.dataDirectory());
+        FileSearch.registerHandler(transport, replicas::containsFile);
         metadata = context.addResource(WorkerMetadataService.start(
                 new MetadataConfig(
-                        dataDirectory.resolve("metadata"), settings.getValue(DaemonSetting.CATALOG_ADDRESSES)),
+                        dataDirectory.resolve("metadata"),
+                        settings.getValue(DaemonSetting.CATALOG_ADDRESSES),
+                        replicas::getMaxWriteId),
                 transport,
                 membership));
         membership.getNameConflict().thenAccept(metadata.getHaltReason()::complete);
         storage = context.addResource(StorageService.start(
-                createStorageConfig(settings, dataDirectory),
+                storageConfig,
+                replicas,
                 transport,
                 membership,
                 metadata,

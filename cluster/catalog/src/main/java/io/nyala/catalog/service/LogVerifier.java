@@ -3,7 +3,6 @@ package io.nyala.catalog.service;
 import io.nyala.catalog.state.Adoption;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.RecoveryStatus;
@@ -11,6 +10,7 @@ import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.BlobClient;
 import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.RestoredState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +45,7 @@ final class LogVerifier {
     private final Map<String, Long> fetchTicksByWorker = new HashMap<>();
     private CompletableFuture<?> runningStep = CompletableFuture.completedFuture(null);
     private RecoveryStatus status = RecoveryStatus.getDefaultInstance();
+    private @Nullable LaterStateCheck laterStateCheck;
     private boolean awaitingFirstWorker;
     private volatile boolean stopped;
 
@@ -82,6 +85,7 @@ final class LogVerifier {
             return;
         }
         Map<String, WorkerReport> reports = workers.collectReports(announcementId);
+        fetchedStates.removeIf(fetched -> laterStateCheck != null && laterStateCheck.isWithdrawn(fetched, reports));
         List<MetadataState> knownStates =
                 Stream.concat(Stream.of(state), fetchedStates.stream()).toList();
         if (fetchUnknownState(reports, knownStates)) {
@@ -123,6 +127,8 @@ final class LogVerifier {
             status = firstStartWait.get();
         } else if (chosen == state) {
             startEpoch(state, choice.mayLackCommits(chosen), restore);
+        } else if (restore.isPresent() && !checkLaterFiles(state, restore.get(), reports)) {
+            return;
         } else if (Histories.supersedesState(chosen, state)) {
             LOG.error(
                     "Version {} of the catalog has commits that an earlier recovery superseded; archiving it, and recovering version {} from a worker",
@@ -136,6 +142,25 @@ final class LogVerifier {
                     chosen.getVersion());
             runStep(adoptState(state, chosen));
         }
+    }
+
+    /** Returns whether the chosen state may replace the restored one. Otherwise it searches, or waits for the operator. */
+    private boolean checkLaterFiles(MetadataState state, RestoreRecovery restore, Map<String, WorkerReport> reports) {
+        if (workers.getAbandonedNames().contains(RestoredState.BACKUP_MEMBER_NAME)) {
+            return true;
+        }
+        if (laterStateCheck == null || !laterStateCheck.isCurrent(restore.chosen(), restore.workers())) {
+            runStep(LaterStateCheck.searchFiles(
+                            state, restore.chosen(), restore.workers(), runtime.backgroundExecutor())
+                    .thenAcceptAsync(
+                            check -> laterStateCheck = check,
+                            runtime.transport().getControlLoop()));
+            return false;
+        }
+        if (laterStateCheck.missingCount() > 0) {
+            status = laterStateCheck.describeWait(state, reports);
+        }
+        return laterStateCheck.missingCount() == 0;
     }
 
     private Optional<RestoreRecovery> findRestore(MetadataState chosen, Map<String, WorkerReport> reports) {
@@ -193,7 +218,11 @@ final class LogVerifier {
         }
         List<Change> changes =
                 new ArrayList<>(restore.map(RestoreRecovery::planClusterId).orElse(List.of()));
-        changes.add(new Operation.StartEpoch(runtime.random().nextLong(1, Long.MAX_VALUE), forced));
+        LongStream usedWriteIds = LongStream.concat(
+                workers.listWorkers().stream()
+                        .mapToLong(worker -> worker.report().getMaxStoredWriteId()),
+                Stream.concat(Stream.of(state), fetchedStates.stream()).mapToLong(known -> known.getNextWriteId() - 1));
+        changes.addAll(EpochPlanner.planEpoch(state.getNextWriteId(), forced, usedWriteIds, runtime.random()));
         ForkHoldPlanner.planForRecovery(state, workers.getAbandonedNames()).ifPresent(changes::add);
         restore.map(RestoreRecovery::planWitnesses).ifPresent(changes::addAll);
         restore.map(RestoreRecovery::planFileRecovery).ifPresent(changes::addAll);

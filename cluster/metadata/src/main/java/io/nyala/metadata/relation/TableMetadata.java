@@ -7,6 +7,7 @@ import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.statistics.TableStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** An immutable version of one table. Snapshots share the instance until the table changes. */
 public non-sealed interface TableMetadata extends Relation {
@@ -20,6 +21,10 @@ public non-sealed interface TableMetadata extends Relation {
     ColumnMapping getColumnMapping(int columnMappingId);
 
     List<Manifest> getManifests();
+
+    default Stream<DataFile> streamFiles() {
+        return getManifests().stream().flatMap(manifest -> manifest.getFiles().stream());
+    }
 
     /** Returns the files whose partition values equal valuesByColumnId, where NULL equals NULL. */
     List<DataFile> findFiles(Map<Integer, Object> valuesByColumnId);

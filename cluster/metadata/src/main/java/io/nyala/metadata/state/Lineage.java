@@ -16,10 +16,10 @@ public record Lineage(List<Epoch> epochs) {
     public static final Lineage EMPTY = new Lineage(List.of());
 
     /** Write ids that an unacknowledged, lost suffix of the log may have handed out are skipped. */
-    private static final int SKIPPED_WRITE_ID_COUNT = 1024;
+    public static final int SKIPPED_WRITE_ID_COUNT = 1024;
 
     /** A forced epoch may follow the loss of many acknowledged commits. */
-    private static final int FORCED_SKIPPED_WRITE_ID_COUNT = 1 << 24;
+    public static final int FORCED_SKIPPED_WRITE_ID_COUNT = 1 << 24;
 
     /**
      * Another history may have committed the writes from firstUnknownWriteId up to, but not including, firstWriteId.

@@ -49,6 +49,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     private final RpcTransport transport;
     private final MembershipService membership;
     private final ReplicaRuntime runtime;
+    private final LongSupplier maxStoredWriteId;
     private final long startIncarnation;
     private final DeletionQueue deletions = new DeletionQueue();
     private final MetadataReplica replica;
@@ -92,8 +94,10 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             List<NodeAddress> catalogAddresses,
             RpcTransport transport,
             MembershipService membership,
-            ReplicaRuntime runtime)
+            ReplicaRuntime runtime,
+            LongSupplier maxStoredWriteId)
             throws IOException {
+        this.maxStoredWriteId = maxStoredWriteId;
         this.transport = transport;
         this.membership = membership;
         this.runtime = runtime;
@@ -115,11 +119,11 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         // Platform threads, since on one processor a virtual thread would wait behind the file work of other modules.
         Executor backgroundExecutor = ThreadPools.createOnDemandPool("metadata-background", BACKGROUND_THREAD_COUNT);
         ReplicaStorage storage = new FileReplicaStorage(config.dataDirectory(), backgroundExecutor);
-        return start(
-                config.catalogAddresses(),
-                transport,
-                membership,
-                new ReplicaRuntime(storage, applyExecutor, backgroundExecutor, new SecureRandom(), FenceRule.ALL));
+        ReplicaRuntime runtime =
+                new ReplicaRuntime(storage, applyExecutor, backgroundExecutor, new SecureRandom(), FenceRule.ALL);
+        return new WorkerMetadataService(
+                        config.catalogAddresses(), transport, membership, runtime, config.maxStoredWriteId())
+                .startComponents();
     }
 
     public static WorkerMetadataService start(
@@ -128,9 +132,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             MembershipService membership,
             ReplicaRuntime runtime)
             throws IOException {
-        WorkerMetadataService service = new WorkerMetadataService(catalogAddresses, transport, membership, runtime);
-        service.startComponents();
-        return service;
+        return new WorkerMetadataService(catalogAddresses, transport, membership, runtime, () -> 0).startComponents();
     }
 
     @Override
@@ -311,7 +313,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         runtime.storage().close();
     }
 
-    private void startComponents() {
+    private WorkerMetadataService startComponents() {
         ControlLoop controlLoop = transport.getControlLoop();
         replica.setDurabilityListener(() -> controlLoop.execute(link::sendReports));
         replica.addSnapshotListener(snapshot ->
@@ -337,6 +339,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         environment.start();
         synchronizer.start();
         link.start();
+        return this;
     }
 
     /** Passes the fence after a pause, and while no leader serves, after a restart or a failed read. */
@@ -423,6 +426,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                 .setUnknownToPeers(!membership.isRegistered() && knownWorkers.size() == 1)
                 .setStorageFailed(replica.hasStorageFailed() || replica.isStorageBlocked())
                 .setStartIncarnation(startIncarnation)
+                .setMaxStoredWriteId(maxStoredWriteId.getAsLong())
                 .setMaxHeapBytes(Runtime.getRuntime().maxMemory())
                 .addAllRetainedWriteIds(retainedWriteIds)
                 .setApplied(state.getPosition())

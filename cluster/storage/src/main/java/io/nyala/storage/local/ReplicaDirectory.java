@@ -41,6 +41,8 @@ public final class ReplicaDirectory {
     @GuardedBy("this")
     private final Long2ObjectMap<LongSet> fileIdsByWriteId = new Long2ObjectOpenHashMap<>();
 
+    private volatile long maxWriteId;
+
     /** Creates the layout under root if it is absent, and deletes the temporary files of the previous process. */
     public ReplicaDirectory(Path root) throws IOException {
         fileDirectory = Files.createDirectories(root.resolve("files"));
@@ -60,7 +62,7 @@ public final class ReplicaDirectory {
             }
         }
         ownerFile = root.resolve("owner");
-        initialEndWriteId = fileIdsByWriteId.keySet().longStream().max().orElse(0) + 1;
+        initialEndWriteId = maxWriteId + 1;
     }
 
     public static String getFileName(long fileId) {
@@ -188,6 +190,11 @@ public final class ReplicaDirectory {
         return fileIdsByWriteId.containsKey(writeId);
     }
 
+    /** Returns the highest write id of a file that this process has found or stored, or 0. */
+    public long getMaxWriteId() {
+        return maxWriteId;
+    }
+
     public synchronized long getFileCount() {
         return fileIdsByWriteId.values().stream().mapToLong(LongSet::size).sum();
     }
@@ -208,6 +215,7 @@ public final class ReplicaDirectory {
     }
 
     private synchronized void registerFile(long fileId) {
+        maxWriteId = Math.max(maxWriteId, FileIds.getWriteId(fileId));
         fileIdsByWriteId
                 .computeIfAbsent(FileIds.getWriteId(fileId), _ -> new LongOpenHashSet(1))
                 .add(fileId);

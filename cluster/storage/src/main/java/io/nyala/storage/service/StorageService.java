@@ -77,11 +77,12 @@ public final class StorageService implements FileStore, AutoCloseable {
     private final MovedSources movedSources;
     private final ImportServer importServer;
 
-    private StorageService(StorageConfig config, ClusterServices services, RestoreSource restoreSource)
+    private StorageService(
+            StorageConfig config, ReplicaDirectory directory, ClusterServices services, RestoreSource restoreSource)
             throws IOException {
         this.services = services;
         opener = new FileOpener(fileId -> !services.metadata().getSnapshot().isInitialLevelFile(fileId));
-        directory = new ReplicaDirectory(config.dataDirectory());
+        this.directory = directory;
         ReplicaPins pins = new ReplicaPins(MonotonicClock.SYSTEM);
         copier = new ReplicaCopier(config, services, directory, suspects, pins, restoreSource, blockingExecutor);
         reports = new ReplicaReports(services, suspects);
@@ -108,6 +109,7 @@ public final class StorageService implements FileStore, AutoCloseable {
     /** Waits for no other node. */
     public static StorageService start(
             StorageConfig config,
+            ReplicaDirectory directory,
             RpcTransport transport,
             MembershipService membership,
             MetadataService metadata,
@@ -115,6 +117,7 @@ public final class StorageService implements FileStore, AutoCloseable {
             throws IOException {
         StorageService service = new StorageService(
                 config,
+                directory,
                 new ClusterServices(transport, membership, metadata),
                 new RestoreSource(transport, catalogAddresses));
         service.copier.registerHandler();

@@ -2,12 +2,10 @@ package io.nyala.testing.fault.storage;
 
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.FileTrees;
 import io.nyala.testing.harness.CommandRun;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,7 +65,6 @@ class SameClusterRestoreTest {
     }
 
     @Test
-    @KnownBug(id = "operations-26", failure = "the files after the second restore")
     void twoRestoresOfOneBackupShareNoFileId() throws Exception {
         try (StorageCluster cluster = StorageCluster.start(clusterRoot, 1, Map.of())) {
             cluster.query("CREATE TABLE orders (id integer)");
@@ -91,25 +88,44 @@ class SameClusterRestoreTest {
     }
 
     @Test
-    @KnownBug(id = "operations-27", failure = "the restored table")
-    void adoptsNoMetadataWhoseFilesAreDeleted() throws Exception {
+    void asksBeforeItAdoptsMetadataWhoseFilesAreDeleted() throws Exception {
         try (StorageCluster cluster = StorageCluster.start(clusterRoot, 1, Map.of())) {
             cluster.query("CREATE TABLE orders AS SELECT 1 AS id");
             backups.createBackup(cluster).checkSuccess();
-            cluster.query("UPDATE orders SET id = 2");
+            restoreWithoutLaterFiles(cluster);
+
             cluster.nodes().stopNodes("worker-1");
-            // A worker that was stopped while the others replaced and deleted these files has the same metadata.
-            for (Path file : cluster.listStoredFiles("worker-1")) {
-                Files.delete(file);
-            }
+            FileTrees.deleteTree(cluster.nodes().getDataDirectory("worker-1").resolve("metadata"));
+            cluster.nodes().startNodes("worker-1");
+            waitUntil(
+                    "the backup's rows are served",
+                    () -> cluster.query("SELECT id FROM orders").equals(List.of("1")));
 
-            backups.restoreSameCluster(cluster, List.of());
-            cluster.nodes().startAllNodes();
-
-            assertThatCode(() -> cluster.query("SELECT sum(id) FROM orders"))
-                    .as("the restored table")
-                    .doesNotThrowAnyException();
+            restoreWithoutLaterFiles(cluster);
+            CommandRun.executeCommand("recover", "--config", Backups.getConfig(cluster), "--accept-missing-files")
+                    .checkSuccess();
+            assertThat(cluster.query("SELECT id FROM later")).containsExactly("3");
+            assertThatThrownBy(() -> cluster.query("SELECT sum(id) FROM orders"))
+                    .hasFieldOrPropertyWithValue("SQLState", "XX001");
         }
+    }
+
+    /** A worker that was stopped while the others replaced and deleted the files of orders has the same metadata. */
+    private void restoreWithoutLaterFiles(StorageCluster cluster) throws Exception {
+        cluster.query("UPDATE orders SET id = 2");
+        Set<Path> deletedFiles = cluster.listAssignedFiles("worker-1");
+        cluster.query("CREATE TABLE later AS SELECT 3 AS id");
+        cluster.nodes().stopNodes("worker-1");
+        for (Path file : deletedFiles) {
+            Files.delete(file);
+        }
+        backups.restoreSameCluster(cluster, List.of());
+        cluster.nodes().startNodes(LocalCluster.HEALTH, "catalog-1", "worker-1");
+        waitUntil(
+                "the catalog names the table whose files are deleted",
+                () -> cluster.nodes()
+                        .fetchPage("catalog-1", "/health")
+                        .contains("in 1 tables, including [public.orders]. To restore the backup, stop worker-1,"));
     }
 
     @Test
