@@ -19,4 +19,4 @@ scripts failed without it. `ALTER DEFAULT PRIVILEGES` and `FROM FILES` have no t
 The three scripts pass with it.
 
 **Cost.** A repetition of a statement other than a load or a removal fails with 42710, and changes nothing, if its role, time zone or
-custom settings differ. A removal uses up to three of the million remembered labels.
+custom settings differ. A removal records up to three labels.

@@ -14,11 +14,14 @@ public final class FeatureLevel {
     /** Adds the verification of definitions at commit, and the other changes that docs/formats.md lists for this level. */
     public static final int VERIFIED_COMMITS = 3;
 
+    /** Adds load labels that are never forgotten, and the other changes that docs/formats.md lists for this level. */
+    public static final int PERMANENT_LABELS = 4;
+
     /** The level of a new cluster, and of one that a release without feature levels has written. */
     public static final int MINIMUM = EXTENSIBLE_FORMATS;
 
     /** The highest level that this release can apply. */
-    public static final int SUPPORTED = VERIFIED_COMMITS;
+    public static final int SUPPORTED = PERMANENT_LABELS;
 
     private FeatureLevel() {}
 }

@@ -5,11 +5,12 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.blob.BlobId;
+import io.nyala.metadata.format.FeatureLevel;
 import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 
 /**
- * Stores load labels in a KeyLog. An entry's value is the content digest with the sign bit set, or the version of the
+ * Stores and compares load labels. An entry's value is the content digest with the sign bit set, or the version of the
  * commit if the digest is unknown. The text of a cluster label or a marker contains a NUL, which no user's label can.
  */
 public final class LoadLabels {
@@ -34,7 +35,7 @@ public final class LoadLabels {
 
     /** Whether snapshot has the label of change with exactly its digest. */
     public static boolean hasDigest(MetadataSnapshot snapshot, Change.RecordLabel change) {
-        return findValue(((MetadataState) snapshot).labels, change.tableId(), change.label())
+        return findValue((MetadataState) snapshot, change.tableId(), change.label())
                 .equals(OptionalLong.of(encodeDigest(change)));
     }
 
@@ -43,7 +44,7 @@ public final class LoadLabels {
         if (change.label().endsWith(String.valueOf(SEPARATOR))) {
             return false;
         }
-        OptionalLong value = findValue(state.labels, change.tableId(), change.label());
+        OptionalLong value = findValue(state, change.tableId(), change.label());
         if (value.orElse(0) < 0 && change.contentDigest() != 0 && value.getAsLong() != encodeDigest(change)) {
             throw new NyalaException(
                             SqlState.DUPLICATE_OBJECT,
@@ -59,14 +60,20 @@ public final class LoadLabels {
         return value.isPresent();
     }
 
-    static KeyLog appendLabel(KeyLog labels, Change.RecordLabel change, long version) {
-        return labels.appendKey(
-                computeKey(change.tableId(), change.label()),
-                change.contentDigest() == 0 ? version : encodeDigest(change));
+    static void recordLabel(MetadataState state, Change.RecordLabel change) {
+        long key = computeKey(change.tableId(), change.label());
+        long value = change.contentDigest() == 0 ? state.version : encodeDigest(change);
+        if (state.featureLevel >= FeatureLevel.PERMANENT_LABELS) {
+            state.labelIndex = state.labelIndex.putValue(key, value);
+        } else {
+            state.labels = state.labels.appendKey(key, value);
+        }
     }
 
-    static OptionalLong findValue(KeyLog labels, int tableId, String label) {
-        return labels.findValue(computeKey(tableId, label), _ -> true);
+    static OptionalLong findValue(MetadataState state, int tableId, String label) {
+        long key = computeKey(tableId, label);
+        OptionalLong value = state.labelIndex.findValue(key);
+        return value.isPresent() ? value : state.labels.findValue(key, _ -> true);
     }
 
     private static long encodeDigest(Change.RecordLabel change) {

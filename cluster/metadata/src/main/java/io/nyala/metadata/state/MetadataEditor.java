@@ -165,7 +165,7 @@ public final class MetadataEditor {
             case Change.DropRole drop -> roles.dropRole(drop.roleId());
             case Change.SetMembership membership -> roles.setMembership(membership);
             case Change.SetPrivileges privileges -> roles.setPrivileges(privileges);
-            case Change.RecordLabel label -> state.labels = LoadLabels.appendLabel(state.labels, label, state.version);
+            case Change.RecordLabel label -> LoadLabels.recordLabel(state, label);
             case Change.SetWorkerLifecycle lifecycle -> setWorkerLifecycle(lifecycle);
             case Change.RecordImport record ->
                 state.importedFiles = state.importedFiles.plus(

@@ -82,6 +82,9 @@ public final class MetadataState implements MetadataSnapshot {
     FileLocks fileLocks = FileLocks.EMPTY;
     UndoLog undoLog = UndoLog.startAt(0);
     KeyLog commitIds = new KeyLog(List.of(), 128, 256);
+    LabelIndex labelIndex = LabelIndex.EMPTY;
+
+    /** The last million load labels that were recorded below FeatureLevel.PERMANENT_LABELS. */
     KeyLog labels = new KeyLog(List.of(), 1024, 1024);
 
     record RelationName(int schemaId, String name) implements Comparable<RelationName> {
@@ -126,6 +129,7 @@ public final class MetadataState implements MetadataSnapshot {
         fileLocks = base.fileLocks;
         commitIds = base.commitIds;
         labels = base.labels;
+        labelIndex = base.labelIndex;
     }
 
     /** Returns the first commit of a cluster. As in PostgreSQL 15, every role may use the schema public but not create in it. */
@@ -243,6 +247,7 @@ public final class MetadataState implements MetadataSnapshot {
         retirements.values().forEach(retirement -> retirement.manifests().forEach(action));
         commitIds.chunks().forEach(action);
         labels.chunks().forEach(action);
+        labelIndex.bucketsByMinKey().values().forEach(action);
         undoLog.forEachBlob(action);
         importedFiles.values().forEach(files -> files.chunks().forEach(action));
     }
@@ -377,7 +382,7 @@ public final class MetadataState implements MetadataSnapshot {
 
     @Override
     public boolean hasLabel(int tableId, String label) {
-        return LoadLabels.findValue(labels, tableId, label).isPresent();
+        return LoadLabels.findValue(this, tableId, label).isPresent();
     }
 
     @Override

@@ -29,11 +29,12 @@ final class RootSections {
     private static final int LOCK_WAITS = 11;
     private static final int UNDO_LOG = 12;
     private static final int LOCK_QUEUE = 13;
+    private static final int LABEL_INDEX = 14;
 
     private RootSections() {}
 
     static Map<Integer, ByteString> encodeSections(MetadataState state) {
-        return Map.of(
+        Map<Integer, ByteString> sections = new TreeMap<>(Map.of(
                 FEATURE_LEVEL,
                 encodeField(state.featureLevel),
                 CLUSTER_EXTENSIONS,
@@ -53,7 +54,9 @@ final class RootSections {
                 LOCK_QUEUE,
                 ChangeWriter.encodeChanges(state.fileLocks.queue()),
                 IMPORTED_FILES,
-                encodeField(collectImportChunkIds(state)));
+                encodeField(collectImportChunkIds(state))));
+        sections.put(LABEL_INDEX, state.labelIndex.encode());
+        return sections;
     }
 
     static void decodeSection(int tag, ByteString section, MetadataState state, Map<BlobId, Blob> blobs) {
@@ -81,6 +84,7 @@ final class RootSections {
                 state.fileLocks =
                         new FileLocks(locks.locks(), locks.waits(), decodeChanges(section, Change.LockFiles.class));
             case UNDO_LOG -> state.undoLog = UndoLog.decode(in, blobs);
+            case LABEL_INDEX -> state.labelIndex = LabelIndex.decode(in, blobs);
             default -> {}
         }
     }
