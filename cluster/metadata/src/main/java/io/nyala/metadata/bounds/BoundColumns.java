@@ -5,16 +5,18 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.Column;
-import io.nyala.metadata.file.AttributeColumn;
+import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Chooses the columns for which the new files of a table get bounds. */
@@ -72,18 +74,17 @@ public final class BoundColumns {
 
     /** Returns the indexes of the files that hold column, and whose bounds of it have never been computed. */
     public static BitSet findFilesWithoutBounds(TableMetadata table, Manifest manifest, Column column) {
-        AttributeColumn flags =
-                manifest.findAttribute(new BoundsCodec(column.id(), column.type()).getFirstTag() + BoundsCodec.FLAGS);
+        ColumnBounds bounds = ColumnBounds.ofStoredColumn(table, manifest, column.id(), column.type());
         BitSet fileIndexes = new BitSet();
-        for (int index = 0; (flags == null || !flags.isComplete()) && index < manifest.getFileCount(); index++) {
-            fileIndexes.set(
-                    index,
-                    (flags == null || !flags.hasValue(index))
-                            && table.getColumnMapping(manifest.getColumnMappingId(index))
-                                            .findName(column.id())
-                                    != null);
+        for (int index = 0; index < manifest.getFileCount(); index++) {
+            fileIndexes.set(index, !bounds.hasBounds(index));
         }
         return fileIndexes;
+    }
+
+    /** Returns the ids of the columns that have bounds in attributes, including columns that have been dropped. */
+    public static IntStream listStoredColumnIds(FileAttributes attributes) {
+        return Arrays.stream(attributes.getTags()).map(BoundsCodec::getColumnId).filter(columnId -> columnId != 0);
     }
 
     private static List<Integer> readColumnIds(TableMetadata table, Extension extension) {

@@ -7,13 +7,15 @@ import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the bounds of one column as FileAttributes. Each bound is an integer with the order of the values, or for text
- * two, which hold its first 16 bytes. The tags include the encoding, so a change of the column's type that alters it
- * makes the stored bounds absent and never wrong.
+ * two, which hold its first 16 bytes. The tags include the encoding, so bounds that were stored before a change of the
+ * column's type are converted, or else absent, and never wrong.
  */
 final class BoundsCodec {
     /** The offsets from getFirstTag. A file with FLAGS but without MINIMUM has only NULLs, unless it is UNBOUNDED. */
@@ -39,12 +41,30 @@ final class BoundsCodec {
     private static final int PREFIX_BYTES = 2 * Long.BYTES;
 
     private final DataType type;
+    private final int columnId;
+    private final int encoding;
     private final int firstTag;
 
     BoundsCodec(int columnId, DataType type) {
+        this(
+                columnId,
+                type,
+                isText(type) ? TEXT_ENCODING : type.kind().isFloatingPoint() ? FLOAT_ENCODING : type.scale());
+    }
+
+    private BoundsCodec(int columnId, DataType type, int encoding) {
         this.type = type;
-        int encoding = isText(type) ? TEXT_ENCODING : type.kind().isFloatingPoint() ? FLOAT_ENCODING : type.scale();
+        this.columnId = columnId;
+        this.encoding = encoding;
         firstTag = (columnId * ENCODING_COUNT + encoding) * TAG_COUNT;
+    }
+
+    /** Returns decoders for the other encodings of the types that TypeWidening converts to type. They cannot encode. */
+    List<BoundsCodec> listFormerCodecs() {
+        int scaleCount = type.kind() == TypeKind.DOUBLE ? 1 : type.isFixedNumeric() ? type.scale() : 0;
+        return IntStream.range(0, scaleCount)
+                .mapToObj(scale -> new BoundsCodec(columnId, type, scale))
+                .toList();
     }
 
     /** Returns the most bytes that a manifest needs per file for a column of type, or 0 if the type can have no bounds. */
@@ -92,9 +112,11 @@ final class BoundsCodec {
 
     Object decodeNumber(long number) {
         if (type.kind().isFloatingPoint()) {
-            return Double.longBitsToDouble(flipNegativeBits(number));
+            return encoding == FLOAT_ENCODING ? Double.longBitsToDouble(flipNegativeBits(number)) : (double) number;
         }
-        return type.kind() == TypeKind.NUMERIC ? BigDecimal.valueOf(number, type.scale()) : (Object) number;
+        return type.kind() == TypeKind.NUMERIC
+                ? BigDecimal.valueOf(number, encoding).setScale(type.scale())
+                : (Object) number;
     }
 
     /** Returns bytes that are not above, or if isMaximum not below, any UTF-8 text with this prefix. */

@@ -25,6 +25,11 @@ public interface ColumnBounds {
 
     ValueBounds getFileBounds(int fileIndex);
 
+    /** Whether the file's bounds have been computed, although they may prove nothing. */
+    default boolean hasBounds(int fileIndex) {
+        return !getFileBounds(fileIndex).equals(ValueBounds.UNKNOWN);
+    }
+
     /** Whether the file holds both of its bounds as values, if it has any value. */
     boolean isExact(int fileIndex);
 

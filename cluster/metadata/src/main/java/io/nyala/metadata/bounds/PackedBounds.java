@@ -15,7 +15,9 @@ import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.type.DataType;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -37,14 +39,33 @@ final class PackedBounds implements ColumnBounds {
     }
 
     static ColumnBounds readBounds(TableMetadata table, Manifest manifest, int columnId, DataType type) {
-        PackedBounds bounds = new PackedBounds(manifest, new BoundsCodec(columnId, type));
-        if (bounds.flags == null || !bounds.flags.isComplete()) {
-            bounds.findFilesWithoutColumn(table, manifest, columnId);
+        BoundsCodec codec = new BoundsCodec(columnId, type);
+        PackedBounds bounds = new PackedBounds(manifest, codec);
+        if (bounds.flags != null && bounds.flags.isComplete()) {
+            return bounds;
         }
+        bounds.findFilesWithoutColumn(table, manifest, columnId);
         if (bounds.filesWithoutColumn.cardinality() == bounds.fileCount) {
             return new Constant(ValueBounds.ONLY_NULL);
         }
-        return bounds.flags == null && bounds.filesWithoutColumn.isEmpty() ? UNKNOWN : bounds;
+        List<PackedBounds> encodings = new ArrayList<>();
+        if (bounds.flags != null || !bounds.filesWithoutColumn.isEmpty()) {
+            encodings.add(bounds);
+        }
+        codec.listFormerCodecs().stream()
+                .map(former -> new PackedBounds(manifest, former))
+                .filter(former -> former.flags != null)
+                .forEach(encodings::add);
+        return switch (encodings.size()) {
+            case 0 -> UNKNOWN;
+            case 1 -> encodings.getFirst();
+            default -> new MixedBounds(encodings, bounds.fileCount);
+        };
+    }
+
+    @Override
+    public boolean hasBounds(int fileIndex) {
+        return (flags != null && flags.hasValue(fileIndex)) || filesWithoutColumn.get(fileIndex);
     }
 
     @Override

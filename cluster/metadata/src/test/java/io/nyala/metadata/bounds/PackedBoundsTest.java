@@ -97,11 +97,40 @@ class PackedBoundsTest {
     }
 
     @Test
-    void boundsOfAnotherEncodingAreMissingUntilTheyAreReplaced() {
-        NewFile file = log.createFile(0, "north").withAttributes(collectBounds(DataType.INTEGER, List.of(5L)));
+    void boundsOfANarrowerTypeAreConverted() {
+        DataType type = DataType.ofNumeric(20, 4);
+        log.addFiles(List.of(log.createFile(0, "north").withAttributes(collectBounds(DataType.INTEGER, List.of(-5L)))));
+        assertThat(readBounds(DataType.BIGINT).getFileBounds(0)).isEqualTo(ValueBounds.ofValue(-5L));
+        assertThat(readBounds(DataType.DOUBLE).getManifestBounds()).isEqualTo(ValueBounds.ofValue(-5.0));
+        assertThat(readBounds(type).getManifestBounds()).isEqualTo(ValueBounds.ofValue(new BigDecimal("-5.0000")));
+    }
+
+    @Test
+    void oneManifestHoldsBoundsOfSeveralTypes() {
+        DataType type = DataType.ofNumeric(20, 4);
+        log.addFiles(List.of(
+                log.createFile(0, "north").withAttributes(collectBounds(DataType.INTEGER, List.of(5L))),
+                log.createFile(1, "north")
+                        .withAttributes(collectBounds(DataType.ofNumeric(14, 2), List.of(new BigDecimal("-1.25")))),
+                log.createFile(2, "north").withAttributes(collectBounds(type, List.of(new BigDecimal("7.0001")))),
+                log.createFile(3, "north")));
+
+        ColumnBounds bounds = readBounds(type);
+
+        assertThat(bounds.getFileBounds(1)).isEqualTo(ValueBounds.ofValue(new BigDecimal("-1.2500")));
+        assertThat(bounds.getBlockBounds(0, 3))
+                .isEqualTo(ValueBounds.ofRange(new BigDecimal("-1.2500"), new BigDecimal("7.0001"), false));
+        assertThat(bounds.getManifestBounds()).isEqualTo(ValueBounds.UNKNOWN);
+        assertThat(IntStream.range(0, 4).filter(bounds::isExact)).containsExactly(0, 1, 2);
+        assertThat(readBounds(DataType.ofNumeric(14, 2)).getFileBounds(2)).isEqualTo(ValueBounds.UNKNOWN);
+    }
+
+    @Test
+    void boundsThatCannotBeConvertedAreMissingUntilTheyAreReplaced() {
+        NewFile file = log.createFile(0, "north")
+                .withAttributes(collectBounds(DataType.ofNumeric(5, 1), List.of(new BigDecimal("5.0"))));
         log.addFiles(List.of(file));
         Column widened = new Column(COLUMN_ID, "weight", DataType.DOUBLE, false);
-        assertThat(readBounds(DataType.BIGINT).getFileBounds(0)).isEqualTo(ValueBounds.ofValue(5L));
         assertThat(readBounds(DataType.DOUBLE)).isEqualTo(ColumnBounds.UNKNOWN);
         assertThat(BoundColumns.findFilesWithoutBounds(log.getTable(), getManifest(), widened).stream())
                 .containsExactly(0);

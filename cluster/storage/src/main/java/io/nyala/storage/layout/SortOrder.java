@@ -5,13 +5,16 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.file.AttributeColumn;
 import io.nyala.metadata.file.FileAttributes;
+import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.TableMetadata;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.IntPredicate;
 
 /**
  * The SORT BY of a table: ascending, with NULL last.
@@ -27,6 +30,21 @@ public record SortOrder(List<Integer> columnIds) {
     public static SortOrder of(TableMetadata table) {
         ByteString value = table.getExtensions().getValue(Extension.TABLE_SORT_KEY);
         return value.isEmpty() ? NONE : new SortOrder(new BinaryReader(value).readInts());
+    }
+
+    /** Returns the order that new files of table get, which is NONE once all columns of its SORT BY have been dropped. */
+    public static SortOrder getEffectiveOrder(TableMetadata table) {
+        SortOrder order = of(table);
+        return order.findColumns(table.getColumns()).isEmpty() ? NONE : order;
+    }
+
+    /** Returns a test of whether the file at an index of manifest was written in this order, or for NONE in no order. */
+    public IntPredicate createFileTest(Manifest manifest) {
+        AttributeColumn orderIds = manifest.findAttribute(ATTRIBUTE_TAG);
+        int orderId = getId();
+        return index -> orderIds != null && orderIds.hasValue(index)
+                ? orderIds.getValue(index) == orderId
+                : columnIds.isEmpty();
     }
 
     public Change createChange(int tableId) {

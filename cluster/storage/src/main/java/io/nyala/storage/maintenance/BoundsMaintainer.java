@@ -11,6 +11,7 @@ import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.manifest.ManifestEntry;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.storage.layout.SortOrder;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.Throttle;
 import java.time.Duration;
@@ -21,13 +22,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds the clustered columns of this worker's tables from a sample of their footers, makes later writes keep bounds for
- * them, and adds those bounds to the files that lack them.
+ * them, and adds those bounds to the files that lack them. An ALTER TABLE must not cause that, since every worker would
+ * receive an entry for each file.
  */
 final class BoundsMaintainer {
     private static final Logger LOG = LoggerFactory.getLogger(BoundsMaintainer.class);
@@ -93,7 +96,7 @@ final class BoundsMaintainer {
                 .flatMap(columnId -> table.findColumn(columnId).stream())
                 .toList();
         for (Manifest manifest : table.getManifests()) {
-            addMissingBounds(table, manifest, columns, keptIds);
+            addMissingBounds(table, manifest, columns, keptIds, sample.clusteredIds());
         }
     }
 
@@ -117,14 +120,28 @@ final class BoundsMaintainer {
         return new Sample(fileCount, ClusteredColumns.rankColumnIds(table, entries));
     }
 
+    /**
+     * Added bounds replace only guesses. A file is skipped if an ALTER TABLE is why it would get other bounds: it has those
+     * of a dropped column or of a clustered one that is no longer kept, or it was written under another SORT BY.
+     */
     private void addMissingBounds(
-            TableMetadata table, Manifest manifest, List<Column> columns, List<Integer> keptColumnIds) {
+            TableMetadata table,
+            Manifest manifest,
+            List<Column> columns,
+            List<Integer> keptColumnIds,
+            List<Integer> clusteredIds) {
         BitSet missing = new BitSet();
         columns.forEach(column -> missing.or(BoundColumns.findFilesWithoutBounds(table, manifest, column)));
-        if (missing.isEmpty()) {
+        IntPredicate isKeptOrGuessed = columnId -> keptColumnIds.contains(columnId)
+                || (table.findColumn(columnId).isPresent() && !clusteredIds.contains(columnId));
+        int[] fileIndexes = missing.stream()
+                .filter(SortOrder.getEffectiveOrder(table).createFileTest(manifest))
+                .filter(index -> BoundColumns.listStoredColumnIds(manifest.getAttributes(index))
+                        .allMatch(isKeptOrGuessed))
+                .toArray();
+        if (fileIndexes.length == 0) {
             return;
         }
-        int[] fileIndexes = missing.stream().toArray();
         List<DataFile> files =
                 Arrays.stream(fileIndexes).mapToObj(manifest::getFile).toList();
         List<FileAttributes> bounds = footers.fetchBounds(services.metadata().getSnapshot(), table, columns, files);

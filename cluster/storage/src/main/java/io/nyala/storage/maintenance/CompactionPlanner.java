@@ -1,10 +1,10 @@
 package io.nyala.storage.maintenance;
 
-import io.nyala.metadata.file.AttributeColumn;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.storage.layout.SortOrder;
+import io.nyala.vector.Values;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
 
 /**
  * Chooses the files to rewrite: small ones, and in a table with SORT BY those that were not written in its order. A file
@@ -31,16 +31,48 @@ final class CompactionPlanner {
     /** A sorted merge writes several files, whose key ranges do not overlap, so it takes this many times more input. */
     private static final int SORTED_GROUP_FACTOR = 8;
 
+    /** Bounds the work that one conflict discards. The overhead of a commit is small beside this many entries. */
+    private static final int MAX_BATCH_PARTITION_COUNT = 250;
+
     /** @param candidateIds only of the partitions that had something to rewrite */
     private record Observation(int stateHash, LongSet candidateIds) {}
 
     private record Candidate(DataFile file, boolean isUnsorted) {}
 
+    private record GroupSize(int fileCount, long rowCount, long sizeBytes) {
+        static final GroupSize EMPTY = new GroupSize(0, 0, 0);
+
+        GroupSize addFiles(List<DataFile> files) {
+            return new GroupSize(
+                    fileCount + files.size(),
+                    rowCount + files.stream().mapToLong(DataFile::rowCount).sum(),
+                    sizeBytes + files.stream().mapToLong(DataFile::sizeBytes).sum());
+        }
+
+        boolean exceedsLimits(int sizeFactor) {
+            return fileCount > MAX_FILE_COUNT
+                    || rowCount > sizeFactor * MAX_ROW_COUNT
+                    || sizeBytes > sizeFactor * MAX_SIZE_BYTES;
+        }
+    }
+
     private Map<Integer, Observation> observationsByTableId = Map.of();
     private final LongSet excludedIds = new LongOpenHashSet();
 
-    /** A group of files of one partition, in the order in which they were written. */
-    record Merge(int tableId, List<DataFile> files) {}
+    /**
+     * The input of one commit.
+     *
+     * @param groups each has files of one partition, in the order in which they were written. Only one if order is NONE
+     */
+    record Merge(int tableId, SortOrder order, List<List<DataFile>> groups) {
+        List<DataFile> listFiles() {
+            return groups.stream().flatMap(List::stream).toList();
+        }
+
+        Merge withGroups(List<List<DataFile>> newGroups) {
+            return new Merge(tableId, order, newGroups);
+        }
+    }
 
     /** Plans no further merge of files, whose merge has exceeded a limit and would do so in every round. */
     void excludeFiles(List<DataFile> files) {
@@ -53,13 +85,14 @@ final class CompactionPlanner {
         Map<Integer, Observation> observations = new HashMap<>();
         for (TableMetadata table : tables) {
             Observation previous = observationsByTableId.get(table.getId());
-            SortOrder declaredOrder = SortOrder.of(table);
-            int stateHash = Objects.hash(table.getManifests(), declaredOrder);
+            SortOrder order = SortOrder.getEffectiveOrder(table);
+            int stateHash = Objects.hash(table.getManifests(), order);
             if (previous != null && previous.stateHash == stateHash && previous.candidateIds.isEmpty()) {
                 observations.put(table.getId(), previous);
                 continue;
             }
-            SortOrder order = declaredOrder.findColumns(table.getColumns()).isEmpty() ? null : declaredOrder;
+            boolean isSorted = !order.equals(SortOrder.NONE);
+            List<List<DataFile>> groups = new ArrayList<>();
             LongSet candidateIds = new LongOpenHashSet();
             for (List<Candidate> partition : findCandidates(table, order)) {
                 partition.forEach(candidate -> candidateIds.add(candidate.file.fileId()));
@@ -68,10 +101,14 @@ final class CompactionPlanner {
                                 && previous.candidateIds.contains(candidate.file.fileId())
                                 && !excludedIds.contains(candidate.file.fileId()))
                         .toList();
-                for (List<Candidate> group : groupCandidates(oldCandidates, order == null ? 1 : SORTED_GROUP_FACTOR)) {
-                    merges.add(new Merge(
-                            table.getId(), group.stream().map(Candidate::file).toList()));
+                for (List<Candidate> group : groupCandidates(oldCandidates, isSorted ? SORTED_GROUP_FACTOR : 1)) {
+                    groups.add(group.stream().map(Candidate::file).toList());
                 }
+            }
+            for (List<List<DataFile>> batch : isSorted
+                    ? batchGroups(groups)
+                    : groups.stream().map(List::of).toList()) {
+                merges.add(new Merge(table.getId(), order, batch));
             }
             observations.put(table.getId(), new Observation(stateHash, candidateIds));
         }
@@ -80,11 +117,11 @@ final class CompactionPlanner {
     }
 
     /** Returns the candidates of each partition whose rewrite is worthwhile. Manifests are sorted by partition. */
-    private static List<List<Candidate>> findCandidates(TableMetadata table, @Nullable SortOrder order) {
+    private static List<List<Candidate>> findCandidates(TableMetadata table, SortOrder order) {
         List<List<Candidate>> partitions = new ArrayList<>();
         List<Candidate> current = new ArrayList<>();
         for (Manifest manifest : table.getManifests()) {
-            AttributeColumn orderIds = manifest.findAttribute(SortOrder.ATTRIBUTE_TAG);
+            IntPredicate hasOrder = order.createFileTest(manifest);
             for (int index = 0; index < manifest.getFileCount(); index++) {
                 DataFile file = manifest.getFile(index);
                 if (!current.isEmpty()
@@ -92,8 +129,7 @@ final class CompactionPlanner {
                     addIfWorthwhile(partitions, current);
                     current = new ArrayList<>();
                 }
-                boolean isUnsorted = order != null
-                        && (orderIds == null || !orderIds.hasValue(index) || orderIds.getValue(index) != order.getId());
+                boolean isUnsorted = !order.equals(SortOrder.NONE) && !hasOrder.test(index);
                 if (isUnsorted || (file.rowCount() < SMALL_ROW_COUNT && file.sizeBytes() < SMALL_SIZE_BYTES)) {
                     current.add(new Candidate(file, isUnsorted));
                 }
@@ -107,25 +143,46 @@ final class CompactionPlanner {
     private static List<List<Candidate>> groupCandidates(List<Candidate> candidates, int sizeFactor) {
         List<List<Candidate>> groups = new ArrayList<>();
         List<Candidate> group = new ArrayList<>();
-        long rowCount = 0;
-        long sizeBytes = 0;
+        GroupSize size = GroupSize.EMPTY;
         for (Candidate candidate : candidates.stream()
                 .sorted(Comparator.comparingLong(each -> each.file.fileId()))
                 .toList()) {
-            if (group.size() == MAX_FILE_COUNT
-                    || rowCount + candidate.file.rowCount() > sizeFactor * MAX_ROW_COUNT
-                    || sizeBytes + candidate.file.sizeBytes() > sizeFactor * MAX_SIZE_BYTES) {
+            if (size.addFiles(List.of(candidate.file)).exceedsLimits(sizeFactor)) {
                 addIfWorthwhile(groups, group);
                 group = new ArrayList<>();
-                rowCount = 0;
-                sizeBytes = 0;
+                size = GroupSize.EMPTY;
             }
             group.add(candidate);
-            rowCount += candidate.file.rowCount();
-            sizeBytes += candidate.file.sizeBytes();
+            size = size.addFiles(List.of(candidate.file));
         }
         addIfWorthwhile(groups, group);
         return groups;
+    }
+
+    /** Combines groups of different partitions within the limits of one sorted group, since every worker receives each commit. */
+    private static List<List<List<DataFile>>> batchGroups(List<List<DataFile>> groups) {
+        List<List<List<DataFile>>> batches = new ArrayList<>();
+        GroupSize size = GroupSize.EMPTY;
+        for (List<DataFile> group : groups) {
+            GroupSize combinedSize = size.addFiles(group);
+            if (batches.isEmpty()
+                    || batches.getLast().size() == MAX_BATCH_PARTITION_COUNT
+                    || combinedSize.exceedsLimits(SORTED_GROUP_FACTOR)
+                    || isSamePartition(batches.getLast().getLast(), group)) {
+                batches.add(new ArrayList<>());
+                combinedSize = GroupSize.EMPTY.addFiles(group);
+            }
+            batches.getLast().add(group);
+            size = combinedSize;
+        }
+        return batches;
+    }
+
+    private static boolean isSamePartition(List<DataFile> group, List<DataFile> otherGroup) {
+        return Values.compareLists(
+                        group.getFirst().partitionValues(),
+                        otherGroup.getFirst().partitionValues())
+                == 0;
     }
 
     private static void addIfWorthwhile(List<List<Candidate>> groups, List<Candidate> group) {

@@ -18,11 +18,14 @@ import io.nyala.storage.local.OpenFile;
 import io.nyala.storage.local.StorageErrors;
 import io.nyala.storage.maintenance.CompactionPlanner.Merge;
 import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.storage.transfer.Throttle;
 import io.nyala.storage.write.PendingFile;
 import io.nyala.storage.write.SortingWriter;
 import io.nyala.vector.Batch;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
@@ -32,6 +35,13 @@ import org.slf4j.LoggerFactory;
  * Each table belongs to one running worker, chosen by its id. */
 final class Compactor {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+
+    /** Every worker receives an entry for each sorted file, so one worker commits at most 500 of them a second. */
+    private static final Duration PAUSE_PER_SORTED_FILE = Duration.ofMillis(2);
+
+    /** A smaller batch would fail with these too. */
+    private static final Set<SqlState> OUTAGE_STATES = Set.of(
+            SqlState.CONNECTION_FAILURE, SqlState.CANNOT_CONNECT_NOW, SqlState.ADMIN_SHUTDOWN, SqlState.DISK_FULL);
 
     private final ClusterServices services;
     private final LongAdder mergedFileCount;
@@ -47,42 +57,71 @@ final class Compactor {
     }
 
     void runRound() {
-        for (Merge merge : planner.planRound(services.listMaintainedTables())) {
-            MetadataSnapshot snapshot = services.metadata().getSnapshot();
-            try {
-                snapshot.findTable(merge.tableId()).ifPresent(table -> mergeFiles(snapshot, table, merge.files()));
-            } catch (NyalaException e) {
-                if (e.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
-                    planner.excludeFiles(merge.files());
-                }
-                LOG.info(
-                        "Could not merge {} files of table {}: {}",
-                        merge.files().size(),
-                        merge.tableId(),
-                        e.getMessage());
+        planner.planRound(services.listMaintainedTables()).forEach(this::runMerge);
+    }
+
+    /** A batch that fails is repeated in halves, so that one changing or damaged partition does not block the others. */
+    private void runMerge(Merge planned) {
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        TableMetadata table = snapshot.findTable(planned.tableId()).orElse(null);
+        if (table == null || !SortOrder.getEffectiveOrder(table).equals(planned.order())) {
+            return;
+        }
+        Merge merge = removeConflictingGroups(snapshot, table, planned);
+        int groupCount = merge.groups().size();
+        try {
+            if (groupCount > 0) {
+                mergeFiles(snapshot, table, merge);
+            }
+        } catch (NyalaException e) {
+            LOG.info(
+                    "Could not merge {} files of table {}: {}",
+                    merge.listFiles().size(),
+                    table.getId(),
+                    e.getMessage());
+            if (groupCount > 1 && !OUTAGE_STATES.contains(e.getSqlState())) {
+                runMerge(merge.withGroups(merge.groups().subList(0, groupCount / 2)));
+                runMerge(merge.withGroups(merge.groups().subList(groupCount / 2, groupCount)));
+            } else if (e.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+                planner.excludeFiles(merge.listFiles());
             }
         }
     }
 
-    /** The commit is refused if one of files has been locked or has left the table meanwhile. */
-    private void mergeFiles(MetadataSnapshot snapshot, TableMetadata table, List<DataFile> files) {
-        List<Long> fileIds = files.stream().map(DataFile::fileId).toList();
-        if (snapshot.getFileLocks().isAnyLocked(table.getId(), fileIds)) {
-            return;
-        }
+    /** Omits each group with a file that is locked or has left the table. */
+    private static Merge removeConflictingGroups(MetadataSnapshot snapshot, TableMetadata table, Merge merge) {
+        Set<Long> presentIds = Set.copyOf(listFileIds(table.findFilesById(listFileIds(merge.listFiles()))));
+        return merge.withGroups(merge.groups().stream()
+                .filter(group -> presentIds.containsAll(listFileIds(group))
+                        && !snapshot.getFileLocks().isAnyLocked(table.getId(), listFileIds(group)))
+                .toList());
+    }
+
+    private static List<Long> listFileIds(List<DataFile> files) {
+        return files.stream().map(DataFile::fileId).toList();
+    }
+
+    /** The commit is refused if one of the files has been locked or has left the table meanwhile. */
+    private void mergeFiles(MetadataSnapshot snapshot, TableMetadata table, Merge merge) {
+        List<DataFile> files = merge.listFiles();
+        boolean isSorted = !merge.order().equals(SortOrder.NONE);
         long writeId = services.metadata().beginWrite();
         Change.ReplaceFiles change;
         try {
-            change = SortOrder.of(table).findColumns(table.getColumns()).isEmpty()
-                    ? writeMergedFile(snapshot, table, files, FileIds.createFileId(writeId, 0))
-                    : new Change.ReplaceFiles(
-                            table.getId(), fileIds, writeSortedFiles(snapshot, table, files, writeId));
+            change = isSorted
+                    ? new Change.ReplaceFiles(
+                            table.getId(), listFileIds(files), writeSortedFiles(snapshot, table, files, writeId))
+                    : writeMergedFile(snapshot, table, files, FileIds.createFileId(writeId, 0));
         } catch (IOException | RuntimeException e) {
             services.metadata().abortWrite(writeId);
             throw StorageErrors.convertWriteError(e);
         }
         services.metadata().commitChanges(List.of(change), List.of(writeId), true);
         mergedFileCount.add(change.removedFileIds().size());
+        if (isSorted) {
+            Throttle.sleepFor(
+                    PAUSE_PER_SORTED_FILE.multipliedBy(change.addedFiles().size()));
+        }
     }
 
     /** Merges as many of the first files as one footer can describe. */

@@ -22,7 +22,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the rows of some files of one partition in turn, as batches of the table's current columns. Confined to one thread at a time. */
+/** Reads the rows of some files in turn, as batches of the table's current columns. Confined to one thread at a time. */
 final class MergedRows implements Iterator<Batch>, AutoCloseable {
     private final TableMetadata table;
     private final List<Column> columns;

@@ -80,24 +80,4 @@ class OpenStorageBugsTest {
                     () -> !cluster.listStoredFiles("worker-2").isEmpty());
         }
     }
-
-    @Test
-    @KnownBug(id = "runtime-8", failure = "the metadata bytes after the ALTER")
-    void aChangeOfTheSortOrderSendsNoDataPerFile(@TempDir Path root) throws Exception {
-        try (StorageCluster cluster = StorageCluster.start(root, 1, Map.of("compaction-delay", "1s"))) {
-            cluster.query("CREATE TABLE events (id integer, day integer) PARTITIONED BY (day)");
-            cluster.query("INSERT INTO events SELECT i, i FROM generate_series(1, 100) AS i");
-            String series = "nyala_topic_received_bytes_total{topic=\"metadata\"}";
-            double initialBytes = cluster.nodes().readMetric("worker-1", series);
-
-            cluster.query("ALTER TABLE events SORT BY (id)");
-            waitUntil(
-                    "all files are sorted",
-                    () -> cluster.nodes().readMetric("worker-1", "nyala_merged_files_total") >= 100);
-
-            assertThat(cluster.nodes().readMetric("worker-1", series) - initialBytes)
-                    .as("the metadata bytes after the ALTER")
-                    .isLessThan(2000);
-        }
-    }
 }

@@ -71,6 +71,29 @@ class SortedTableTest {
         }
     }
 
+    @Test
+    void sortingExistingFilesSendsAboutTwiceTheMetadataOfTheirLoad(@TempDir Path root) throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 1, Map.of("compaction-delay", "1s"))) {
+            String series = "nyala_topic_received_bytes_total{topic=\"metadata\"}";
+            cluster.query("CREATE TABLE events (id bigint, amount numeric(10,2), day integer) PARTITIONED BY (day)");
+            double initialBytes = cluster.nodes().readMetric("worker-1", series);
+            cluster.query("INSERT INTO events SELECT -i, i, i / 3 FROM generate_series(0, 2999) AS i");
+            double loadBytes = cluster.nodes().readMetric("worker-1", series) - initialBytes;
+
+            cluster.query("ALTER TABLE events SORT BY (id)");
+            waitUntil(
+                    "all files are sorted",
+                    () -> cluster.nodes().readMetric("worker-1", "nyala_merged_files_total") >= 1000);
+
+            assertThat(cluster.nodes().readMetric("worker-1", series) - initialBytes - loadBytes)
+                    .as("the metadata bytes after the ALTER")
+                    .isLessThan(2.2 * loadBytes);
+            assertThat(readFiles(cluster, "id")).hasSize(1000).allMatch(SortedTableTest::isSorted);
+            assertThat(cluster.query("SELECT count(*) FROM events WHERE day = -id / 3 AND amount = -id"))
+                    .containsExactly("3000");
+        }
+    }
+
     /** Returns the values of a bigint column in each file, with Long.MAX_VALUE for NULL. */
     private static List<LongList> readFiles(StorageCluster cluster, String columnName) throws Exception {
         List<LongList> files = new ArrayList<>();
