@@ -3,6 +3,7 @@ package io.nyala.health;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nyala.common.MonotonicClock;
+import io.nyala.health.proto.Heartbeat;
 import io.nyala.health.proto.Member;
 import io.nyala.health.proto.MemberState;
 import io.nyala.health.proto.ProbeResult;
@@ -38,6 +39,9 @@ final class FailureDetector {
 
     private static final int MIN_SILENT_RACK_COUNT = 3;
 
+    /** Bounds how long a frozen worker keeps its locks and open writes. */
+    private static final int MAX_PAUSE_MILLIS = 30_000;
+
     /** The effects of the detector. Neither method calls back before it returns. */
     interface Output {
         void publishMember(Member member);
@@ -57,6 +61,9 @@ final class FailureDetector {
         boolean isReportedSilent;
 
         long silentNanos;
+        /** A garbage collection can explain a shorter silence, which therefore proves no death. */
+        long toleratedSilenceNanos;
+
         long slowNanos;
         long slowEvidenceNanos;
         long retryNanos;
@@ -97,13 +104,17 @@ final class FailureDetector {
     }
 
     /** Returns false if the sender's incarnation is dead or superseded; the sender learns that from the topic. */
-    boolean recordHeartbeat(Member member, int load, int calibrationMicros) {
+    boolean recordHeartbeat(Heartbeat heartbeat) {
+        Member member = heartbeat.getMember();
         Worker worker = mergeMember(member);
         if (worker.member.getIncarnation() != member.getIncarnation() || Members.isDead(worker.member)) {
             return false;
         }
-        worker.load = load;
-        worker.calibrationMicros = calibrationMicros;
+        worker.load = heartbeat.getLoad();
+        worker.calibrationMicros = heartbeat.getCalibrationMicros();
+        worker.toleratedSilenceNanos = MembershipClient.HEARTBEAT_INTERVAL
+                .plusMillis(Math.min(heartbeat.getMaxPauseMillis(), MAX_PAUSE_MILLIS))
+                .toNanos();
         worker.silenceReporterName = null;
         worker.isReportedSilent = false;
         updateSlowFlag(worker);
@@ -289,7 +300,8 @@ final class FailureDetector {
         round.resultCount++;
         round.silentCount += result == ProbeResult.PROBE_RESULT_SILENT ? 1 : 0;
         round.goneCount += result == ProbeResult.PROBE_RESULT_GONE ? 1 : 0;
-        int failureCount = round.goneCount + (isSilent(target) && !doubting ? round.silentCount : 0);
+        boolean isSilenceProof = isSilent(target) && !doubting && target.silentNanos >= target.toleratedSilenceNanos;
+        int failureCount = round.goneCount + (isSilenceProof ? round.silentCount : 0);
         if (failureCount >= Math.min(config.confirmationCount(), round.proberCount)) {
             target.round = null;
             setState(target, MemberState.MEMBER_STATE_DEAD);

@@ -110,8 +110,7 @@ public final class HealthServer implements AutoCloseable {
         Heartbeat heartbeat = message.parsePayload(Heartbeat.parser());
         String name = heartbeat.getMember().getName();
         Connection connection = message.getConnection();
-        if (detector.recordHeartbeat(heartbeat.getMember(), heartbeat.getLoad(), heartbeat.getCalibrationMicros())
-                && heartbeatConnections.put(name, connection) != connection) {
+        if (detector.recordHeartbeat(heartbeat) && heartbeatConnections.put(name, connection) != connection) {
             connection.addCloseListener(_ -> {
                 if (heartbeatConnections.remove(name, connection)) {
                     detector.recordDisconnect(name);

@@ -48,7 +48,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class MembershipClient implements MembershipService, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipClient.class);
-    private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+    static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration FIRST_SNAPSHOT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration SAVE_DELAY = Duration.ofMillis(500);
     /** Changes from peers within this delay share one new view. */
@@ -81,6 +81,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private volatile boolean serviceConnected;
     private volatile IntSupplier loadSupplier = () -> 0;
     private volatile IntSupplier calibrationSupplier = () -> 0;
+    private volatile IntSupplier pauseSupplier = () -> 0;
     private volatile MembershipView view;
 
     /** Loads the stored view. Call it before anything uses transport, since it may raise the incarnation. */
@@ -201,6 +202,11 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         calibrationSupplier = supplier;
     }
 
+    /** Sets the source of this worker's PauseEstimator figure, which is read with each heartbeat on the control loop. */
+    public void setPauseSupplier(IntSupplier supplier) {
+        pauseSupplier = supplier;
+    }
+
     private void sendReport(int messageType, String workerName) {
         if (serviceConnected) {
             transport
@@ -263,6 +269,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
                             .setMember(getLocalMember())
                             .setLoad(loadSupplier.getAsInt())
                             .setCalibrationMicros(calibrationSupplier.getAsInt())
+                            .setMaxPauseMillis(pauseSupplier.getAsInt())
                             .build());
             if (!serviceConnected) {
                 peerMonitor.probeNextPeer();

@@ -22,6 +22,7 @@ import io.nyala.function.datetime.ZoneNames;
 import io.nyala.health.MembershipClient;
 import io.nyala.health.MembershipConfig;
 import io.nyala.health.MembershipView;
+import io.nyala.health.PauseEstimator;
 import io.nyala.health.ProcessorMeter;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
@@ -108,6 +109,8 @@ final class WorkerNode implements Node {
                 settings.getValue(DaemonSetting.CATALOG_ADDRESSES)));
         ExecutionConfig executionConfig = createExecutionConfig(settings);
         engine = context.addResource(new ExecutionEngine(executionConfig, new FileTableAccess(storage)));
+        membership.setPauseSupplier(
+                new PauseEstimator(engine::getReservedBytes, engine.getMemoryPool()::getReservedBytes));
         storage.startCompaction(new LocalWriteRunner(engine));
         coordinator = new Coordinator(
                 transport,

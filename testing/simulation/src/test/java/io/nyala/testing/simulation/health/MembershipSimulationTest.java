@@ -90,6 +90,28 @@ class MembershipSimulationTest {
 
     @ParameterizedTest
     @MethodSource("getSeeds")
+    void announcedPauseDelaysOnlyADeathBySilence(long seed) {
+        MembershipScenario scenario = new MembershipScenario(seed, WORKER_COUNT, DEFAULT);
+        List.of("worker-0", "worker-1")
+                .forEach(name -> scenario.cluster.getClient(name).setPauseSupplier(() -> 13_000));
+        scenario.cluster.getClient("worker-2").setPauseSupplier(() -> Integer.MAX_VALUE);
+        scenario.simulator.runFor(Duration.ofSeconds(2));
+
+        scenario.pauseProcess("worker-0", Duration.ofMillis(12_400));
+        scenario.awaitConvergence();
+        assertThat(scenario.everDead).isEmpty();
+        assertThat(scenario.everSuspect).containsExactly("worker-0");
+
+        scenario.network.getProcess("worker-1").killProcess();
+        scenario.awaitDeath(List.of("worker-1"), Duration.ofSeconds(1));
+        scenario.network.getProcess("worker-0").pauseProcess();
+        scenario.awaitDeath(List.of("worker-0"), Duration.ofSeconds(17));
+        scenario.network.getProcess("worker-2").pauseProcess();
+        scenario.awaitDeath(List.of("worker-2"), Duration.ofSeconds(34));
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
     void workersRestartAndDieWhileTheServiceIsDown(long seed) {
         MembershipScenario scenario = new MembershipScenario(seed, WORKER_COUNT, DEFAULT);
         scenario.network.getProcess("worker-0").killProcess();
