@@ -1,25 +1,32 @@
-# catalog-21: a catalog disk from before the first start serves again (partly fixed)
+# catalog-21: a catalog disk from before the first start served again
 
 **Found by** a model tester of the operator's tools.
 
 **Symptom.** One machine, with the only catalog replica and a worker, was imaged after `backup restore --new-cluster`. The cluster ran and acknowledged a write. After a power
 loss that machine returned first, with the image. It served the backup's state, took writes, and the two intact workers halted.
 
-**Cause.** A state without witnesses satisfies the recovery rule without any worker.
+**Cause.** A state without witnesses satisfies the recovery rule without any worker. A real first start and the start of such an image have the same disks and messages, so only an input from outside
+the disks can separate them.
 
-**What is fixed.** A worker now reports the workers that it knows while it has no witnesses. The leader serves such a state only when the health service has listed a reporting worker, and every
-listed worker has reported (`FirstStart`). That covers the cases in which the health service has kept running, or a running worker has kept its `membership` file.
+**First attempt, which failed.** The leader waits for every worker that the health service lists (`FirstStart`). That assumed wrongly that the health service stores its list. It stays, as a guard against a forgotten `bootstrap`.
 
-**What is not.** The fix was meant for the reported case too, on the wrong assumption that the health service stores its list. `seed_only_disk_hides_acknowledged_writes.py` still exits with 1.
-In run A a new cluster starts for the first time, with one worker. In run B the image of that moment starts again, while all other workers are down. Every running node has the same disk and
-gets the same messages, and A must serve. Only input from outside can separate them:
+**Fix.** A replica adopts or serves a state without witnesses only with a `FirstStartPermit`, and otherwise recovers from the workers like an empty disk. The permit is one of:
 
-| Option | Why it was not built |
+- The setting `bootstrap`, which a new cluster has at its first start anyway.
+- A token: an empty file that `backup restore --new-cluster` leaves in the backup directory, so that the documented steps stay the same.
+
+Every replica revokes its permit once its log names witnesses, and a leader takes no commit before its token is deleted. So a crash at any moment of the first start needs no operator.
+
+| Option | Why not |
 |---|---|
-| Name the workers, or confirm the first start, in the restore | It changes the documented steps, in which a new cluster has any workers |
+| Name the workers in the restore and with `bootstrap` | Every script that sets up a cluster would have to change |
+| Delete the token before the first epoch | A crash before the first witnesses would leave a cluster that cannot start |
 | Bind the seed to its inode and birth time | It would pass the script, which copies files, but not an image of the disk |
 
-**Test.** The scenario `ONLY_CATALOG_DISK_PRECEDES_THE_FIRST_START`, with a late health service that has kept its list. It gave a stale read while workers did not report whether they were listed.
-`KnownRecoveryBugsTest` has the open case.
+**What no node can see.** An image that also brings back `bootstrap = true`, or the backup directory itself, equals the first start in every input.
 
-**Cost.** A new cluster does not start without the health service. If that lists workers that do not run, the catalog names them, and needs `nyala recover --without`. New optional fields in the report.
+**Test.** `FirstStartTest` on real processes, and `FirstStartSimulationTest` with one and three replicas. All three cases failed without the check in the leader.
+
+**Original script.** `seed_only_disk_hides_acknowledged_writes.py` exits with 0.
+
+**Cost.** `bootstrap` is needed after a restore from a read-only directory or by an earlier release, and until the first worker has joined. A new cluster does not start without the health service. There are two new files, see `docs/formats.md`.

@@ -21,20 +21,23 @@ disk while the two others were down. They served without the write, and the two 
 | Require a majority of the standbys | Most clusters of up to 8 workers could replace no witness |
 | Require that the declared disks are erased | The cluster cannot check it |
 
-Small quorums include all catalog replicas. Three restarted replicas then outnumber two old disks, and one absent machine of five still blocks nothing.
+With two or three workers the quorum is one worker and all catalog replicas, since restarted witnesses wait for the catalog there anyway. A larger cluster needs at least three workers.
 
-**What is not fixed.** Take seven workers, of which two hold the override. In run A those two return with old disks, the five former witnesses restart,
-and the catalog is down. In run B no override happened, all seven restart, and the catalog is down. Every node has the same disk and gets the same messages, and B must serve
-reads. With a single catalog replica there is a second pair: an old catalog disk, one old holder and the other absent, against a power loss with one worker absent.
-Only refusing every override on two workers would close these, and with it the replacement of three of five witnesses. So such an override tolerates one old disk, not two,
-until two replicas answer. The fault budget has its earlier wording, and this case is a known issue; `KnownRecoveryBugsTest` shows it.
+**The first version allowed two workers,** with all catalog replicas, and that left a hole. In run A the two holders return with old disks, the former witnesses restart,
+and the catalog is down. In run B no override happened, all workers restart, and the catalog is down. Every node has the same disk and gets the same messages, and B must serve reads.
+So either B waits, which stops reads in a plain outage, or the override of A is refused. It is now refused. The operator starts one worker under a lost name with an empty directory, on any machine.
+That is a third holder, and with four or five workers it restores the majority, so that no override is needed.
 
 **Test.** `OverrideSimulationTest`, on 2 to 17 workers and 1 or 3 replicas, with old and empty holders, a cut-off worker and late workers. With the earlier rule
 (`RECOVERY_HEARS_OVERRIDE_HOLDERS` disabled) it finds the stale read. `RemovalSchedules` had required an override on one worker of four or more; it now requires the
 refusal, and that writes resume when the lost workers start with empty disks. The planted defect `REPEAT_POLL_ON_NEW_SET` moved from a search over 400 seeds, which had
 needed 296 of them, to a scripted schedule.
 
-**Original script.** `known_l1_powered_off_witnesses_hide_write.py` exits with 0.
+`twoOldDisksHideNoCommitWithoutTheCatalog` is run A on 4 to 7 workers; its five-worker case was an expected failure before the refusal. The random schedules no longer spare overrides on two workers.
+Four scenarios and `WitnessRemovalTest` replaced three of five witnesses with two workers; they now have six workers and the same assertions.
 
-**Cost.** Some overrides are refused, and the operator must start lost nodes instead. After a restart of all nodes, absent standbys can keep the cluster
+**Original script.** `known_l1_powered_off_witnesses_hide_write.py` exited with 0 with the first version. Its set-up is an override on two of seven workers, so it now stops at the refusal.
+A copy with eight workers exits with 0, and so does one that starts an empty worker after the refusal.
+
+**Cost.** Some overrides are refused, among them every one in a cluster of four or five workers, and the operator must start lost nodes instead. After a restart of all nodes, absent standbys can keep the cluster
 waiting; `docs/recovery.md` has the numbers. The standbys are an optional field of the cluster, which earlier releases retain.

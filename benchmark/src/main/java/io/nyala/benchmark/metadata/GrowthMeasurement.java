@@ -192,7 +192,7 @@ final class GrowthMeasurement {
 
     private CatalogServer startCatalog(RpcTransport transport) throws IOException {
         return CatalogServer.start(
-                new CatalogConfig(directory.resolve("catalog"), List.of(transport.getLocalAddress())), transport);
+                new CatalogConfig(directory.resolve("catalog"), List.of(transport.getLocalAddress())), transport, true);
     }
 
     /** The membership client is never started, so it knows only the local worker and contacts nothing. */

@@ -41,9 +41,10 @@ public final class CatalogServer implements AutoCloseable {
     private final RatisLog log;
     private final CatalogService service;
     private final PeerFilter peerFilter;
+    private final FirstStartToken firstStartToken;
     private final long seedEpoch;
 
-    private CatalogServer(CatalogConfig config, RpcTransport transport) throws IOException {
+    private CatalogServer(CatalogConfig config, RpcTransport transport, boolean isBootstrap) throws IOException {
         this.transport = transport;
         Path seedFile = config.dataDirectory().resolve(SEED_FILE_NAME);
         MetadataState seed = FileLookups.exists(seedFile) ? StateArchive.readArchive(seedFile) : null;
@@ -57,8 +58,11 @@ public final class CatalogServer implements AutoCloseable {
         }
         seedEpoch = seed == null ? 0 : seed.getEpoch();
         log = new RatisLog(config, transport, store, executor);
+        firstStartToken = FirstStartToken.start(config.dataDirectory(), isBootstrap, transport.getControlLoop());
         service = new CatalogService(
-                config, new CatalogRuntime(transport, store, log, executor, seed, new SecureRandom(), FenceRule.ALL));
+                config,
+                new CatalogRuntime(
+                        transport, store, log, executor, seed, firstStartToken, new SecureRandom(), FenceRule.ALL));
         peerFilter = new PeerFilter(transport.getClusterIdentity(), service::getClusterEvidence, seed != null);
     }
 
@@ -92,8 +96,13 @@ public final class CatalogServer implements AutoCloseable {
         }
     }
 
-    /** Returns once the local log is loaded. The replica serves when it has been elected and verified. */
-    public static CatalogServer start(CatalogConfig config, RpcTransport transport) throws IOException {
+    /**
+     * Returns once the local log is loaded. The replica serves when it has been elected and verified.
+     *
+     * @param isBootstrap whether the operator states that the cluster has never served
+     */
+    public static CatalogServer start(CatalogConfig config, RpcTransport transport, boolean isBootstrap)
+            throws IOException {
         if (!config.replicaAddresses().contains(transport.getLocalAddress())) {
             throw new NyalaException(
                     SqlState.CONFIG_FILE_ERROR,
@@ -102,7 +111,7 @@ public final class CatalogServer implements AutoCloseable {
         }
         FileTrees.createPrivateDirectory(config.dataDirectory());
         transport.getClusterIdentity().bindDirectory(config.dataDirectory());
-        CatalogServer server = new CatalogServer(config, transport);
+        CatalogServer server = new CatalogServer(config, transport, isBootstrap);
         server.log.start(server.service, server.peerFilter);
         return server;
     }
@@ -161,11 +170,12 @@ public final class CatalogServer implements AutoCloseable {
     @Override
     public void close() throws IOException {
         service.close();
+        firstStartToken.close();
         log.close();
         executor.shutdown();
     }
 
-    private static boolean isInUse(Path dataDirectory) throws IOException {
+    public static boolean isInUse(Path dataDirectory) throws IOException {
         return FileLookups.exists(dataDirectory.resolve(SEED_FILE_NAME))
                 || FileLookups.exists(dataDirectory.resolve("raft"));
     }

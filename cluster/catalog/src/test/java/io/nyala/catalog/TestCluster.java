@@ -40,6 +40,7 @@ final class TestCluster implements AutoCloseable {
     private final Map<Integer, WorkerMetadataService> workers = new ConcurrentHashMap<>();
     private final Map<String, WorkerInfo> members = new ConcurrentHashMap<>();
 
+    boolean isBootstrap = true;
     int snapshotEntryCount = 16_384;
     Duration deletionGracePeriod = Duration.ofHours(1);
 
@@ -135,7 +136,7 @@ final class TestCluster implements AutoCloseable {
                 Duration.ofHours(1),
                 snapshotEntryCount,
                 Duration.ofHours(1));
-        catalogs.put(index, CatalogServer.start(config, startTransport("catalog-" + index)));
+        catalogs.put(index, CatalogServer.start(config, startTransport("catalog-" + index), isBootstrap));
     }
 
     interface WorkerStarter {

@@ -34,7 +34,8 @@ final class CatalogNode implements Node {
         Path catalogDirectory = dataDirectory.resolve(CatalogServer.DIRECTORY_NAME);
         membership = context.startMembership(
                 MembershipConfig.forObserver(settings.getValue(DaemonSetting.HEALTH_ADDRESS)), dataDirectory);
-        if (settings.getValue(DaemonSetting.BOOTSTRAP)) {
+        boolean isBootstrap = settings.getValue(DaemonSetting.BOOTSTRAP);
+        if (isBootstrap && !CatalogServer.isInUse(catalogDirectory)) {
             String password = settings.readSecretFile(DaemonSetting.ADMIN_PASSWORD_FILE);
             CatalogServer.bootstrapStorage(
                     catalogDirectory,
@@ -50,7 +51,7 @@ final class CatalogNode implements Node {
                 settings.getValue(DaemonSetting.WRITE_TIMEOUT),
                 defaults.snapshotEntryCount(),
                 defaults.snapshotApplyTime());
-        server = context.addResource(CatalogServer.start(config, transport));
+        server = context.addResource(CatalogServer.start(config, transport, isBootstrap));
         context.addResource(RestorePin.startRelease(dataDirectory, server::isRestoreComplete));
     }
 

@@ -21,5 +21,6 @@ public record CatalogRuntime(
         ReplicatedLog log,
         Executor backgroundExecutor,
         @Nullable MetadataState seed,
+        FirstStartPermit firstStartPermit,
         RandomGenerator random,
         Set<FenceRule> rules) {}

@@ -137,6 +137,9 @@ public final class CatalogService implements AutoCloseable {
     private void handleTick() {
         workers.advanceTick();
         List<String> witnessNames = runtime.store().getState().getWitnessNames();
+        if (!witnessNames.isEmpty()) {
+            runtime.firstStartPermit().revokePermit();
+        }
         reachingWitnesses =
                 witnessNames.stream().filter(workers::isResponsive).count() >= WitnessSet.getMajority(witnessNames);
         followLeadership();
@@ -146,7 +149,7 @@ public final class CatalogService implements AutoCloseable {
         }
         if (leader != null) {
             leader.handleTick();
-            publishRecoveryStatus(RecoveryMessages.createWitnessStatus(leader.listAwaitedWitnesses()));
+            publishRecoveryStatus(leader.describeWait());
             return;
         }
         advanceVerification();

@@ -2,6 +2,7 @@ package io.nyala.catalog.service;
 
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
+import io.nyala.metadata.state.MetadataState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,11 +10,21 @@ import java.util.Set;
 
 /**
  * Decides whether a leader may serve a state without witnesses, which satisfies the RecoveryRule without any worker. Its disk
- * may be a copy from before the first start of a cluster that has run since. The health service then still lists that cluster's
- * workers, so the leader waits for every worker that it lists. No I/O.
+ * may be a copy from before the first start of a cluster that has run since, so the leader needs the FirstStartPermit. Since an
+ * operator may have left the setting bootstrap on, it also waits for every worker that the health service lists. No I/O.
  */
 final class FirstStart {
+    static final RecoveryStatus NO_PERMIT_STATUS = RecoveryStatus.newBuilder()
+            .setReason(
+                    "its metadata is from before the cluster's first start: start the workers that have later metadata, or,"
+                            + " only if the cluster has never served, restart the replicas with the setting bootstrap")
+            .build();
+
     private FirstStart() {}
+
+    static boolean lacksPermit(MetadataState state, CatalogRuntime runtime) {
+        return state.getWitnessNames().isEmpty() && !runtime.firstStartPermit().isGranted();
+    }
 
     /** Returns why the leader must wait, given at least one report. */
     static Optional<RecoveryStatus> findWait(Map<String, WorkerReport> reports, Set<String> abandonedNames) {

@@ -80,8 +80,9 @@ final class LogVerifier {
             return;
         }
         MetadataState state = runtime.store().getState();
-        if (state.getVersion() == 0 && runtime.seed() != null) {
-            runStep(adoptState(state, runtime.seed()));
+        MetadataState seed = state.getVersion() == 0 ? runtime.seed() : null;
+        if (seed != null && !FirstStart.lacksPermit(seed, runtime)) {
+            runStep(adoptState(state, seed));
             return;
         }
         Map<String, WorkerReport> reports = workers.collectReports(announcementId);
@@ -113,6 +114,10 @@ final class LogVerifier {
                             .distinct()
                             .toList(),
                     status.getForkedNamesList());
+            return;
+        }
+        if (chosen == null ? seed != null && fetchedStates.isEmpty() : FirstStart.lacksPermit(chosen, runtime)) {
+            status = FirstStart.NO_PERMIT_STATUS;
             return;
         }
         // Without witnesses the rule cannot tell a new cluster from one whose catalog disks were all replaced.

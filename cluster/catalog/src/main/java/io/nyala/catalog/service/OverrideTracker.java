@@ -34,11 +34,11 @@ final class OverrideTracker {
         int runningReplicaCount = replicaStates.size() - Collections.frequency(replicaStates, RecoveryState.SILENT);
         long runningWorkerCount =
                 holderNames.stream().filter(workers::isResponsive).count();
-        List<OverrideQuorum> quorums = OverrideQuorum.listQuorums(replicaStates.size(), holderNames.size());
-        return quorums.stream().anyMatch(quorum -> quorum.isReachedBy(runningReplicaCount, runningWorkerCount))
+        OverrideQuorum quorum = OverrideQuorum.computeQuorum(replicaStates.size(), holderNames.size());
+        return quorum.isReachedBy(runningReplicaCount, runningWorkerCount)
                 ? Optional.empty()
                 : Optional.of(RecoveryMessages.describeRefusedOverride(
-                        holderNames, quorums, runningReplicaCount, runningWorkerCount));
+                        holderNames, quorum, runningReplicaCount, runningWorkerCount));
     }
 
     /**
@@ -59,7 +59,7 @@ final class OverrideTracker {
         int totalReplicaCount = runtime.log().getReplicaStates().size();
         int replicaCount = fullyReplicatedVersion >= sinceVersion ? totalReplicaCount : totalReplicaCount / 2 + 1;
         long workerCount = holderNames.stream().filter(holdsChange).count();
-        return OverrideQuorum.listQuorums(totalReplicaCount, holderNames.size()).stream()
-                .anyMatch(quorum -> quorum.isReachedBy(replicaCount, workerCount));
+        return OverrideQuorum.computeQuorum(totalReplicaCount, holderNames.size())
+                .isReachedBy(replicaCount, workerCount);
     }
 }

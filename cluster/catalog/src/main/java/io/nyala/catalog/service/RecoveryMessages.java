@@ -4,7 +4,6 @@ import io.nyala.metadata.fence.OverrideQuorum;
 import io.nyala.metadata.proto.RecoveryStatus;
 import java.util.List;
 import java.util.StringJoiner;
-import java.util.stream.Collectors;
 
 /** The explanations of a waiting catalog replica, for errors, logs and /health. */
 final class RecoveryMessages {
@@ -27,36 +26,34 @@ final class RecoveryMessages {
                 .build();
     }
 
-    static String describeBlockedCommit(List<String> witnessNames, List<String> awaitedNames) {
+    static String describeBlockedCommit(List<String> witnessNames, List<String> awaitedNames, boolean mayOverride) {
         return "the catalog cannot reach a majority of the witnesses %s, and waits for %s; a write requires that majority. %s"
-                .formatted(witnessNames, String.join(", ", awaitedNames), describeWitnessOverride(awaitedNames));
+                .formatted(witnessNames, String.join(", ", awaitedNames), describeRemedy(awaitedNames, mayOverride));
     }
 
-    /** Returns the status of a serving leader. */
-    static RecoveryStatus createWitnessStatus(List<String> awaitedNames) {
-        return awaitedNames.isEmpty()
-                ? RecoveryStatus.getDefaultInstance()
-                : RecoveryStatus.newBuilder()
-                        .addAllAwaitedNames(awaitedNames)
-                        .setReason("sync writes wait for the witnesses %s. %s"
-                                .formatted(String.join(", ", awaitedNames), describeWitnessOverride(awaitedNames)))
-                        .build();
+    /** Returns the status of a serving leader that waits for at least one witness. */
+    static RecoveryStatus createWitnessStatus(List<String> awaitedNames, boolean mayOverride) {
+        return RecoveryStatus.newBuilder()
+                .addAllAwaitedNames(awaitedNames)
+                .setReason("sync writes wait for the witnesses %s. %s"
+                        .formatted(String.join(", ", awaitedNames), describeRemedy(awaitedNames, mayOverride)))
+                .build();
     }
 
-    private static String describeWitnessOverride(List<String> awaitedNames) {
-        return "Start them, or power them off and run \"nyala recover --powered-off %s\""
-                .formatted(String.join(",", awaitedNames));
+    private static String describeRemedy(List<String> awaitedNames, boolean mayOverride) {
+        return mayOverride
+                ? "Start them, or power them off and run \"nyala recover --powered-off %s\""
+                        .formatted(String.join(",", awaitedNames))
+                : "Start them, or power them off and start workers under their names with empty data directories";
     }
 
     static String describeRefusedOverride(
-            List<String> holderNames, List<OverrideQuorum> quorums, int runningReplicaCount, long runningWorkerCount) {
-        return ("a later recovery could miss the replacement of the witnesses. It needs %s of the workers %s, but the running nodes are %d and %d."
-                        + " Start lost nodes under their names and addresses, with an empty data directory if a disk is lost")
+            List<String> holderNames, OverrideQuorum quorum, int runningReplicaCount, long runningWorkerCount) {
+        return ("a later recovery could miss the replacement of the witnesses. It needs %d of the catalog replicas and %d of the workers %s, but the running nodes are %d and %d."
+                        + " Start lost nodes under their names, with an empty data directory if a disk is lost. A worker may run on any machine")
                 .formatted(
-                        quorums.stream()
-                                .map(quorum -> "%d of the catalog replicas and %d"
-                                        .formatted(quorum.replicaCount(), quorum.workerCount()))
-                                .collect(Collectors.joining(", or ")),
+                        quorum.replicaCount(),
+                        quorum.workerCount(),
                         holderNames,
                         runningReplicaCount,
                         runningWorkerCount);

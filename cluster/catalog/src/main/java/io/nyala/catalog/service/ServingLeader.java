@@ -11,6 +11,7 @@ import io.nyala.metadata.proto.AdmissionResponse;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.proto.LogPosition;
+import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.protocol.BlobServer;
 import io.nyala.metadata.state.ChangeReader;
 import io.nyala.metadata.state.ChangeWriter;
@@ -154,7 +155,9 @@ final class ServingLeader {
         List<String> blockingNames = findBlockingWitnesses(request);
         if (!blockingNames.isEmpty() && !isUnsynchronizedLifecycleChange(request)) {
             return CompletableFuture.completedFuture(createRefusal(RecoveryMessages.describeBlockedCommit(
-                    runtime.store().getState().getWitnessNames(), blockingNames)));
+                    runtime.store().getState().getWitnessNames(),
+                    blockingNames,
+                    findOverrideObstacle().isEmpty())));
         }
         int sizeBytes = request.getChanges().size();
         if (sizeBytes > Delta.MAX_INLINE_MANIFEST_BYTES && pendingCommitBytes + sizeBytes > MAX_PENDING_COMMIT_BYTES) {
@@ -262,6 +265,14 @@ final class ServingLeader {
     /** Returns the unresponsive witnesses if sync commits are refused because of them, and else an empty list. */
     List<String> listAwaitedWitnesses() {
         return syncTracker.findBlockingWitnesses(runtime.store().getState());
+    }
+
+    RecoveryStatus describeWait() {
+        List<String> awaitedNames = listAwaitedWitnesses();
+        return awaitedNames.isEmpty()
+                ? RecoveryStatus.getDefaultInstance()
+                : RecoveryMessages.createWitnessStatus(
+                        awaitedNames, findOverrideObstacle().isEmpty());
     }
 
     Optional<String> findOverrideObstacle() {

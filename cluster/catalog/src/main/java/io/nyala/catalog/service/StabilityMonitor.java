@@ -39,7 +39,9 @@ final class StabilityMonitor {
         MetadataState state = runtime.store().getState();
         states.recordState(state);
         epochConfirmation = runtime.rules().contains(FenceRule.NEW_EPOCH_IS_PROVISIONAL)
-                ? syncTracker.waitUntilVisible(state.getVersion())
+                ? syncTracker
+                        .waitUntilVisible(state.getVersion())
+                        .thenCompose(_ -> runtime.firstStartPermit().revokePermit())
                 : CompletableFuture.completedFuture(null);
     }
 
@@ -48,7 +50,7 @@ final class StabilityMonitor {
         epochConfirmation.thenRun(announcer::announceConfirmedEpoch);
     }
 
-    /** Completes once a majority of the witnesses has the leader's epoch, and fails if the leader stops before. */
+    /** Completes once a majority of the witnesses has the leader's epoch and the FirstStartPermit is revoked. Fails if the leader stops before. */
     CompletableFuture<Void> waitUntilEpochIsConfirmed() {
         return epochConfirmation;
     }

@@ -166,8 +166,8 @@ final class FenceRound {
                 .filter(name -> witnessStates.apply(name) == RecoveryState.SILENT)
                 .toList();
         int replicaCount = environment.getReplicaStates().size();
-        return OverrideQuorum.listQuorums(replicaCount, holderNames.size()).stream()
-                        .anyMatch(quorum -> quorum.isReachedBy(replicaCount, silentHolderNames.size()))
+        return OverrideQuorum.computeQuorum(replicaCount, holderNames.size())
+                        .isReachedBy(replicaCount, silentHolderNames.size())
                 ? silentHolderNames
                 : List.of();
     }

@@ -72,8 +72,7 @@ public final class RecoveryRule {
             Map<String, RecoveryState> replicaStates,
             List<String> witnessNames,
             Function<String, RecoveryState> witnessStates) {
-        return hasEvidence(
-                        selectWeakestMajorities(replicaStates, witnessNames, witnessStates), TOLERATED_OLD_DISK_COUNT)
+        return hasEvidence(selectWeakestMajorities(replicaStates, witnessNames, witnessStates))
                 ? List.of()
                 : listSilentNodes(replicaStates, witnessNames, witnessStates);
     }
@@ -89,24 +88,15 @@ public final class RecoveryRule {
                         .contains(RecoveryState.CONTINUOUS)) {
             return List.of();
         }
-        int answeringReplicaCount =
-                replicaStates.size() - Collections.frequency(replicaStates.values(), RecoveryState.SILENT);
-        for (OverrideQuorum quorum : OverrideQuorum.listQuorums(replicaStates.size(), holderNames.size())) {
-            List<RecoveryState> holders = new ArrayList<>(selectWeakest(replicaStates.values(), quorum.replicaCount()));
-            holders.addAll(selectWeakest(holderNames.stream().map(workerStates).toList(), quorum.workerCount()));
-            // Two workers without two replicas cannot outnumber two old disks, and a cluster without any override would
-            // wait too.
-            int toleratedCount = quorum.workerCount() == 2 && answeringReplicaCount < 2 ? 1 : TOLERATED_OLD_DISK_COUNT;
-            if (!hasEvidence(holders, toleratedCount)) {
-                return listSilentNodes(replicaStates, holderNames, workerStates);
-            }
-        }
-        return List.of();
+        OverrideQuorum quorum = OverrideQuorum.computeQuorum(replicaStates.size(), holderNames.size());
+        List<RecoveryState> holders = new ArrayList<>(selectWeakest(replicaStates.values(), quorum.replicaCount()));
+        holders.addAll(selectWeakest(holderNames.stream().map(workerStates).toList(), quorum.workerCount()));
+        return hasEvidence(holders) ? List.of() : listSilentNodes(replicaStates, holderNames, workerStates);
     }
 
-    private static boolean hasEvidence(List<RecoveryState> holders, int toleratedOldDiskCount) {
+    private static boolean hasEvidence(List<RecoveryState> holders) {
         return holders.contains(RecoveryState.CONTINUOUS)
-                || Collections.frequency(holders, RecoveryState.RESTARTED) > toleratedOldDiskCount
+                || Collections.frequency(holders, RecoveryState.RESTARTED) > TOLERATED_OLD_DISK_COUNT
                 || !holders.contains(RecoveryState.SILENT);
     }
 

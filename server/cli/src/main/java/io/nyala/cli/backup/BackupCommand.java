@@ -115,6 +115,9 @@ public final class BackupCommand {
             throws IOException {
         BackupReader backup = BackupReader.openBackup(root, number);
         (isNewCluster ? backup.prepareNewCluster(null) : backup).seedCatalog(dataDirectory);
+        if (isNewCluster) {
+            backup.permitFirstStart(dataDirectory);
+        }
         System.out.println("Restored metadata version " + backup.state().getVersion() + " into " + dataDirectory
                 + ". Start the replicas when all are restored" + (isNewCluster ? " and all workers run." : "."));
         backup.checkFileSizes();

@@ -1,6 +1,8 @@
 package io.nyala.cli.backup;
 
 import io.nyala.catalog.CatalogServer;
+import io.nyala.catalog.FirstStartToken;
+import io.nyala.common.DurableFiles;
 import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -22,6 +24,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
@@ -35,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record BackupReader(MetadataState state, @Nullable BackupDirectory directory, int number) {
     private static final int MAX_NAMED_FILE_COUNT = 10;
+    private static final String TOKEN_DIRECTORY_NAME = "first-starts";
 
     /** @param number null for the newest backup */
     public static BackupReader openBackup(Path path, @Nullable Integer number) throws IOException {
@@ -147,6 +151,20 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
             CatalogServer.restoreStorage(catalogDirectory, archive);
         } finally {
             Files.deleteIfExists(archive);
+        }
+    }
+
+    /** Lets the replica that seedCatalog has prepared start a new cluster once, without the setting bootstrap. */
+    public void permitFirstStart(Path dataDirectory) {
+        Path root = Objects.requireNonNull(directory).root();
+        try {
+            Path tokenDirectory = Files.createDirectories(root.resolve(TOKEN_DIRECTORY_NAME));
+            DurableFiles.syncPath(root);
+            FirstStartToken.createToken(dataDirectory.resolve(CatalogServer.DIRECTORY_NAME), tokenDirectory);
+        } catch (IOException e) {
+            System.err.printf(
+                    "warning: cannot record the new cluster in %s, so its replicas need the setting bootstrap at their first start: %s%n",
+                    root, e);
         }
     }
 

@@ -111,14 +111,14 @@ public record DaemonSetting<T>(
             ValueParsers::parseBoolean,
             "false",
             EnumSet.of(CATALOG),
-            "Creates a new, empty catalog. Pass it to every replica at the first start of a cluster, and never again.");
+            "States that the cluster has never served, and creates an empty catalog unless one was restored. Pass it to every replica until the first worker has joined, and never again.");
     public static final DaemonSetting<Path> ADMIN_PASSWORD_FILE = define(
             "admin-password-file",
             "FILE",
             Path::of,
             null,
             EnumSet.of(CATALOG),
-            "A file with the first password of the role admin. Required with bootstrap.");
+            "A file with the first password of the role admin. Required when bootstrap creates the catalog.");
     public static final DaemonSetting<Duration> DELETION_GRACE_PERIOD = define(
             "deletion-grace-period",
             "DURATION",

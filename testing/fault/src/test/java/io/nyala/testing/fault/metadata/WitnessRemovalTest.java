@@ -24,12 +24,17 @@ class WitnessRemovalTest {
 
     @Test
     void syncWritesResumeOnlyAfterTheRemovedWitnessesAreDeclaredPoweredOff(@TempDir Path directory) throws Exception {
-        try (ProxiedCluster cluster = ProxiedCluster.start(directory, 5, 1, 256L << 20, Map.of())) {
+        try (ProxiedCluster cluster = ProxiedCluster.start(directory, 6, 1, 256L << 20, Map.of())) {
             LocalCluster nodes = cluster.nodes();
             String configFile = directory.resolve("run/worker-1.conf").toString();
+            Await.waitUntil(
+                    "the workers to isolate are witnesses, and the sixth worker is a standby",
+                    () -> nodes.fetchPage("worker-1", "/health")
+                                    .contains("\"worker-3\",\"worker-4\",\"worker-5\",\"worker-6\"]")
+                            && nodes.readLog("catalog-1").contains("worker-6], with the standbys [worker-"));
             nodes.executeSql(0, "CREATE TABLE events (id integer)");
             cluster.proxy()
-                    .blockLinks(Stream.of("worker-1", "worker-2", "catalog-1", LocalCluster.HEALTH)
+                    .blockLinks(Stream.of("worker-1", "worker-2", "worker-6", "catalog-1", LocalCluster.HEALTH)
                             .flatMap(other -> ISOLATED_NAMES.stream()
                                     .flatMap(name -> Stream.of(new Link(name, other), new Link(other, name))))
                             .toList());

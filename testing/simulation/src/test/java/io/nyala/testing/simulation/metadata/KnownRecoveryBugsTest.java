@@ -16,22 +16,6 @@ class KnownRecoveryBugsTest {
     private static final Duration RECOVERY_TIME = Duration.ofSeconds(15);
 
     @Test
-    @KnownBug(id = "catalog-3", failure = "without the acknowledged")
-    void overrideOnTwoWorkersSurvivesTwoOldDisksWithoutTheCatalog() {
-        checkSchedule(3, 5, run -> {
-            List<String> lostNames = List.of("worker-2", "worker-3", "worker-4");
-            run.killNodes(lostNames);
-            run.simulator.runFor(RECOVERY_TIME);
-            run.declarePoweredOff(lostNames);
-            assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isTrue();
-            run.killNodes(run.nodeNames);
-            run.listOtherWorkers(lostNames).forEach(name -> run.replaceDisk(name, Disk.OLD));
-            run.startNodes(run.cluster.getWorkerNames());
-            run.runClients(RECOVERY_TIME);
-        });
-    }
-
-    @Test
     @KnownBug(id = "catalog-13", failure = "the worker with the unacknowledged commit")
     void workerRejoinsAfterARecoveryFromEmptyDisks() {
         checkSchedule(3, 10, run -> {
@@ -83,20 +67,6 @@ class KnownRecoveryBugsTest {
             assertThat(run.waitFor(run.workload.startRead("worker-0")))
                     .as("a read after the pause")
                     .isTrue();
-        });
-    }
-
-    @Test
-    @KnownBug(id = "catalog-21", failure = "without the acknowledged")
-    void catalogDiskFromBeforeTheFirstStartWaitsAfterAPowerLossOfAllNodes() {
-        checkSchedule(1, 3, run -> {
-            run.killNodes(run.nodeNames);
-            run.cluster.catalog.bootstrapDisks();
-            run.replaceDisk("worker-0", Disk.EMPTY);
-            run.cluster.membership.replaceDisk("worker-0", List.of());
-            run.cluster.membership.startHealthService();
-            run.startNodes(List.of("catalog-0", "worker-0"));
-            run.runClients(RECOVERY_TIME);
         });
     }
 

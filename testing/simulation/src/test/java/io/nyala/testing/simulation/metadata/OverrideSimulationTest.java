@@ -69,15 +69,63 @@ class OverrideSimulationTest {
         }
     }
 
+    /** Both running workers return with old disks. The lost witnesses restart, and read without the catalog. */
+    @ParameterizedTest
+    @CsvSource({"4, 2", "5, 3", "6, 4", "7, 5"})
+    void twoOldDisksHideNoCommitWithoutTheCatalog(int workerCount, int lostWitnessCount) {
+        try (RecoveryRun run = new RecoveryRun(1, 3, workerCount, FenceRule.ALL)) {
+            List<String> lostNames = run.getWitnessNames().subList(0, lostWitnessCount);
+            assertThat(run.checkSchedule(
+                            _ -> {
+                                run.killNodes(lostNames);
+                                overrideAndCommit(
+                                        run,
+                                        lostNames,
+                                        run.listOtherWorkers(lostNames).getFirst());
+                                run.killNodes(run.nodeNames);
+                                run.listOtherWorkers(lostNames).forEach(name -> run.replaceDisk(name, Disk.OLD));
+                                run.startNodes(run.cluster.getWorkerNames());
+                                run.runClients(RECOVERY_TIME);
+                            },
+                            false))
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 4, 2", "3, 5, 3", "1, 6, 4", "3, 7, 5"})
+    void oneEmptyWorkerUnderALostNameEndsTheRefusal(int replicaCount, int workerCount, int lostWitnessCount) {
+        try (RecoveryRun run = new RecoveryRun(1, replicaCount, workerCount, FenceRule.ALL)) {
+            List<String> lostNames = run.getWitnessNames().subList(0, lostWitnessCount);
+            String coordinatorName = run.listOtherWorkers(lostNames).getFirst();
+            run.killNodes(lostNames);
+            assertThat(overrideAndCommit(run, lostNames, coordinatorName)).isFalse();
+            assertThat(run.cluster
+                            .getService(coordinatorName)
+                            .getRecoveryStatus()
+                            .getReason())
+                    .contains("empty data directories");
+
+            run.replaceDisk(lostNames.getFirst(), Disk.EMPTY);
+            run.startNodes(lostNames.subList(0, 1));
+
+            assertThat(overrideAndCommit(run, lostNames.subList(1, lostWitnessCount), coordinatorName))
+                    .isTrue();
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({
         "2, 1, 0, true",
         "2, 1, 1, false",
-        "5, 3, 0, true",
-        "5, 3, 1, false",
+        "3, 2, 0, true",
+        "4, 2, 0, false",
+        "5, 3, 0, false",
         "5, 4, 0, false",
         "6, 3, 1, true",
-        "7, 5, 0, true",
+        "6, 4, 0, false",
+        "7, 4, 1, true",
+        "7, 5, 0, false",
         "8, 5, 1, true",
         "17, 5, 1, true"
     })
@@ -132,7 +180,7 @@ class OverrideSimulationTest {
         run.killNodes(holderNames);
         run.simulator.runFor(RECOVERY_TIME);
         run.healNetwork();
-        List<String> earlyNames = replaceDisks(run, holderNames, survivorNames.size() - cutOffNames.size());
+        List<String> earlyNames = replaceDisks(run, holderNames);
         run.startNodes(lostNames);
         run.startNodes(earlyNames);
         run.runClients(RECOVERY_TIME);
@@ -143,7 +191,7 @@ class OverrideSimulationTest {
     }
 
     /** Makes up to two disks old and one empty, and returns their nodes. The last holder among the workers keeps its disk. */
-    private static List<String> replaceDisks(RecoveryRun run, List<String> holderNames, int holdingWorkerCount) {
+    private static List<String> replaceDisks(RecoveryRun run, List<String> holderNames) {
         RandomGenerator random = run.simulator.getRandom();
         List<String> workerNames = holderNames.stream()
                 .filter(run.cluster.getWorkerNames()::contains)
@@ -153,12 +201,7 @@ class OverrideSimulationTest {
         if (random.nextBoolean()) {
             candidates.sort(Comparator.comparing(workerNames::contains));
         }
-        // The documented limit: an override on two workers tolerates one old disk until two catalog replicas answer.
-        boolean toleratesTwo = holdingWorkerCount != 2
-                || (run.cluster.catalog.names.size() > 1
-                        && !workerNames.contains(candidates.getFirst())
-                        && !workerNames.contains(candidates.get(1)));
-        int oldCount = Math.min(candidates.size(), toleratesTwo ? random.nextInt(1, 3) : 1);
+        int oldCount = Math.min(candidates.size(), random.nextInt(1, 3));
         List<String> names = candidates.subList(0, Math.min(candidates.size(), oldCount + random.nextInt(2)));
         IntStream.range(0, names.size())
                 .forEach(index -> run.replaceDisk(names.get(index), index < oldCount ? Disk.OLD : Disk.EMPTY));

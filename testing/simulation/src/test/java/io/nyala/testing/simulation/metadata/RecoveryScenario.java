@@ -30,15 +30,16 @@ enum RecoveryScenario {
     ROLLING_RESTART_WITHOUT_CATALOG(3, 3, RecoveryScenario::restartWitnessesInTurn),
     FOREIGN_WORKER(3, 3, run -> startForeignWorker(run, Disk.FOREIGN)),
     FOREIGN_WORKER_WITHOUT_ID(1, 3, run -> startForeignWorker(run, Disk.FOREIGN_WITHOUT_ID)),
-    ONE_OF_THREE_FROZEN_WITNESSES_REMOVED(3, 5, run -> RemovalSchedules.removeFrozenWitnesses(run, 1)),
-    ALL_THREE_FROZEN_WITNESSES_REMOVED(3, 5, run -> RemovalSchedules.removeFrozenWitnesses(run, 3)),
+    ONE_OF_THREE_FROZEN_WITNESSES_REMOVED(3, 6, run -> RemovalSchedules.removeFrozenWitnesses(run, 1)),
+    ALL_THREE_FROZEN_WITNESSES_REMOVED(3, 6, run -> RemovalSchedules.removeFrozenWitnesses(run, 3)),
     FORMER_WITNESSES_FORM_A_READ_QUORUM(3, 8, RemovalSchedules::isolateFormerWitnesses),
-    FOUR_OF_FIVE_WITNESSES_PAUSE_WITHOUT_CATALOG(3, 5, RecoveryScenario::pauseWitnessesWithoutCatalog),
-    FOUR_WITNESSES_AND_THE_STANDBYS_PAUSE_WITHOUT_CATALOG(3, 8, RecoveryScenario::pauseWitnessesWithoutCatalog),
+    FOUR_OF_FIVE_WITNESSES_PAUSE_WITHOUT_CATALOG(3, 5, run -> pauseWitnessesWithoutCatalog(run, 1)),
+    THREE_OF_FIVE_WITNESSES_PAUSE_WITHOUT_CATALOG(3, 5, run -> pauseWitnessesWithoutCatalog(run, 2)),
+    FOUR_WITNESSES_AND_THE_STANDBYS_PAUSE_WITHOUT_CATALOG(3, 8, run -> pauseWitnessesWithoutCatalog(run, 1)),
     ISOLATED_WITNESS_REMOVED(3, 5, RecoveryScenario::removeIsolatedWitness),
     ISOLATED_READ_QUORUM_REMOVED(
-            3, 5, run -> RemovalSchedules.removeIsolatedWitnesses(run, 3, RemovalSchedules.Order.SEQUENTIAL)),
-    POWERED_OFF_WITNESSES_START_BEHIND_A_PARTITION(3, 5, RemovalSchedules::restartPoweredOffWitnesses),
+            3, 6, run -> RemovalSchedules.removeIsolatedWitnesses(run, 3, RemovalSchedules.Order.SEQUENTIAL)),
+    POWERED_OFF_WITNESSES_START_BEHIND_A_PARTITION(3, 6, RemovalSchedules::restartPoweredOffWitnesses),
     RUNNING_WITNESS_REMOVED_BESIDE_A_DEAD_ONE(3, 3, RemovalSchedules::removeRunningAndDeadWitness),
     COMMIT_WITHOUT_SYNC_OR_WITNESSES(3, 3, RecoveryScenario::commitWithoutWitnesses),
     WITNESS_REVERTS_AFTER_ITS_REPORT(3, 3, RecoveryScenario::revertAfterReport),
@@ -180,9 +181,9 @@ enum RecoveryScenario {
         }
     }
 
-    /** The one silent witness cannot hold an override alone, so the others cannot have been replaced during their pause. */
-    private static void pauseWitnessesWithoutCatalog(RecoveryRun run) {
-        run.killNodes(List.of(run.getWitnessNames().getFirst()));
+    /** The silent witnesses are no OverrideQuorum, so the others cannot have been replaced during their pause. */
+    private static void pauseWitnessesWithoutCatalog(RecoveryRun run, int silentCount) {
+        run.killNodes(run.getWitnessNames().subList(0, silentCount));
         run.killNodes(run.cluster.catalog.names);
         List<String> runningNames = run.listRunningWorkers();
         run.pauseNodes(runningNames);

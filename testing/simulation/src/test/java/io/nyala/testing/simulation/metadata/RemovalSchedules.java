@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 /** Schedules in which an operator removes witnesses that the catalog cannot reach. */
 final class RemovalSchedules {
     private static final Duration RECOVERY_TIME = Duration.ofSeconds(15);
-    private static final List<String> READ_QUORUM_NAMES = List.of("worker-2", "worker-3", "worker-4");
 
     enum Order {
         SEQUENTIAL,
@@ -68,15 +67,13 @@ final class RemovalSchedules {
             run.killNodes(removedNames);
             run.declarePoweredOff(removedNames);
             int workerCount = run.cluster.getWorkerNames().size();
-            if (workerCount > 3
-                    && removedCount == workerCount - 1
-                    && order != Order.WITH_REPLACEMENT
-                    && order != Order.DURING_REPLACEMENT) {
+            boolean lacksQuorum = workerCount > 3 && workerCount - removedCount < 3;
+            if (lacksQuorum && order != Order.WITH_REPLACEMENT && order != Order.DURING_REPLACEMENT) {
                 assertThat(run.waitFor(run.workload.startAppend(coordinatorName, true)))
                         .as("a write after a refused --powered-off")
                         .isFalse();
             }
-            if (workerCount > 3 && removedCount == workerCount - 1) {
+            if (lacksQuorum) {
                 run.runClients(RECOVERY_TIME);
                 removedNames.forEach(name -> run.replaceDisk(name, RecoveryRun.Disk.EMPTY));
                 run.healNetwork();
@@ -90,31 +87,33 @@ final class RemovalSchedules {
 
     /** The operator mistakes the frozen witnesses for powered off. They resume behind a partition. */
     static void removeFrozenWitnesses(RecoveryRun run, int removedCount) {
-        run.pauseNodes(READ_QUORUM_NAMES);
-        run.isolateNodes(READ_QUORUM_NAMES);
-        READ_QUORUM_NAMES.stream()
+        List<String> readQuorumNames = selectReadQuorum(run);
+        run.pauseNodes(readQuorumNames);
+        run.isolateNodes(readQuorumNames);
+        readQuorumNames.stream()
                 .limit(removedCount)
                 .forEach(name -> assertThat(run.waitFor(run.removeWorker(name, "worker-0")))
                         .isTrue());
         assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isFalse();
-        run.declarePoweredOff(READ_QUORUM_NAMES);
+        run.declarePoweredOff(readQuorumNames);
         assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isTrue();
-        run.resumeNodes(READ_QUORUM_NAMES);
+        run.resumeNodes(readQuorumNames);
         run.runClients(RECOVERY_TIME);
     }
 
     /** Neither a declaration before the outage nor a partial one has an effect. */
     static void restartPoweredOffWitnesses(RecoveryRun run) {
-        run.declarePoweredOff(READ_QUORUM_NAMES);
+        List<String> readQuorumNames = selectReadQuorum(run);
+        run.declarePoweredOff(readQuorumNames);
         run.simulator.runFor(Duration.ofMillis(100));
-        run.isolateNodes(READ_QUORUM_NAMES);
+        run.isolateNodes(readQuorumNames);
         assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isFalse();
-        run.declarePoweredOff(READ_QUORUM_NAMES.subList(0, 2));
+        run.declarePoweredOff(readQuorumNames.subList(0, 2));
         assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isFalse();
-        run.killNodes(READ_QUORUM_NAMES);
-        run.declarePoweredOff(READ_QUORUM_NAMES);
+        run.killNodes(readQuorumNames);
+        run.declarePoweredOff(readQuorumNames);
         assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isTrue();
-        run.startNodes(READ_QUORUM_NAMES);
+        run.startNodes(readQuorumNames);
         run.runClients(RECOVERY_TIME);
     }
 
@@ -140,6 +139,11 @@ final class RemovalSchedules {
         run.simulator.runFor(RECOVERY_TIME);
         assertThat(run.cluster.getService("worker-1").isRetired()).isTrue();
         assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isTrue();
+    }
+
+    /** Returns three of five witnesses, without worker-0. */
+    private static List<String> selectReadQuorum(RecoveryRun run) {
+        return run.getWitnessNames().subList(2, 5);
     }
 
     private static WitnessSet getWitnesses(RecoveryRun run) {

@@ -1,6 +1,7 @@
 package io.nyala.testing.simulation.metadata;
 
 import io.nyala.catalog.service.CatalogConfig;
+import io.nyala.catalog.service.FirstStartPermit;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
@@ -9,11 +10,13 @@ import io.nyala.testing.simulation.SimulatedNetwork;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -28,6 +31,7 @@ final class SimulatedCatalog {
     final List<NodeAddress> addresses;
     final Map<String, CatalogDisk> disks = new TreeMap<>();
     private final Set<FenceRule> rules;
+    private final Set<String> permittedNames = new HashSet<>();
     private final Map<String, SimulatedRaft> replicas = new TreeMap<>();
 
     /** Bootstraps the disks, and starts nothing yet. */
@@ -41,7 +45,14 @@ final class SimulatedCatalog {
         bootstrapDisks();
     }
 
+    /** Gives the stopped replicas the disks of a new cluster, and the permit of a first start. */
     void bootstrapDisks() {
+        permittedNames.addAll(names);
+        restoreFirstDisks();
+    }
+
+    /** Gives the stopped replicas copies of their disks from before the first start. */
+    void restoreFirstDisks() {
         MetadataEditor editor = new MetadataEditor(MetadataState.INITIAL);
         MetadataState.createBootstrapChanges("admin", null).forEach(editor::applyChange);
         MetadataState seed = editor.finish().state();
@@ -60,6 +71,21 @@ final class SimulatedCatalog {
         CatalogConfig config = new CatalogConfig(
                 Path.of("unused"), addresses, DELETION_GRACE_PERIOD, Duration.ofHours(1), 1, Duration.ZERO);
         replicas.put(name, new SimulatedRaft(this, network.startProcess(name), disks.get(name), config, rules));
+    }
+
+    FirstStartPermit getFirstStartPermit(String name) {
+        return new FirstStartPermit() {
+            @Override
+            public boolean isGranted() {
+                return permittedNames.contains(name);
+            }
+
+            @Override
+            public CompletableFuture<Void> revokePermit() {
+                permittedNames.remove(name);
+                return CompletableFuture.completedFuture(null);
+            }
+        };
     }
 
     SimulatedRaft getReplica(String name) {

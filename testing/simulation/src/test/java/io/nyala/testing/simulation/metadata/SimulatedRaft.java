@@ -105,7 +105,16 @@ final class SimulatedRaft implements ReplicatedLog {
         process.getClusterIdentity()
                 .addListener(() -> disk.clusterId = process.getClusterIdentity().getId());
         service = new CatalogService(
-                config, new CatalogRuntime(process, store, this, process, disk.seed, simulator.getRandom(), rules));
+                config,
+                new CatalogRuntime(
+                        process,
+                        store,
+                        this,
+                        process,
+                        disk.seed,
+                        catalog.getFirstStartPermit(name),
+                        simulator.getRandom(),
+                        rules));
         peerFilter = new PeerFilter(process.getClusterIdentity(), service::getClusterEvidence, disk.seed != null);
         process.scheduleRepeating(TICK_INTERVAL, this::handleTick);
     }

@@ -1,0 +1,116 @@
+package io.nyala.catalog;
+
+import io.nyala.catalog.service.FirstStartPermit;
+import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The FirstStartPermit of a process: the setting bootstrap, or an empty file that a restore has left in the backup directory.
+ * Only a thread of its own accesses that file, since a mount may block. Thread-safe.
+ */
+public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FirstStartToken.class);
+    private static final String REFERENCE_FILE_NAME = "first-start-token";
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    private final boolean isBootstrap;
+    private final CountDownLatch revocationRequest = new CountDownLatch(1);
+    private final CompletableFuture<Void> revocation = new CompletableFuture<>();
+    private volatile boolean hasToken;
+    private volatile @Nullable Thread watcher;
+
+    private FirstStartToken(boolean isBootstrap) {
+        this.isBootstrap = isBootstrap;
+    }
+
+    /** Creates a token in tokenDirectory, and stores its path in catalogDirectory. Both directories must exist. */
+    public static void createToken(Path catalogDirectory, Path tokenDirectory) throws IOException {
+        Path token = tokenDirectory.toAbsolutePath().resolve(UUID.randomUUID().toString());
+        DurableFiles.replaceFile(token, new byte[0]);
+        DurableFiles.replaceFile(
+                catalogDirectory.resolve(REFERENCE_FILE_NAME), token.toString().getBytes(StandardCharsets.UTF_8));
+    }
+
+    static FirstStartToken start(Path catalogDirectory, boolean isBootstrap, Executor controlLoop) throws IOException {
+        FirstStartToken permit = new FirstStartToken(isBootstrap);
+        Path referenceFile = catalogDirectory.resolve(REFERENCE_FILE_NAME);
+        if (FileLookups.exists(referenceFile)) {
+            Path token = Path.of(Files.readString(referenceFile));
+            permit.watcher = Thread.ofPlatform()
+                    .daemon()
+                    .name("first-start-token")
+                    .start(() -> permit.watchToken(token, referenceFile, controlLoop));
+        } else {
+            permit.revocation.complete(null);
+        }
+        return permit;
+    }
+
+    @Override
+    public boolean isGranted() {
+        return (isBootstrap || hasToken) && revocationRequest.getCount() > 0;
+    }
+
+    @Override
+    public CompletableFuture<Void> revokePermit() {
+        revocationRequest.countDown();
+        return revocation;
+    }
+
+    @Override
+    public void close() {
+        Thread thread = watcher;
+        if (thread != null) {
+            thread.interrupt();
+        }
+    }
+
+    private void watchToken(Path token, Path referenceFile, Executor controlLoop) {
+        Path tokenDirectory = Objects.requireNonNull(token.getParent());
+        try {
+            do {
+                hasToken = isUsable(token, tokenDirectory);
+            } while (!revocationRequest.await(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
+            while (!deleteToken(token, tokenDirectory, referenceFile)) {
+                Thread.sleep(POLL_INTERVAL);
+            }
+            controlLoop.execute(() -> revocation.complete(null));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** A token that cannot be deleted would also permit the start of a copy. */
+    private static boolean isUsable(Path token, Path tokenDirectory) {
+        return Files.isWritable(tokenDirectory) && Files.isRegularFile(token);
+    }
+
+    /** Returns false if commits must wait, because the token may still be usable. */
+    private boolean deleteToken(Path token, Path tokenDirectory, Path referenceFile) {
+        try {
+            if (isUsable(token, tokenDirectory)) {
+                Files.delete(token);
+                DurableFiles.syncPath(tokenDirectory);
+            }
+            Files.deleteIfExists(referenceFile);
+            return true;
+        } catch (IOException e) {
+            LOG.error("Commits wait until the token {} of the first start is deleted: {}", token, e.toString());
+            return false;
+        }
+    }
+}

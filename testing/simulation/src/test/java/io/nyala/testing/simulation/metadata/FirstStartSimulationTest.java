@@ -1,0 +1,33 @@
+package io.nyala.testing.simulation.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.testing.simulation.metadata.RecoveryRun.Disk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Copies of the catalog's disks from before the first start return after a power loss of all nodes. */
+class FirstStartSimulationTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void catalogDisksFromBeforeTheFirstStartWaitForTheWorkers(int replicaCount) {
+        try (RecoveryRun run = new RecoveryRun(1, replicaCount, 3, FenceRule.ALL)) {
+            assertThat(run.checkSchedule(FirstStartSimulationTest::startCopiesWithAnEmptyWorker, false))
+                    .isEmpty();
+        }
+    }
+
+    private static void startCopiesWithAnEmptyWorker(RecoveryRun run) {
+        run.killNodes(run.nodeNames);
+        run.cluster.catalog.restoreFirstDisks();
+        run.replaceDisk("worker-0", Disk.EMPTY);
+        run.cluster.membership.replaceDisk("worker-0", List.of());
+        run.cluster.membership.startHealthService();
+        run.startNodes(run.cluster.catalog.names);
+        run.startNodes(List.of("worker-0"));
+        run.runClients(Duration.ofSeconds(15));
+    }
+}
