@@ -27,7 +27,7 @@ final class SessionFence {
 
     /**
      * Returns a snapshot with every sync commit that was acknowledged before requestNanos. The statements of one
-     * pipeline or query message arrive together, and therefore share a poll.
+     * pipeline or query message arrive together, and therefore share a poll until this worker has a later version.
      */
     CompletableFuture<MetadataSnapshot> requestSnapshot(long requestNanos) {
         long minVersion = Math.max(highestVersion, settings.getInteger(Setting.MIN_METADATA_VERSION));
@@ -37,7 +37,7 @@ final class SessionFence {
                 && poll.startNanos() - requestNanos > 0
                 && poll.allowsStale() == allowsStale
                 && poll.result().state() == Future.State.SUCCESS
-                && poll.result().resultNow().getVersion() >= minVersion) {
+                && poll.result().resultNow().getVersion() >= Math.max(minVersion, metadata.getSnapshot().getVersion())) {
             return poll.result();
         }
         long startNanos = System.nanoTime();
