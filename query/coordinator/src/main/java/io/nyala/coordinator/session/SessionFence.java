@@ -37,7 +37,8 @@ final class SessionFence {
                 && poll.startNanos() - requestNanos > 0
                 && poll.allowsStale() == allowsStale
                 && poll.result().state() == Future.State.SUCCESS
-                && poll.result().resultNow().getVersion() >= Math.max(minVersion, metadata.getSnapshot().getVersion())) {
+                && poll.result().resultNow().getVersion()
+                        >= Math.max(minVersion, metadata.getSnapshot().getVersion())) {
             return poll.result();
         }
         long startNanos = System.nanoTime();

@@ -255,7 +255,7 @@ public final class ClusterLauncher {
     /** An empty worker gets no metadata while the cluster waits for other nodes, which the caller may start next. */
     private static boolean isAwaitingMetadata(JsonNode health) {
         return health.path("role").asString().equals(NodeRole.WORKER.getLabel())
-                && !health.path("waiting_for").isEmpty()
+                && health.has("waiting_reason")
                 && health.path("metadata_version").asLong() == 0;
     }
 
