@@ -14,6 +14,19 @@
 **Tests.** `DisconnectTest` and `ExpressionLimitTest`. The cases of a large message, of row comparison and of `OVERLAPS` passed
 before the fix too.
 
-**Not done.** A disconnect behind unread `COPY` data is not probed. The other calls of `join()` without a timeout were not audited.
+**The other waits.** An audit read each `join()`, uninterruptible acquire and wait without a timeout in the server's code.
+
+| Wait | Result |
+|---|---|
+| The verification of all files before a worker's removal | It ignored a cancel and a disconnect for as long as `repair-rate` made it last. It now checks for them (`CommitGuardTest`) |
+| Opening a write, allocating an id, and the fence of a `Parse` or `Describe` | They ignored a cancel and `statement_timeout` for up to 12 s of an outage. They now end, and a write that opens later is aborted (`CatalogCallsTest`) |
+| A commit or a lock request that has been sent | Not cancellable on purpose, since the client needs its outcome. It has its own timeout, except in the queue of bulk commits |
+| The permits of copies and downloads | Not on a session's thread. Each holder has a timeout, but see [runtime-12](bug-runtime-12-retry-on-cut-off-worker.md) |
+| Requests to peers for logins, the web page, `system.queries` and imports | Each has a timeout, and a statement's wait for an import is cancellable |
+| The `join()` calls of operators and tasks | Each follows a check that its future is done |
+
+The two new tests use the new parameter, so they could not run before the fix.
+
+**Not done.** A disconnect behind unread `COPY` data is not probed.
 
 **Cost.** A client that sends a statement and closes its socket without reading can no longer rely on the statement running to its end.

@@ -58,6 +58,16 @@ public interface MetadataService {
      */
     CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync, Duration timeout);
 
+    /** @param cancellationCheck may throw to end a long verification before the commit is sent, which aborts writeIds */
+    default CommitResult commitChanges(
+            List<? extends Change> changes,
+            List<Long> writeIds,
+            boolean sync,
+            Runnable cancellationCheck,
+            Duration timeout) {
+        return commitChanges(changes, writeIds, sync, timeout);
+    }
+
     /** Announces changes that an open transaction will commit, so that their files stay replicated meanwhile. Never blocks. */
     default void announceChanges(List<? extends Change> changes) {}
 

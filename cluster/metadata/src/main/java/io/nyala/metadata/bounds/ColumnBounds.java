@@ -26,9 +26,7 @@ public interface ColumnBounds {
     ValueBounds getFileBounds(int fileIndex);
 
     /** Whether the file's bounds have been computed, although they may prove nothing. */
-    default boolean hasBounds(int fileIndex) {
-        return !getFileBounds(fileIndex).equals(ValueBounds.UNKNOWN);
-    }
+    boolean hasBounds(int fileIndex);
 
     /** Whether the file holds both of its bounds as values, if it has any value. */
     boolean isExact(int fileIndex);
@@ -48,6 +46,11 @@ public interface ColumnBounds {
         @Override
         public ValueBounds getFileBounds(int fileIndex) {
             return bounds;
+        }
+
+        @Override
+        public boolean hasBounds(int fileIndex) {
+            return !bounds.equals(ValueBounds.UNKNOWN);
         }
 
         @Override

@@ -37,6 +37,11 @@ final class KeyBounds implements ColumnBounds {
     }
 
     @Override
+    public boolean hasBounds(int fileIndex) {
+        return true;
+    }
+
+    @Override
     public boolean isExact(int fileIndex) {
         return true;
     }

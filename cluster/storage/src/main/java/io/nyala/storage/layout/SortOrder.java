@@ -42,7 +42,7 @@ public record SortOrder(List<Integer> columnIds) {
     public IntPredicate createFileTest(Manifest manifest) {
         AttributeColumn orderIds = manifest.findAttribute(ATTRIBUTE_TAG);
         int orderId = getId();
-        return index -> orderIds != null && orderIds.hasValue(index)
+        return index -> (orderIds != null && orderIds.hasValue(index))
                 ? orderIds.getValue(index) == orderId
                 : columnIds.isEmpty();
     }

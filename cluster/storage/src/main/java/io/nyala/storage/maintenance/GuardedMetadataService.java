@@ -85,6 +85,16 @@ public final class GuardedMetadataService implements MetadataService {
     @Override
     public CommitResult commitChanges(
             List<? extends Change> changes, List<Long> writeIds, boolean sync, Duration timeout) {
+        return commitChanges(changes, writeIds, sync, () -> {}, timeout);
+    }
+
+    @Override
+    public CommitResult commitChanges(
+            List<? extends Change> changes,
+            List<Long> writeIds,
+            boolean sync,
+            Runnable cancellationCheck,
+            Duration timeout) {
         long startNanos = System.nanoTime();
         Duration remainingTimeout;
         List<Change> guardedChanges;
@@ -98,7 +108,7 @@ public final class GuardedMetadataService implements MetadataService {
             remainingTimeout = timeout.minusMillis((System.nanoTime() - startNanos) / 1_000_000);
             List<String> removedNames = listRemovedWorkers(changes);
             if (!removedNames.isEmpty()) {
-                removalGuard.checkRemoval(removedNames);
+                removalGuard.checkRemoval(removedNames, cancellationCheck);
             }
         } catch (RuntimeException e) {
             writeIds.forEach(this::abortWrite);

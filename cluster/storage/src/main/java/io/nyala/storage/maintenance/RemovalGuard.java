@@ -23,16 +23,25 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
      * Throws unless, for each replica set of removedNames, a remaining member verifies the checksums of its files. That
      * includes the files that an undo needs, except those of which no member has an intact replica any more.
      */
-    void checkRemoval(List<String> removedNames) {
+    void checkRemoval(List<String> removedNames, Runnable cancellationCheck) {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         IntSet setIds = new IntOpenHashSet();
         removedNames.forEach(name -> setIds.addAll(FileLists.findSetIds(snapshot, name)));
-        verifySets(snapshot, removedNames, FileLists.findFiles(snapshot, setIds, _ -> true), false);
-        verifySets(snapshot, removedNames, FileLists.findRetiredFiles(snapshot, setIds, _ -> true), true);
+        verifySets(snapshot, removedNames, FileLists.findFiles(snapshot, setIds, _ -> true), false, cancellationCheck);
+        verifySets(
+                snapshot,
+                removedNames,
+                FileLists.findRetiredFiles(snapshot, setIds, _ -> true),
+                true,
+                cancellationCheck);
     }
 
     private void verifySets(
-            MetadataSnapshot snapshot, List<String> removedNames, List<DataFile> files, boolean areRetired) {
+            MetadataSnapshot snapshot,
+            List<String> removedNames,
+            List<DataFile> files,
+            boolean areRetired,
+            Runnable cancellationCheck) {
         Map<ReplicaSet, CompletableFuture<?>> verifications = new LinkedHashMap<>();
         FileLists.groupBySetId(files).forEach((setId, setFiles) -> {
             ReplicaSet set = snapshot.getReplicaSet(setId);
@@ -50,12 +59,10 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
             verifications.put(set, verification);
         });
         verifications.forEach((set, verification) -> {
+            Futures.awaitResult(verification.handle((_, _) -> true), cancellationCheck);
             try {
                 Futures.awaitResult(verification);
             } catch (NyalaException e) {
-                if (Thread.currentThread().isInterrupted()) {
-                    throw e;
-                }
                 throw areRetired && isDraining(snapshot, removedNames)
                         ? new NyalaException(
                                 SqlState.OBJECT_IN_USE,

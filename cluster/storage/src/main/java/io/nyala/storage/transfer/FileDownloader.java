@@ -1,5 +1,6 @@
 package io.nyala.storage.transfer;
 
+import com.google.protobuf.Empty;
 import io.netty.buffer.ByteBufUtil;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -26,12 +27,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches verified copies of files from other workers. Its methods block. */
@@ -43,35 +46,53 @@ public final class FileDownloader {
 
     private static final long LATE_CHUNK_MILLIS = 100;
 
+    /** After this wait for a chunk, the other sources are probed, so that their silence timeouts run beside this one's. */
+    private static final Duration PROBE_DELAY = Duration.ofMillis(500);
+
+    private record Silence(long timeNanos, NyalaException error) {}
+
     /** A complete file in the temporary directory, not yet fsynced. */
     public record Download(Path path, BlockChecksums checksums) {}
 
     private final ClusterServices services;
     private final ReplicaDirectory directory;
+    private final Map<String, Silence> silencesByName = new ConcurrentHashMap<>();
 
     public FileDownloader(ClusterServices services, ReplicaDirectory directory) {
         this.services = services;
         this.directory = directory;
     }
 
+    public Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle) {
+        return downloadFile(file, sourceNames, throttle, System.nanoTime());
+    }
+
     /**
      * Tries each of sourceNames, the responsive ones first and in random order. The error is DATA_CORRUPTED only if
      * every source has answered, since an unreachable one may have an intact replica.
+     *
+     * @param requestNanos when the file was requested. A source that has been found silent since then is not tried
      */
-    public Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle) {
+    public Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle, long requestNanos) {
         List<String> candidates = new ArrayList<>(sourceNames);
         Collections.shuffle(candidates);
         sortSources(candidates);
         Set<String> postponedNames = new HashSet<>();
+        Set<String> probedNames = new HashSet<>();
         ReplicaFailureException failure = null;
         while (!candidates.isEmpty()) {
             String sourceName = candidates.removeFirst();
             try {
-                return downloadFrom(
-                        file,
-                        sourceName,
-                        throttle,
-                        () -> !postponedNames.contains(sourceName) && hasBetterSource(sourceName, candidates));
+                Silence silence = silencesByName.get(sourceName);
+                if (silence != null && silence.timeNanos - requestNanos > 0) {
+                    throw new ReplicaFailureException(sourceName, file.fileId(), silence.error);
+                }
+                return downloadFrom(file, sourceName, throttle, waitTime -> {
+                    if (waitTime.compareTo(PROBE_DELAY) >= 0) {
+                        candidates.stream().filter(probedNames::add).forEach(name -> probeSource(name, file));
+                    }
+                    return !postponedNames.contains(sourceName) && hasBetterSource(sourceName, candidates);
+                });
             } catch (CancellationException _) {
                 postponedNames.add(sourceName);
                 candidates.add(sourceName);
@@ -86,6 +107,25 @@ public final class FileDownloader {
                 failure,
                 () -> new ReplicaFailureException(
                         services.getLocalName(), file.fileId(), "no other worker has it", null));
+    }
+
+    private void probeSource(String sourceName, FileIdentity file) {
+        services.sendRequest(
+                        sourceName,
+                        ClusterServices.READ_MESSAGE,
+                        createRequest(file, 0).toBuilder().setLength(0).build(),
+                        Empty.parser(),
+                        CHUNK_TIMEOUT)
+                .exceptionally(error -> {
+                    recordFailure(sourceName, NyalaException.from(error));
+                    return Empty.getDefaultInstance();
+                });
+    }
+
+    private void recordFailure(String sourceName, NyalaException error) {
+        if (StalledTargets.isSilence(error)) {
+            silencesByName.put(sourceName, new Silence(System.nanoTime(), error));
+        }
     }
 
     private void sortSources(List<String> sourceNames) {
@@ -111,7 +151,7 @@ public final class FileDownloader {
 
     /** Local failures are IOExceptions, and those of the source are ReplicaFailureExceptions. */
     private Download downloadFrom(
-            FileIdentity file, String sourceName, Throttle throttle, BooleanSupplier shouldPostpone)
+            FileIdentity file, String sourceName, Throttle throttle, Predicate<Duration> shouldPostpone)
             throws IOException {
         Path path = directory.createTemporaryPath();
         boolean isComplete = false;
@@ -127,6 +167,7 @@ public final class FileDownloader {
             isComplete = true;
             return new Download(path, checksums);
         } catch (NyalaException e) {
+            recordFailure(sourceName, e);
             throw new ReplicaFailureException(sourceName, file.fileId(), e);
         } finally {
             if (!isComplete) {
@@ -141,7 +182,7 @@ public final class FileDownloader {
             Connection source,
             OutputStream output,
             Throttle throttle,
-            BooleanSupplier shouldPostpone)
+            Predicate<Duration> shouldPostpone)
             throws IOException {
         CompletableFuture<byte[]> nextChunk = requestChunk(source, file, 0);
         for (long position = 0; position < file.sizeBytes(); position += CHUNK_BYTES) {
@@ -155,13 +196,14 @@ public final class FileDownloader {
     }
 
     /**
-     * Throws CancellationException if chunk is late and shouldPostpone. Queries share the download of a cached file, so a
+     * Throws CancellationException if chunk is late and shouldPostpone holds for the wait so far. Queries share the download of a cached file, so a
      * source that has stopped responding would otherwise block all of them, second attempts included.
      */
-    private static byte[] awaitChunk(CompletableFuture<byte[]> chunk, BooleanSupplier shouldPostpone) {
+    private static byte[] awaitChunk(CompletableFuture<byte[]> chunk, Predicate<Duration> shouldPostpone) {
+        long startNanos = System.nanoTime();
         while (!Futures.awaitResult(
                 chunk.thenApply(_ -> true).completeOnTimeout(false, LATE_CHUNK_MILLIS, TimeUnit.MILLISECONDS))) {
-            if (shouldPostpone.getAsBoolean()) {
+            if (shouldPostpone.test(Duration.ofNanos(System.nanoTime() - startNanos))) {
                 throw new CancellationException();
             }
         }

@@ -37,6 +37,7 @@ public final class FileReplicator {
     private final ClusterServices services;
     private final ReplicaDirectory directory;
     private final ReplicaCopier copier;
+    private final MonotonicClock clock;
     private final StalledTargets stalledTargets;
     private final Semaphore permits = new Semaphore(MAX_CONCURRENT_FILES, true);
 
@@ -49,6 +50,7 @@ public final class FileReplicator {
         this.services = services;
         this.directory = directory;
         this.copier = copier;
+        this.clock = clock;
     }
 
     /** The files of a write go around the ring, so that a load through one worker is spread over the cluster. */
@@ -130,10 +132,11 @@ public final class FileReplicator {
                 checkReplicaCount(holderNames.size(), placement.getMinimumCount(), failures);
                 return List.copyOf(holderNames);
             }
+            long startNanos = clock.getNanos();
             List<CompletableFuture<?>> copies =
                     targetNames.stream().map(copyRequester).toList();
             for (int index = 0; index < copies.size(); index++) {
-                if (stalledTargets.awaitCopy(targetNames.get(index), copies.get(index), sizeBytes)) {
+                if (stalledTargets.awaitCopy(targetNames.get(index), copies.get(index), sizeBytes, startNanos)) {
                     recordResult(targetNames.get(index), copies.get(index), holderNames, failures);
                 } else {
                     stalledCopies.put(targetNames.get(index), copies.get(index));

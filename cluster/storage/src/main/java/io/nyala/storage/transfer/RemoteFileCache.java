@@ -84,9 +84,11 @@ public final class RemoteFileCache {
     }
 
     private Path downloadFile(FileIdentity file, List<String> sourceNames) {
+        long requestNanos = System.nanoTime();
         downloadPermits.acquireUninterruptibly();
         try {
-            FileDownloader.Download download = downloader.downloadFile(file, sourceNames, Throttle.UNLIMITED);
+            FileDownloader.Download download =
+                    downloader.downloadFile(file, sourceNames, Throttle.UNLIMITED, requestNanos);
             ChecksumFiles.saveChecksums(download.path(), download.checksums());
             return download.path();
         } finally {

@@ -3,6 +3,7 @@ package io.nyala.storage.transfer;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.health.MembershipService;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
@@ -22,6 +23,9 @@ import java.util.concurrent.TimeUnit;
 final class StalledTargets {
     /** A target that completes no copy for this long, plus the time for the bytes of the request, is stalled. */
     static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+
+    /** A copy that fails only after this long has met a timeout, as when its target cannot connect to the source. */
+    private static final Duration SLOW_FAILURE_TIME = Duration.ofSeconds(5);
 
     private static final long MIN_BYTES_PER_SECOND = 2 << 20;
     private static final Duration FAILURE_MEMORY = Duration.ofSeconds(30);
@@ -46,18 +50,21 @@ final class StalledTargets {
         return Set.copyOf(stallsByName.keySet());
     }
 
-    /** Blocks until copy is done, and returns false if targetName stalls first. */
-    boolean awaitCopy(String targetName, CompletableFuture<?> copy, long sizeBytes) {
+    /**
+     * Blocks until copy is done, and returns false if targetName stalls first.
+     *
+     * @param startNanos when copy was requested
+     */
+    boolean awaitCopy(String targetName, CompletableFuture<?> copy, long sizeBytes, long startNanos) {
         WorkerInfo target = membership.getView().findWorker(targetName);
         long incarnation = target == null ? 0 : target.incarnation();
         long timeoutNanos =
                 STALL_TIMEOUT.plusSeconds(sizeBytes / MIN_BYTES_PER_SECOND).toNanos();
-        long startNanos = clock.getNanos();
         CompletableFuture<Boolean> done = copy.handle((_, error) -> {
             if (error == null) {
                 successNanosByName.put(targetName, clock.getNanos());
                 stallsByName.remove(targetName);
-            } else if (isSilence(NyalaException.from(error))) {
+            } else if (isTimeout(NyalaException.from(error), clock.getNanos() - startNanos)) {
                 stallsByName.put(targetName, new Stall(incarnation, copy, clock.getNanos()));
             }
             return true;
@@ -76,6 +83,11 @@ final class StalledTargets {
     static boolean isSilence(NyalaException error) {
         return error instanceof ConnectionClosedException closed
                 && closed.getReason() == ConnectionClosedException.Reason.SILENCE;
+    }
+
+    private static boolean isTimeout(NyalaException error, long elapsedNanos) {
+        return isSilence(error)
+                || (error.getSqlState() == SqlState.CONNECTION_FAILURE && elapsedNanos > SLOW_FAILURE_TIME.toNanos());
     }
 
     private boolean hasEnded(MembershipView view, String name, Stall stall) {

@@ -3,13 +3,19 @@ package io.nyala.storage.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.statistics.WriteStatistics;
+import io.nyala.rpc.config.TransportConfig;
+import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.TestWorkers;
+import io.nyala.storage.transfer.ClusterServices;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +25,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Worker d commits files that a, b and c hold, and removes workers. */
@@ -166,6 +173,30 @@ class CommitGuardTest {
         workers.addFile("a", "b");
 
         assertThatThrownBy(() -> removeWorkers("a", "b")).hasMessageContaining("no other member is running");
+    }
+
+    @Test
+    @Timeout(60)
+    void cancellationEndsTheVerificationOfARemoval() {
+        workers.addFile("a", "b");
+        NyalaException cancellation = new NyalaException(SqlState.QUERY_CANCELED, "canceled");
+        try (NettyTransport stalled = NettyTransport.start(TransportConfig.forLoopback("stalled"))) {
+            stalled.registerHandler(ClusterServices.COPY_MESSAGE, _ -> {});
+            workers.putInfo(WorkerInfo.createAlive(
+                    "b", stalled.getLocalIdentity().incarnation(), stalled.getLocalAddress(), "b"));
+
+            assertThatThrownBy(() -> metadata.commitChanges(
+                            List.of(new Change.SetWorkerLifecycle("a", WorkerLifecycle.REMOVED)),
+                            List.of(),
+                            true,
+                            () -> {
+                                throw cancellation;
+                            },
+                            MetadataService.TIMEOUT))
+                    .isSameAs(cancellation);
+        }
+
+        assertThat(workers.getState().getWorkerLifecycle("a")).isNotEqualTo(WorkerLifecycle.REMOVED);
     }
 
     private long beginWrite() {

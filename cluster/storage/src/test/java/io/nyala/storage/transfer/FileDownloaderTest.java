@@ -10,6 +10,8 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.rpc.ConnectionClosedException.Reason;
+import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.config.TransportConfig;
@@ -20,8 +22,13 @@ import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.ReplicaFailureException;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +70,55 @@ class FileDownloaderTest {
 
             assertThat(download.path()).hasContent("content of write 7");
             assertThat(silent.getReceivedBytes(ClusterServices.READ_MESSAGE)).isPositive();
+        }
+    }
+
+    /** The sources are ports that accept connections and never answer, as behind a link that is cut in one direction. */
+    @Test
+    @Timeout(120)
+    void silentSourcesTimeOutTogetherAndOnlyOnce(@TempDir Path root) throws Exception {
+        List<String> names = List.of("first", "second");
+        try (TestWorkers workers = new TestWorkers(root, "reader");
+                ServerSocket first = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+                ServerSocket second = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            workers.putInfo(
+                    WorkerInfo.createAlive("first", 1, new NodeAddress("127.0.0.1", first.getLocalPort()), "rack"));
+            workers.putInfo(
+                    WorkerInfo.createAlive("second", 1, new NodeAddress("127.0.0.1", second.getLocalPort()), "rack"));
+            TestWorkers.Worker reader = workers.getWorker("reader");
+            FileDownloader downloader = new FileDownloader(reader.services(), reader.directory());
+            FileIdentity file = new FileIdentity(1, 1, 1);
+            long requestNanos = System.nanoTime();
+            CompletableFuture<?> download = CompletableFuture.runAsync(
+                    () -> downloader.downloadFile(file, names, Throttle.UNLIMITED), Thread::startVirtualThread);
+            try (Socket firstLink = first.accept();
+                    Socket secondLink = second.accept()) {
+                assertThat(List.of(firstLink, secondLink))
+                        .as("the connections that are open at the same time")
+                        .allMatch(FileDownloaderTest::isOpen);
+                assertThatThrownBy(download::join).hasCauseInstanceOf(ReplicaFailureException.class);
+            }
+            first.close();
+            second.close();
+
+            assertThatThrownBy(() -> downloader.downloadFile(file, names, Throttle.UNLIMITED, requestNanos))
+                    .as("a download that was queued meanwhile")
+                    .cause()
+                    .hasFieldOrPropertyWithValue("reason", Reason.SILENCE);
+            assertThatThrownBy(() -> downloader.downloadFile(file, names, Throttle.UNLIMITED))
+                    .as("a later download")
+                    .cause()
+                    .hasFieldOrPropertyWithValue("reason", Reason.PEER_GONE);
+        }
+    }
+
+    private static boolean isOpen(Socket socket) {
+        try {
+            socket.setSoTimeout(50);
+            socket.getInputStream().readAllBytes();
+            return false;
+        } catch (IOException e) {
+            return e instanceof SocketTimeoutException;
         }
     }
 

@@ -3,6 +3,7 @@ package io.nyala.storage.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.file.NewFile;
@@ -95,6 +96,30 @@ class FileReplicatorTest {
             assertThat(replicator.completeReplicas(files, List.of("a"))).containsExactly("a", "d");
             assertThat(replicator.completeReplicas(files, List.of("a"))).containsExactly("a", "d");
             assertThat(stalledRequestCount).hasValue(2);
+        }
+    }
+
+    @Test
+    void avoidsATargetThatTimedOutConnectingToTheSource() {
+        AtomicLong nowNanos = new AtomicLong();
+        AtomicInteger requestCount = new AtomicInteger();
+        try (NettyTransport cutOff = NettyTransport.start(TransportConfig.forLoopback("cut-off"))) {
+            cutOff.registerHandler(ClusterServices.COPY_MESSAGE, message -> {
+                requestCount.incrementAndGet();
+                nowNanos.addAndGet(TransportConfig.DEFAULT_SILENCE_TIMEOUT.toNanos());
+                message.respondWithError(new NyalaException(SqlState.CONNECTION_FAILURE, "worker a is silent"));
+            });
+            workers.putInfo(WorkerInfo.createAlive(
+                    "b", cutOff.getLocalIdentity().incarnation(), cutOff.getLocalAddress(), "b"));
+            workers.killWorker("d");
+            TestWorkers.Worker source = workers.getWorker("a");
+            FileReplicator replicator =
+                    new FileReplicator(source.services(), source.directory(), source.copier(), nowNanos::get);
+            List<FileIdentity> files = List.of(new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()));
+
+            assertThat(replicator.completeReplicas(files, List.of("a"))).containsExactly("a", "c");
+            assertThat(replicator.completeReplicas(files, List.of("a"))).containsExactly("a", "c");
+            assertThat(requestCount).hasValue(1);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -8,8 +9,10 @@ import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -26,35 +29,36 @@ public final class CatalogCalls {
 
     private final MetadataService metadata;
     private final BooleanSupplier isSyncMode;
+    private final Runnable cancellationCheck;
     private final MonotonicClock clock;
     private long waitedNanos;
 
-    CatalogCalls(MetadataService metadata, BooleanSupplier isSyncMode, MonotonicClock clock) {
+    CatalogCalls(
+            MetadataService metadata, BooleanSupplier isSyncMode, Runnable cancellationCheck, MonotonicClock clock) {
+        this.cancellationCheck = cancellationCheck;
         this.isSyncMode = isSyncMode;
         this.metadata = metadata;
         this.clock = clock;
     }
 
     public long beginWrite() {
-        return callBeforeCommit(timeout -> metadata.beginWrite(isSyncMode.getAsBoolean(), timeout));
+        return beginWriteWithin(MetadataService.TIMEOUT);
     }
 
     /** Returns the source of the write ids of one query's attempts. */
     LongSupplier createWriteOpener() {
         AtomicBoolean isRetry = new AtomicBoolean();
-        return () -> isRetry.getAndSet(true)
-                ? callBeforeCommit(
-                        timeout -> metadata.beginWrite(isSyncMode.getAsBoolean(), findMinimum(timeout, RETRY_TIMEOUT)))
-                : beginWrite();
+        return () -> isRetry.getAndSet(true) ? beginWriteWithin(RETRY_TIMEOUT) : beginWrite();
     }
 
     int allocateObjectId() {
-        return callBeforeCommit(metadata::allocateObjectId);
+        return callBeforeCommit(metadata::allocateObjectId, _ -> {});
     }
 
     CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync) {
         Duration remaining = STATEMENT_TIMEOUT.minusNanos(Math.min(waitedNanos, MetadataService.TIMEOUT.toNanos()));
-        return metadata.commitChanges(changes, writeIds, sync, findMinimum(remaining, MetadataService.TIMEOUT));
+        return metadata.commitChanges(
+                changes, writeIds, sync, cancellationCheck, findMinimum(remaining, MetadataService.TIMEOUT));
     }
 
     /** Turns a failure of this process after a commit was sent, which says nothing about that commit, into 40003. */
@@ -78,11 +82,27 @@ public final class CatalogCalls {
         waitedNanos += nanos;
     }
 
-    /** Ends before STATEMENT_TIMEOUT, since a commit that had no time left would have an unknown outcome. */
-    private <T> T callBeforeCommit(Function<Duration, T> call) {
+    private long beginWriteWithin(Duration maxTimeout) {
+        boolean sync = isSyncMode.getAsBoolean();
+        return callBeforeCommit(
+                timeout -> metadata.beginWrite(sync, findMinimum(timeout, maxTimeout)), metadata::abortWrite);
+    }
+
+    /**
+     * Ends before STATEMENT_TIMEOUT, since a commit that had no time left would have an unknown outcome.
+     *
+     * @param releaser receives the result of a call that has outlived the statement's cancellation
+     */
+    private <T> T callBeforeCommit(Function<Duration, T> call, Consumer<T> releaser) {
         long startNanos = clock.getNanos();
+        Duration timeout = Duration.ofNanos(Math.max(0, MetadataService.TIMEOUT.toNanos() - waitedNanos));
+        CompletableFuture<T> result =
+                CompletableFuture.supplyAsync(() -> call.apply(timeout), Thread::startVirtualThread);
         try {
-            return call.apply(Duration.ofNanos(Math.max(0, MetadataService.TIMEOUT.toNanos() - waitedNanos)));
+            return Futures.awaitResult(result, cancellationCheck);
+        } catch (NyalaException e) {
+            result.thenAccept(releaser);
+            throw e;
         } finally {
             recordWait(clock.getNanos() - startNanos);
         }

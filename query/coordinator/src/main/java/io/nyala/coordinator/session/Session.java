@@ -72,8 +72,11 @@ public final class Session implements ClientSession {
         memory = new SessionMemory(services.memory());
         settings = new SessionSettings(role.name(), role.superuser(), startupSettings);
         fence = new SessionFence(services.metadata(), settings, roleId);
-        catalogCalls =
-                new CatalogCalls(services.metadata(), () -> settings.isEnabled(Setting.SYNC_MODE), System::nanoTime);
+        catalogCalls = new CatalogCalls(
+                services.metadata(),
+                () -> settings.isEnabled(Setting.SYNC_MODE),
+                cancellation::checkNotCancelled,
+                System::nanoTime);
         activity = new SessionActivity(role, channel);
         activityRegistration = services.history().addSession(channel.getProcessId(), activity);
     }
@@ -397,8 +400,8 @@ public final class Session implements ClientSession {
     private MetadataSnapshot awaitSnapshot() {
         MetadataSnapshot snapshot = getTransaction().getPinnedSnapshot();
         if (snapshot == null) {
-            snapshot =
-                    Futures.awaitResult(getFence().requestSnapshot(getChannel().getRequestNanos()));
+            snapshot = Futures.awaitResult(
+                    getFence().requestSnapshot(getChannel().getRequestNanos()), cancellation::checkNotCancelled);
             getFence().recordVersion(snapshot.getVersion());
             getTransaction().recordSnapshot(snapshot, statementMicros);
         }

@@ -1,20 +1,25 @@
 package io.nyala.coordinator.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class CatalogCallsTest {
     private final List<Long> timeoutMillis = new ArrayList<>();
-    private final CatalogCalls calls = new CatalogCalls(createSlowCatalog(), () -> true, this::getNanos);
+    private final CatalogCalls calls = new CatalogCalls(createSlowCatalog(), () -> true, () -> {}, this::getNanos);
     private long nowNanos;
 
     @Test
@@ -47,6 +52,32 @@ class CatalogCallsTest {
         LongSupplier opener = calls.createWriteOpener();
         assertThat(LongStream.generate(opener).limit(3)).containsOnly(1L);
         assertThat(timeoutMillis).containsExactly(12_000L, 5000L, 2000L);
+    }
+
+    @Test
+    @Timeout(60)
+    void cancellationEndsTheWaitForAWriteAndAbortsItOnceItIsOpen() throws Exception {
+        CompletableFuture<Long> openedWriteId = new CompletableFuture<>();
+        CompletableFuture<Object> abortedWriteId = new CompletableFuture<>();
+        MetadataService catalog = (MetadataService) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {MetadataService.class},
+                (_, method, arguments) -> method.getName().equals("beginWrite")
+                        ? openedWriteId.get()
+                        : abortedWriteId.complete(arguments[0]));
+        NyalaException cancellation = new NyalaException(SqlState.QUERY_CANCELED, "canceled");
+        CatalogCalls cancelledCalls = new CatalogCalls(
+                catalog,
+                () -> true,
+                () -> {
+                    throw cancellation;
+                },
+                this::getNanos);
+
+        assertThatThrownBy(cancelledCalls::beginWrite).isSameAs(cancellation);
+        openedWriteId.complete(7L);
+
+        assertThat(abortedWriteId.get()).isEqualTo(7L);
     }
 
     private long getNanos() {
