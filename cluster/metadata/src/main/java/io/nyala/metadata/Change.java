@@ -138,6 +138,9 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
             int tableId, String schemaName, String tableName, Map<Integer, String> columnNamesById, int migrationCount)
             implements Request {}
 
+    /** The condition on the replica sets under which the workers leavingNames may be removed. Needs FeatureLevel.PERMANENT_LABELS. */
+    record VerifyReplicas(List<String> leavingNames, long baseVersion, List<String> keeperNames) implements Request {}
+
     /** Replaces the attributes of those of fileIds that are still in the table. */
     record SetFileAttributes(int tableId, List<Long> fileIds, List<FileAttributes> attributes) implements Request {}
 

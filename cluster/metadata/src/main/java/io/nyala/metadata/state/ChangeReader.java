@@ -82,6 +82,7 @@ public final class ChangeReader {
                 new Change.VerifyRows(
                         in.readInt(), in.readPartitionSelection(), in.readLong(), in.readWriteHorizon(), in.readLong());
             case VERIFY_TABLES -> new Change.VerifyTables(in.readInt(), in.readInts());
+            case VERIFY_REPLICAS -> new Change.VerifyReplicas(in.readStrings(), in.readLong(), in.readStrings());
             case VERIFY_DEFINITION ->
                 new Change.VerifyDefinition(
                         new DefinitionKey(

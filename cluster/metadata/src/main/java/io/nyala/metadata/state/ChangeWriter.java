@@ -141,6 +141,8 @@ public final class ChangeWriter {
                         c.fileIds(),
                         FileCodec.encodeAttributes(c.attributes()));
             case Change.VerifyTables c -> List.of(ChangeTag.VERIFY_TABLES, c.schemaId(), c.tableIds());
+            case Change.VerifyReplicas c ->
+                List.of(ChangeTag.VERIFY_REPLICAS, c.leavingNames(), c.baseVersion(), c.keeperNames());
             case Change.VerifyDefinition(DefinitionKey key, long expectedValue) ->
                 List.of(
                         ChangeTag.VERIFY_DEFINITION,

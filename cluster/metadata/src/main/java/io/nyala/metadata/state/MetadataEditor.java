@@ -182,6 +182,7 @@ public final class MetadataEditor {
                     Change.VerifyTables _,
                     Change.VerifyDefinition _,
                     Change.VerifyAppend _,
+                    Change.VerifyReplicas _,
                     Change.FingerprintedRequest _,
                     Change.ReplaceFiles _ ->
                 throw new IllegalArgumentException("a delta has the unresolved change " + change.getClass());
