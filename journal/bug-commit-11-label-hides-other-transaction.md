@@ -12,8 +12,7 @@ statements. `DELETE`, `UPDATE` and `MERGE` count by their text, together with th
 `ValueHashes` hashes numbers, `bytea`, intervals and nested values exactly, and alike before and after a widening. A write returns the
 old sum too. If a stored label has that sum, an earlier release wrote it, and the worker compares as that release did.
 
-**What stays.** The same `MERGE` under the same label is a repetition, even if its source table has changed since: the rows that a
-repetition finds cannot tell the two apart.
+The sources of a row change were still not compared; see [commit-33](bug-commit-33-row-change-with-other-source.md).
 
 **Tests.** `LoadLabelTest`; all cases of other transactions and other values, and six of eight widenings, failed before the fix. `ReleasedDataTest` repeats a load that
 each earlier release labelled. `small_write_path_defects.py` passes.

@@ -11,11 +11,12 @@ import java.util.OptionalLong;
 
 /**
  * Stores and compares load labels. An entry's value is the content digest with the sign bit set, or the version of the
- * commit if the digest is unknown. The text of a cluster label or a marker contains a NUL, which no user's label can.
+ * commit if the digest is unknown. The text of a cluster label, a marker or a source check contains a NUL, which no user's label can.
  */
 public final class LoadLabels {
     private static final int CLUSTER_ID = 0;
     private static final char SEPARATOR = '\0';
+    private static final String SOURCE_SUFFIX = SEPARATOR + "sources";
 
     private LoadLabels() {}
 
@@ -27,6 +28,14 @@ public final class LoadLabels {
     /** Returns the entry that makes hasLabelOrMarker true, and no commit a repetition. Needs FeatureLevel.VERIFIED_COMMITS. */
     public static Change.RecordLabel createMarker(int tableId, String label) {
         return new Change.RecordLabel(tableId, label + SEPARATOR);
+    }
+
+    /**
+     * Returns the entry that fails a commit if label was recorded with another sourceDigest, and makes none a repetition. It
+     * must precede the labels of its commit. Needs FeatureLevel.PERMANENT_LABELS.
+     */
+    public static Change.RecordLabel createSourceCheck(Change.RecordLabel label, long sourceDigest) {
+        return new Change.RecordLabel(label.tableId(), label.label() + SOURCE_SUFFIX, sourceDigest | Long.MIN_VALUE);
     }
 
     public static boolean hasLabelOrMarker(MetadataSnapshot snapshot, int tableId, String label) {
@@ -44,20 +53,22 @@ public final class LoadLabels {
         if (change.label().endsWith(String.valueOf(SEPARATOR))) {
             return false;
         }
+        boolean isSourceCheck = change.label().endsWith(SOURCE_SUFFIX);
         OptionalLong value = findValue(state, change.tableId(), change.label());
         if (value.orElse(0) < 0 && change.contentDigest() != 0 && value.getAsLong() != encodeDigest(change)) {
             throw new NyalaException(
                             SqlState.DUPLICATE_OBJECT,
-                            "load label \"%s\" has already been committed%s with other rows or statements"
+                            "load label \"%s\" has already been committed%s with other %s"
                                     .formatted(
                                             change.label().split(String.valueOf(SEPARATOR), -1)[0],
                                             state.findRelation(change.tableId())
                                                     .map(table -> " to table \"" + table.getName() + "\"")
-                                                    .orElse("")))
+                                                    .orElse(""),
+ isSourceCheck ? "source rows or statements" : "rows or statements"))
                     .withHint("Nothing was changed. If this transaction repeats the earlier one, that has taken effect."
                             + " Otherwise use a new load_label, or RESET load_label.");
         }
-        return value.isPresent();
+        return value.isPresent() && !isSourceCheck;
     }
 
     static void recordLabel(MetadataState state, Change.RecordLabel change) {

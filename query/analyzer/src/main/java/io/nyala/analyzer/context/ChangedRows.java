@@ -2,6 +2,7 @@ package io.nyala.analyzer.context;
 
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.relation.ViewDefinition.Dependency;
 import io.nyala.plan.PlanNode;
 import java.util.Collection;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
  * @param isDeleted never NULL
  * @param valuesByColumnId the value after the statement of each table column that some action assigns
  * @param returnedColumns the items of RETURNING
+ * @param dependencies the tables and views that the statement names
  */
 public record ChangedRows(
         TableMetadata table,
@@ -24,7 +26,8 @@ public record ChangedRows(
         Column rowIndex,
         Column isDeleted,
         SortedMap<Integer, Column> valuesByColumnId,
-        List<AnalyzedQuery.ResultColumn> returnedColumns) {
+        List<AnalyzedQuery.ResultColumn> returnedColumns,
+ List<Dependency> dependencies) {
     /** Returns all columns, with those of RETURNING first. */
     public List<Column> listColumns() {
         return Stream.of(
@@ -39,6 +42,6 @@ public record ChangedRows(
 
     /** @param newRoot emits at least listColumns */
     public ChangedRows withRoot(PlanNode newRoot) {
-        return new ChangedRows(table, newRoot, fileId, rowIndex, isDeleted, valuesByColumnId, returnedColumns);
+        return new ChangedRows(table, newRoot, fileId, rowIndex, isDeleted, valuesByColumnId, returnedColumns, dependencies);
     }
 }

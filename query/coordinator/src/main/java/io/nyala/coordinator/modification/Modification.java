@@ -5,6 +5,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.FileLocker;
 import io.nyala.coordinator.session.SnapshotScope;
+import io.nyala.coordinator.session.SourceQuery;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.session.TableWriteRunner;
@@ -54,6 +55,7 @@ public final class Modification implements AutoCloseable {
     private final TableWriteRunner writer;
     private final Spooling spooling;
     private final Plan searchPlan;
+    private final SourceQuery source;
     private ChangedRows rows;
     private @Nullable QueryResult searchResult;
     private long rowCount;
@@ -64,6 +66,7 @@ public final class Modification implements AutoCloseable {
         this.scope = scope;
         this.statement = statement;
         table = changedRows.table();
+        source = new SourceQuery(scope, Plans.selectColumns(changedRows.root(), changedRows.listColumns().stream().distinct().toList()), changedRows.dependencies());
         writer = new TableWriteRunner(context, table);
         boolean mayReturnDuplicates =
                 !statement.returning().isEmpty() && !statement.sources().isEmpty() && !statement.isMerge();
@@ -124,6 +127,7 @@ public final class Modification implements AutoCloseable {
             fileChanges.add(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
         }
         context.getTransaction().labelWrite(table);
+        context.getTransaction().recordSource(source);
         context.addChanges(fileChanges);
         rowCount = changes.changedRowCount() + changes.insertedRowCount();
         return true;

@@ -298,7 +298,7 @@ public final class StatementContext {
                         ScanTableIds.getVersion(plan.scope().getSnapshot(), scan.tableId())));
     }
 
-    private static boolean isDataException(NyalaException error) {
+    static boolean isDataException(NyalaException error) {
         return error.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS);
     }
 

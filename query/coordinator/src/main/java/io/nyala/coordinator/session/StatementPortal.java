@@ -108,7 +108,7 @@ public final class StatementPortal implements Portal {
         if (result == null) {
             Execution current = getExecution();
             isUnfinished = true;
-            result = runStep(current.context(), () -> current.command().execute(current.context()));
+            result = runStep(current.context(), () -> executeCommand(current));
             current.context().finishStatement(null);
             isUnfinished = false;
             execution = null;
@@ -152,6 +152,18 @@ public final class StatementPortal implements Portal {
         if (result != null) {
             result.rows().close();
             result = new CommandResult(result.tag(), result.isCounted(), RowSource.ofBatches(List.of()));
+        }
+    }
+
+    private CommandResult executeCommand(Execution current) {
+        Transaction transaction = session.getTransaction();
+        CommandResult commandResult = current.command().execute(current.context());
+        try {
+            transaction.hashSources(current.context());
+            return commandResult;
+        } catch (RuntimeException | Error e) {
+            commandResult.rows().close();
+            throw e;
         }
     }
 

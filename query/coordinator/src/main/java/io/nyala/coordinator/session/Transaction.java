@@ -140,6 +140,18 @@ public final class Transaction {
         writeLog.recordRowWrite(table, applyChanges(requireNonNull(statementSnapshot)));
     }
 
+    /** Names the query whose rows the current statement writes, for its load label. */
+    public void recordSource(SourceQuery source) {
+        writeLog.recordSource(source);
+    }
+
+    /** Follows each statement that succeeds. May run queries. */
+    void hashSources(StatementContext context) {
+        if (!isFailed) {
+            writeLog.hashSources(context);
+        }
+    }
+
     /** Returns the row count to report for a write: 0 if snapshot has a label of this transaction, which then commits nothing. */
     public long getReportedRowCount(MetadataSnapshot snapshot, long writtenRowCount) {
         return writeLog.isRepeated(snapshot) ? 0 : writtenRowCount;

@@ -5,6 +5,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.LoadLabels;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * thread. See journal/bug-commit-10-labels-of-all-writes.md.
  */
 final class WriteLog {
+    /** Each retains a plan and a snapshot. Beyond this count they are hashed, whether or not the labels need that. */
+    private static final int MAX_PENDING_SOURCE_COUNT = 100;
+
     private record TableName(String schemaName, String name, boolean isTemporary) {}
 
     private record TableLabel(int tableId, String label) {}
@@ -33,6 +37,9 @@ final class WriteLog {
 
     /** The name that each relation had when the transaction first wrote it. */
     private final Map<Integer, TableName> namesByTableId = new HashMap<>();
+
+    /** The sources of labelled statements that have no digests yet. */
+    private final Map<WriteStatement, SourceQuery> pendingSources = new IdentityHashMap<>();
 
     private @Nullable WriteStatement currentStatement;
 
@@ -68,6 +75,7 @@ final class WriteLog {
     void truncate(int size) {
         currentStatement = null;
         statements.subList(size, statements.size()).clear();
+        pendingSources.keySet().removeIf(statement -> !statements.contains(statement));
     }
 
     /** Records that the current statement changes or skips an object. */
@@ -87,10 +95,37 @@ final class WriteLog {
     }
 
     /** Records that the current statement adds or changes rows of table, even if there are none. */
-    void recordRowWrite(Relation table, MetadataSnapshot snapshot) {
+    void recordRowWrite(TableMetadata table, MetadataSnapshot snapshot) {
         recordName(table, snapshot);
         recordTarget(table.isTemporary());
-        Objects.requireNonNull(currentStatement).rowTableId = table.getId();
+        WriteStatement statement = Objects.requireNonNull(currentStatement);
+        statement.rowTableId = table.getId();
+        statement.targetHadRows = table.getStatistics().rowCount() > 0;
+    }
+
+    void recordSource(SourceQuery source) {
+        WriteStatement statement = Objects.requireNonNull(currentStatement);
+        if (!statement.label.isEmpty()
+                && source.dependencies().stream()
+                        .anyMatch(dependency -> dependency.relationId() != statement.rowTableId)) {
+            pendingSources.put(statement, source);
+        }
+    }
+
+    /** Computes the digests that the labels need so far. At the commit, the files of the sources could have expired. */
+    void hashSources(StatementContext context) {
+        if (pendingSources.isEmpty()) {
+            return;
+        }
+        Set<Integer> rewrittenIds = findRewrittenIds();
+        boolean isOverLimit = pendingSources.size() > MAX_PENDING_SOURCE_COUNT;
+        for (WriteStatement statement : List.copyOf(pendingSources.keySet())) {
+            if (isOverLimit || needsSourceDigests(statement, rewrittenIds)) {
+                statement.sourceDigests = Objects.requireNonNull(pendingSources.get(statement))
+                        .computeDigests(context, statement.rowTableId);
+                pendingSources.remove(statement);
+            }
+        }
     }
 
     /** Whether the commit must wait for the witnesses, also if no statement found anything to change. */
@@ -119,10 +154,7 @@ final class WriteLog {
         if (statements.stream().allMatch(statement -> statement.label.isEmpty())) {
             return List.of();
         }
-        Set<Integer> rewrittenIds = statements.stream()
-                .filter(statement -> statement.kind == Kind.ROW_CHANGE)
-                .map(statement -> statement.rowTableId)
-                .collect(Collectors.toSet());
+        Set<Integer> rewrittenIds = findRewrittenIds();
         if (statements.stream().allMatch(WriteLog::isLoadOrCreation)) {
             // A run that finds no new file must not use up the label. Beside other writes it may be their repetition.
             statements.stream()
@@ -135,7 +167,7 @@ final class WriteLog {
                 statementDigest,
                 comparedChanges,
                 tableId -> isTemporary(tableId) ? formatName(tableId) : Integer.toString(tableId));
-        Set<Change> labels = new LinkedHashSet<>();
+        Set<Change.RecordLabel> labels = new LinkedHashSet<>();
         addClusterLabels(labels, rewrittenIds, comparedChanges);
         List<Change> permanentChanges = changes.stream()
                 .filter(change -> !isTemporary(ChangeTargets.getObjectId(change)))
@@ -155,10 +187,14 @@ final class WriteLog {
                             ? earlierForm
                             : new Change.RecordLabel(entry.tableId(), entry.label(), matchesAny ? 0 : newDigest));
         });
+        List<Change> sourceChecks = snapshot.getFeatureLevel() < FeatureLevel.PERMANENT_LABELS
+                ? List.of()
+                : SourceChecks.createChecks(
+                        statements, statement -> needsSourceDigests(statement, rewrittenIds), labels, snapshot);
         if (!hasEarlierNodes) {
             addMarkers(labels, snapshot);
         }
-        return List.copyOf(labels);
+        return Stream.concat(sourceChecks.stream(), labels.stream()).toList();
     }
 
     /**
@@ -167,7 +203,7 @@ final class WriteLog {
      * Another key means another transaction, so a key has only what every repetition shares. It has two forms, because a
      * removal may be repeated with the same partitions and another text, or with the same text and other partitions.
      */
-    private void addClusterLabels(Set<Change> labels, Set<Integer> rewrittenIds, List<Change> comparedChanges) {
+    private void addClusterLabels(Set<Change.RecordLabel> labels, Set<Integer> rewrittenIds, List<Change> comparedChanges) {
         // A repetition skips CREATE TABLE IF NOT EXISTS with its import.
         List<WriteStatement> rowWrites = statements.stream()
                 .filter(write -> isLabelled(write) && write.rowTableId != 0 && write.kind != Kind.TABLE_CREATION)
@@ -198,7 +234,7 @@ final class WriteLog {
     }
 
     /** Lets has_load_label see a removal of rows, a rename or CREATE TABLE AS, without reserving the table's label. */
-    private void addMarkers(Set<Change> labels, MetadataSnapshot snapshot) {
+    private void addMarkers(Set<Change.RecordLabel> labels, MetadataSnapshot snapshot) {
         for (WriteStatement statement : statements) {
             for (Change change : statement.changes) {
                 int tableId = ChangeTargets.getObjectId(change);
@@ -241,6 +277,19 @@ final class WriteLog {
     /** Identifies a TRUNCATE or DROP PARTITION by its tables and partitions, however they are spelled. */
     private long hashRemoval(WriteStatement statement) {
         return ContentDigest.computeDigest(0, statement.changes, this::formatName);
+    }
+
+    private Set<Integer> findRewrittenIds() {
+        return streamStatements()
+                .filter(statement -> statement.kind == Kind.ROW_CHANGE)
+                .map(statement -> statement.rowTableId)
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether the labels compare what statement reads, since they cannot compare the rows that it writes. */
+    private boolean needsSourceDigests(WriteStatement statement, Set<Integer> rewrittenIds) {
+        return (statement.kind == Kind.ROW_CHANGE && hasPermanentTable(rewrittenIds))
+                || readsRewrittenRows(statement, rewrittenIds);
     }
 
     private boolean hasPermanentTable(Set<Integer> tableIds) {

@@ -56,6 +56,12 @@ final class WriteStatement {
     /** The table that the statement adds rows to, or whose rows it changes; otherwise 0. */
     int rowTableId;
 
+    /** Whether the table rowTableId had rows before the statement. */
+    boolean targetHadRows;
+
+    /** Empty until WriteLog.hashSources needs them. */
+    List<SourceQuery.Digest> sourceDigests = List.of();
+
     boolean hasTemporaryTarget;
     boolean hasPermanentTarget;
     private final boolean isConditional;

@@ -18,11 +18,13 @@ import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanPrinter;
+import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs OptimizerPasses on the analyzer's plan, and splits the result into fragments. With -ea, it validates each step. */
@@ -70,6 +72,18 @@ public final class QueryPlanner {
             lines.addAll(PlanPrinter.formatTree(sharedPlans.getPlan(sharedId)));
         }
         return lines;
+    }
+
+    /** Returns the scans of root with their filters and the columns that it needs. No statistics or files affect them. */
+    public static List<PlanNode.TableScan> listScansWithoutData(PlanNode root, PlanningContext context) {
+        QueryPlanner planner = new QueryPlanner(root, context);
+        planner.runPhases(OptimizerPasses.DATA_INDEPENDENT);
+        SharedPlans sharedPlans = planner.state.sharedPlans();
+        return Stream.concat(
+                        Stream.of(planner.plan),
+                        sharedPlans.listReadIds(planner.plan).stream().map(sharedPlans::getPlan))
+                .flatMap(plan -> PlanTraversal.findNodes(plan, PlanNode.TableScan.class).stream())
+                .toList();
     }
 
     private PlannedQuery createPlan() {

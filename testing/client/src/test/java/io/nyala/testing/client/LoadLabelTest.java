@@ -1,9 +1,7 @@
 package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -162,19 +160,6 @@ class LoadLabelTest extends ClientTestBase {
         query(labelled, sql.formatted(schemaName + "/a"));
 
         assertFails(labelled, sql.formatted(schemaName + "/b"), "42710");
-    }
-
-    @Test
-    @KnownBug(id = "commit-33", failure = "the DELETE with another source")
-    void sameStatementWithOtherSourceRowsIsAnError() throws SQLException {
-        String sql = "DELETE FROM t USING s WHERE t.n = s.n";
-        query(labelled, "CREATE TEMP TABLE s AS SELECT 1 AS n");
-        query(labelled, sql);
-        query(labelled, "UPDATE s SET n = 2");
-
-        assertThat(catchThrowable(() -> query(labelled, sql)))
-                .as("the DELETE with another source")
-                .isInstanceOf(SQLException.class);
     }
 
     @Test

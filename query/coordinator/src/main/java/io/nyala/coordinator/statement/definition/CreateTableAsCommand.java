@@ -4,6 +4,7 @@ import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.SnapshotScope;
+import io.nyala.coordinator.session.SourceQuery;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.execution.write.WriteResult;
@@ -48,6 +49,7 @@ public record CreateTableAsCommand(Statement.CreateTableAs create) implements Co
                         context.getRunOptions(true, false))
                 .files();
         writer.appendFiles(result);
+        context.getTransaction().recordSource(SourceQuery.of(scope, source));
         return CommandResult.ofTag("SELECT " + result.getRowCount());
     }
 }

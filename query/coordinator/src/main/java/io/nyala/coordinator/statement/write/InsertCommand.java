@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.SnapshotScope;
+import io.nyala.coordinator.session.SourceQuery;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.session.TableWriteRunner;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class InsertCommand implements Explainable {
     private record Analyzed(TableMetadata table, AnalyzedQuery source) {}
 
-    private record Planned(TableMetadata table, Plan plan) {}
+    private record Planned(TableMetadata table, Plan plan, SourceQuery source) {}
 
     private final Statement.Insert insert;
     private @Nullable Planned planned;
@@ -94,7 +95,8 @@ public final class InsertCommand implements Explainable {
                 return new Planned(
                         analyzed.table(),
                         new TableWriteRunner(context, analyzed.table())
-                                .planWrite(scope, source.root(), source.getResultColumns()));
+                                .planWrite(scope, source.root(), source.getResultColumns()),
+ SourceQuery.of(scope, source));
             });
         }
         return planned;
@@ -105,6 +107,7 @@ public final class InsertCommand implements Explainable {
         TableWriteRunner writer = new TableWriteRunner(context, table);
         TableWriteRunner.Outcome outcome = writer.runWrite(getPlan(context), context.getRunOptions(true, isProfiled));
         context.getTransaction().labelWrite(table);
+        context.getTransaction().recordSource(getPlanned(context).source());
         if (insert.isOverwrite() && outcome.files().files().isEmpty() && namesOnePartition(table)) {
             context.addChange(
                     new Change.DropPartitions(table.getId(), evaluatePartitionValues(context.getScope(), table)));
