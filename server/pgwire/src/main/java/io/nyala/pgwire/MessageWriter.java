@@ -192,6 +192,16 @@ final class MessageWriter {
         }
     }
 
+    /** Like sendProbe, but waits for another write to end. */
+    void sendProbeBlocking() {
+        socketLock.lock();
+        try {
+            sendProbe();
+        } finally {
+            socketLock.unlock();
+        }
+    }
+
     private void beginReport(char type, String severity, String sqlStateCode, String message) {
         beginMessage(type);
         writeField('S', severity);

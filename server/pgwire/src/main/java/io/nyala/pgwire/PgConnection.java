@@ -34,6 +34,7 @@ final class PgConnection {
     private final Executor requestExecutor;
     private final MessageMemory messageMemory;
     private final SharedTimer readAheadTimer;
+    private final PauseCounter pauseCounter;
     private volatile @Nullable MessageQueue queue;
     private volatile @Nullable ClientSession session;
     private volatile boolean isShutdownRequested;
@@ -45,7 +46,9 @@ final class PgConnection {
             ConnectionRegistry registry,
             Executor requestExecutor,
             SharedTimer readAheadTimer,
+            PauseCounter pauseCounter,
             MessageMemory messageMemory) {
+        this.pauseCounter = pauseCounter;
         this.readAheadTimer = readAheadTimer;
         this.messageMemory = messageMemory;
         this.requestExecutor = requestExecutor;
@@ -147,7 +150,7 @@ final class PgConnection {
     private void runSession(StartupHandler.Login login, MessageQueue messages, MessageWriter writer) {
         queue = messages;
         registry.acquireSessionPermit(login.role());
-        WireChannel channel = new WireChannel(key.processId(), messages, writer, this::terminateConnection);
+        WireChannel channel = new WireChannel(key.processId(), messages, writer, pauseCounter, this::terminateConnection);
         try (ClientSession openedSession =
                 sessionProvider.openSession(login.role().name(), login.parameters(), channel)) {
             session = openedSession;

@@ -36,6 +36,8 @@ public final class PgServer implements AutoCloseable {
     /** Its threads end when idle, so it needs no shutdown. */
     private final SharedTimer readAheadTimer = new SharedTimer(MessageQueue.READ_AHEAD_DELAY);
 
+    private final PauseCounter pauseCounter = new PauseCounter();
+
     private final Executor requestExecutor = Executors.newCachedThreadPool(Thread.ofPlatform()
             .daemon()
             .stackSize(REQUEST_STACK_BYTES)
@@ -66,6 +68,7 @@ public final class PgServer implements AutoCloseable {
             throw e;
         }
         PgServer server = new PgServer(serverSocket, config, authenticator, sessionProvider);
+        server.pauseCounter.start();
         Thread.ofVirtual().name("pgwire-accept").start(FatalErrors.wrapEssential(server::acceptConnections));
         return server;
     }
@@ -95,6 +98,7 @@ public final class PgServer implements AutoCloseable {
     @Override
     public void close() {
         closeServerSocket();
+        pauseCounter.close();
         registry.getConnections().forEach(PgConnection::closeSocket);
     }
 
@@ -108,6 +112,7 @@ public final class PgServer implements AutoCloseable {
                         registry,
                         requestExecutor,
                         readAheadTimer,
+                        pauseCounter,
                         new MessageMemory(messageQuota));
                 // A session releases all that it holds however it ends, so its Errors are not fatal.
                 Thread.ofVirtual()

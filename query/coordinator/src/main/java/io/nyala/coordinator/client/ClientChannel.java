@@ -11,6 +11,12 @@ public interface ClientChannel {
     /** Returns a System.nanoTime value at which the current request had been received completely. */
     long getRequestNanos();
 
+    /**
+     * Throws if this process has been paused and the client has closed the connection. The client may have done so long ago,
+     * and have made other writes since. It blocks briefly after each pause.
+     */
+    default void verifyAfterPause() {}
+
     /** Ends the connection, and with it the session. For any thread; it does not block. */
     default void terminateConnection() {}
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.session.DefinitionChecks.ActingRoles;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
@@ -52,6 +53,7 @@ public final class Transaction {
             SessionSettings.State settings) {}
 
     private final MetadataService metadata;
+    private final ClientChannel channel;
     private final SessionSettings settings;
     private final PortalRegistry portals;
     private final TemporarySchema temporarySchema;
@@ -84,6 +86,7 @@ public final class Transaction {
 
     Transaction(
             MetadataService metadata,
+            ClientChannel channel,
             SessionSettings settings,
             PortalRegistry portals,
             TemporarySchema temporarySchema,
@@ -91,6 +94,7 @@ public final class Transaction {
         this.temporarySchema = temporarySchema;
         this.portals = portals;
         this.metadata = metadata;
+        this.channel = channel;
         this.settings = settings;
         this.startMicros = startMicros;
         initialSettings = settings.getState();
@@ -408,6 +412,7 @@ public final class Transaction {
         Optional<CommitResult> result = Optional.empty();
         // A write that changes nothing may owe that to a commit which the witnesses lack, so it waits for them too.
         if (!request.isEmpty() || writeLog.hasPermanentWrite()) {
+            channel.verifyAfterPause();
             // From here on the catalog decides about the writes, so a later rollback must not abort them.
             List<Long> committedWriteIds = List.copyOf(writeIds);
             writeIds.clear();

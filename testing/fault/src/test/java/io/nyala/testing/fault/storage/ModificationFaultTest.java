@@ -9,8 +9,12 @@ import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -153,6 +157,37 @@ class ModificationFaultTest {
             cluster.nodes().startNodes(LocalCluster.HEALTH, cluster.getName(1));
         }
         assertThat(cluster.query("TABLE orphaned")).containsExactly("1");
+    }
+
+    @Test
+    void aPausedWorkerCommitsOnlyForClientsThatAreStillConnected() throws Exception {
+        cluster.query("CREATE TABLE abandoned (id integer)");
+        List<Connection> connections = new ArrayList<>();
+        for (int id = 0; id < 5; id++) {
+            connections.add(cluster.nodes().openConnection(1));
+            executeSql(connections.getLast(), "BEGIN; INSERT INTO abandoned SELECT " + id);
+        }
+        try (Connection waitingConnection = connections.removeFirst();
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<?> commit;
+            cluster.nodes().freezeNodes(cluster.getName(1));
+            try {
+                commit = executor.submit(() -> executeSql(waitingConnection, "COMMIT"));
+                for (Connection connection : connections) {
+                    connection.setNetworkTimeout(Runnable::run, 1000);
+                    assertThatThrownBy(() -> executeSql(connection, "COMMIT"))
+                            .hasFieldOrPropertyWithValue("SQLState", "08006");
+                    connection.close();
+                }
+            } finally {
+                cluster.nodes().resumeNodes(cluster.getName(1));
+            }
+            commit.get();
+            waitUntil(
+                    "the sessions of the closed connections have ended",
+                    () -> cluster.nodes().readMetric(cluster.getName(1), "nyala_client_connections") == 1);
+        }
+        assertThat(cluster.query("TABLE abandoned")).containsExactly("0");
     }
 
     /** Compaction leaves up to three files in each partition. */
