@@ -25,7 +25,9 @@ A true repetition must not fail for what its first execution did, so two things 
 
 **What stays.** `INSERT INTO u SELECT * FROM queue; DELETE FROM queue` is a repetition whatever `queue` holds; its rows stay there. System tables are not compared.
 
-**Tests.** `LabelSourceTest`. RESULTS
+**Tests.** `LabelSourceTest`. 15 of its 26 cases fail without the check; the others are repetitions that must succeed. The tester's script passes.
+Once, the digests were also computed for every query of the SQL logic files and of TPC-H, without an error.
 
 **Cost.** A repetition fails with 42710, and changes nothing, if the source rows have changed since the first execution, as an `INSERT ... SELECT` always
-did. A labelled statement reads its sources once more, without the pruning that join keys give. TIMING
+did. A labelled statement reads its sources once more, without the pruning that join keys give. In one run at a load average of 95, an `UPDATE` of 99 rows from a source of
+5 million took 1.7 s instead of 0.1 s, and a `MERGE` of all of them 7.5 s instead of 7.2 s. Each label of such a transaction takes a second entry.

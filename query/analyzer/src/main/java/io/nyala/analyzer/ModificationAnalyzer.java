@@ -137,7 +137,15 @@ final class ModificationAnalyzer {
                         && !dependency.columnIds().isEmpty())) {
             RelationResolver.checkReadable(scope, statement.target(), table);
         }
-        return new ChangedRows(table, query.root(), fileId, rowIndex, isDeleted, valuesByColumnId, query.columns(), query.dependencies());
+        return new ChangedRows(
+                table,
+                query.root(),
+                fileId,
+                rowIndex,
+                isDeleted,
+                valuesByColumnId,
+                query.columns(),
+                query.dependencies());
     }
 
     private PlanNode planJoin() {

@@ -150,7 +150,8 @@ final class PgConnection {
     private void runSession(StartupHandler.Login login, MessageQueue messages, MessageWriter writer) {
         queue = messages;
         registry.acquireSessionPermit(login.role());
-        WireChannel channel = new WireChannel(key.processId(), messages, writer, pauseCounter, this::terminateConnection);
+        WireChannel channel =
+                new WireChannel(key.processId(), messages, writer, pauseCounter, this::terminateConnection);
         try (ClientSession openedSession =
                 sessionProvider.openSession(login.role().name(), login.parameters(), channel)) {
             session = openedSession;

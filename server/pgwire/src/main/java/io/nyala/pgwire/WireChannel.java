@@ -18,7 +18,12 @@ final class WireChannel implements ClientChannel {
     private final PauseCounter pauseCounter;
     private long verifiedPauseCount;
 
-    WireChannel(int processId, MessageQueue messages, MessageWriter writer, PauseCounter pauseCounter, Runnable terminator) {
+    WireChannel(
+            int processId,
+            MessageQueue messages,
+            MessageWriter writer,
+            PauseCounter pauseCounter,
+            Runnable terminator) {
         this.pauseCounter = pauseCounter;
         verifiedPauseCount = pauseCounter.countPauses();
         this.terminator = terminator;

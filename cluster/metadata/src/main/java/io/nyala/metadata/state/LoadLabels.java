@@ -64,7 +64,7 @@ public final class LoadLabels {
                                             state.findRelation(change.tableId())
                                                     .map(table -> " to table \"" + table.getName() + "\"")
                                                     .orElse(""),
- isSourceCheck ? "source rows or statements" : "rows or statements"))
+                                            isSourceCheck ? "source rows or statements" : "rows or statements"))
                     .withHint("Nothing was changed. If this transaction repeats the earlier one, that has taken effect."
                             + " Otherwise use a new load_label, or RESET load_label.");
         }

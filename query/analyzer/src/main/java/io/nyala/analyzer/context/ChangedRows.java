@@ -27,7 +27,7 @@ public record ChangedRows(
         Column isDeleted,
         SortedMap<Integer, Column> valuesByColumnId,
         List<AnalyzedQuery.ResultColumn> returnedColumns,
- List<Dependency> dependencies) {
+        List<Dependency> dependencies) {
     /** Returns all columns, with those of RETURNING first. */
     public List<Column> listColumns() {
         return Stream.of(
@@ -42,6 +42,7 @@ public record ChangedRows(
 
     /** @param newRoot emits at least listColumns */
     public ChangedRows withRoot(PlanNode newRoot) {
-        return new ChangedRows(table, newRoot, fileId, rowIndex, isDeleted, valuesByColumnId, returnedColumns, dependencies);
+        return new ChangedRows(
+                table, newRoot, fileId, rowIndex, isDeleted, valuesByColumnId, returnedColumns, dependencies);
     }
 }

@@ -66,7 +66,12 @@ public final class Modification implements AutoCloseable {
         this.scope = scope;
         this.statement = statement;
         table = changedRows.table();
-        source = new SourceQuery(scope, Plans.selectColumns(changedRows.root(), changedRows.listColumns().stream().distinct().toList()), changedRows.dependencies());
+        source = new SourceQuery(
+                scope,
+                Plans.selectColumns(
+                        changedRows.root(),
+                        changedRows.listColumns().stream().distinct().toList()),
+                changedRows.dependencies());
         writer = new TableWriteRunner(context, table);
         boolean mayReturnDuplicates =
                 !statement.returning().isEmpty() && !statement.sources().isEmpty() && !statement.isMerge();

@@ -39,7 +39,8 @@ import java.util.stream.Stream;
  */
 public record SourceQuery(SnapshotScope scope, PlanNode root, List<Dependency> dependencies) {
     public static SourceQuery of(SnapshotScope scope, AnalyzedQuery query) {
-        return new SourceQuery(scope, Plans.selectColumns(query.root(), query.getResultColumns()), query.dependencies());
+        return new SourceQuery(
+                scope, Plans.selectColumns(query.root(), query.getResultColumns()), query.dependencies());
     }
 
     /** @param relationId a table, for the rows of one scan; or a view, for its text */
@@ -101,13 +102,7 @@ public record SourceQuery(SnapshotScope scope, PlanNode root, List<Dependency> d
                         || omittedConjuncts.stream()
                                 .anyMatch(conjunct -> Predicates.usesAny(conjunct, Set.of(column))));
         PlanNode rows = Plans.addFilter(
-                new TableScan(
-                        0,
-                        scan.tableId(),
-                        scan.tableName(),
-                        scan.columns(),
-                        Literal.TRUE,
-scanColumns, false),
+                new TableScan(0, scan.tableId(), scan.tableName(), scan.columns(), Literal.TRUE, scanColumns, false),
                 conjuncts);
         Column rowHash = scope.columnAllocator().allocateColumn("row_hash", DataType.BIGINT);
         Column sum = scope.columnAllocator()
@@ -130,9 +125,8 @@ scanColumns, false),
 
     /** Returns the first 64 bits of the MD5 of the row's text. A constant field stands in for an empty list of columns. */
     private static Expression buildRowHash(List<Column> columns) {
-        Expression row = FunctionRegistry.buildRow(
-                Stream.<Expression>concat(Stream.of(Literal.TRUE), columns.stream())
-                        .toList());
+        Expression row = FunctionRegistry.buildRow(Stream.<Expression>concat(Stream.of(Literal.TRUE), columns.stream())
+                .toList());
         Expression md5 =
                 FunctionRegistry.resolveCall("md5", List.of(TypeCoercion.buildExplicitCast(row, DataType.TEXT)));
         Literal bitCount = new Literal((long) Long.SIZE, DataType.INTEGER);

@@ -203,7 +203,8 @@ final class WriteLog {
      * Another key means another transaction, so a key has only what every repetition shares. It has two forms, because a
      * removal may be repeated with the same partitions and another text, or with the same text and other partitions.
      */
-    private void addClusterLabels(Set<Change.RecordLabel> labels, Set<Integer> rewrittenIds, List<Change> comparedChanges) {
+    private void addClusterLabels(
+            Set<Change.RecordLabel> labels, Set<Integer> rewrittenIds, List<Change> comparedChanges) {
         // A repetition skips CREATE TABLE IF NOT EXISTS with its import.
         List<WriteStatement> rowWrites = statements.stream()
                 .filter(write -> isLabelled(write) && write.rowTableId != 0 && write.kind != Kind.TABLE_CREATION)

@@ -96,7 +96,7 @@ public final class InsertCommand implements Explainable {
                         analyzed.table(),
                         new TableWriteRunner(context, analyzed.table())
                                 .planWrite(scope, source.root(), source.getResultColumns()),
- SourceQuery.of(scope, source));
+                        SourceQuery.of(scope, source));
             });
         }
         return planned;
