@@ -5,17 +5,17 @@ import io.nyala.analyzer.expression.ExpressionBinder;
 import io.nyala.analyzer.scope.Clause;
 import io.nyala.analyzer.scope.Namespace;
 import io.nyala.analyzer.scope.Scope;
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.And;
+import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Coalesce;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
 import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.plan.PlanNode;
@@ -24,6 +24,7 @@ import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.type.DataType;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +44,8 @@ public final class LimitPlanner {
             return planSort(input, keys);
         }
         Scope scope = outerScope.createChild(Namespace.EMPTY, Clause.LIMIT);
-        Expression offset =
-                bindCount(scope, query.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
-        Expression limit = bindCount(scope, query.limit(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
+        Expression offset = bindCount(scope, query.offset(), "OFFSET");
+        Expression limit = bindCount(scope, query.limit(), "LIMIT");
         if (!query.hasTies() && offset instanceof Literal offsetLiteral && limit instanceof Literal limitLiteral) {
             return new Limit(
                     planSort(input, keys),
@@ -60,20 +60,20 @@ public final class LimitPlanner {
     }
 
     /** Returns a literal unless the count uses a subquery or a column of an enclosing query. */
-    private static Expression bindCount(
-            Scope scope, @Nullable SqlExpression syntax, String clauseName, SqlState negativeState) {
+    private static Expression bindCount(Scope scope, @Nullable SqlExpression syntax, String clauseName) {
         if (syntax == null) {
             return NO_COUNT;
         }
         Expression count = ExpressionBinder.bindAsType(scope, syntax, DataType.BIGINT, clauseName);
-        if (!Expressions.getColumns(count).isEmpty()) {
-            return count;
+        Expression checkedCount =
+                new Call("$check_" + clauseName.toLowerCase(Locale.ROOT), List.of(count), DataType.BIGINT);
+        if (Expressions.getColumns(count).isEmpty()) {
+            return new Literal(scope.evaluateConstant(checkedCount, syntax.position(), clauseName), DataType.BIGINT);
         }
-        Object value = scope.evaluateConstant(count, syntax.position(), clauseName);
-        if (value instanceof Long number && number < 0) {
-            throw new NyalaException(negativeState, clauseName + " must not be negative");
-        }
-        return new Literal(value, DataType.BIGINT);
+        // Workers of earlier releases lack the function.
+        return scope.state().getContext().snapshot().getFeatureLevel() >= FeatureLevel.PERMANENT_LABELS
+                ? checkedCount
+                : count;
     }
 
     /** Selects rows by their number, for the counts that a Limit node cannot express. tieKeys is empty without WITH TIES. */

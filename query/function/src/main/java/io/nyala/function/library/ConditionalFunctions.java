@@ -63,9 +63,24 @@ final class ConditionalFunctions {
                 .evaluateRows(row -> {
                     throw new NyalaException(SqlState.NOT_NULL_VIOLATION, row.getString(0));
                 });
+        declareCountCheck("limit", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
+        declareCountCheck("offset", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
     }
 
     private ConditionalFunctions() {}
+
+    private static void declareCountCheck(String clauseName, SqlState negativeState) {
+        FUNCTIONS
+                .declare("$check_" + clauseName + "(int8) int8", "The row count, which must not be negative.")
+                .markInternal()
+                .evaluateRows(row -> {
+                    if (row.getLong(0) < 0) {
+                        throw new NyalaException(
+                                negativeState, clauseName.toUpperCase(Locale.ROOT) + " must not be negative");
+                    }
+                    return row.getLong(0);
+                });
+    }
 
     private static void declareExtreme(String name, String description, ComparisonOperator operator) {
         FUNCTIONS

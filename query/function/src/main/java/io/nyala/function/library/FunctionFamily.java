@@ -40,7 +40,9 @@ public enum FunctionFamily {
     TRIGONOMETRY("Trigonometry", """
             degrees radians sin cos tan cot asin acos atan atan2 sind cosd tand cotd asind acosd atand atan2d sinh cosh \
             tanh asinh acosh atanh"""),
-    CONDITIONAL("Conditional", "coalesce nullif greatest least num_nulls num_nonnulls $not_null_violation"),
+    CONDITIONAL(
+            "Conditional",
+            "coalesce nullif greatest least num_nulls num_nonnulls $not_null_violation $check_limit $check_offset"),
     STRING("Strings", """
             || $concat $pad $unpad length char_length character_length octet_length bit_length lower upper substring substr \
             left right btrim ltrim rtrim position strpos starts_with ^@ replace split_part"""),

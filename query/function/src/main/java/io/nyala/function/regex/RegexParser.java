@@ -93,10 +93,23 @@ final class RegexParser {
             for (skipComments(); !reader.isAtEnd() && "|)".indexOf(reader.peekCharacter(0)) < 0; skipComments()) {
                 items.add(parseItem());
             }
+            removeLastSingleRepeat(items);
             branches.add(new Sequence(items));
             growSize(items.isEmpty() ? 1 : 0);
         } while (reader.acceptText("|"));
         return branches.size() == 1 ? branches.getFirst() : new Alternation(branches);
+    }
+
+    /** At the end of a branch, PostgreSQL 15 ignores {1,1} and {1,1}? on groups that have no preference themselves. */
+    private static void removeLastSingleRepeat(List<RegexNode> items) {
+        if (!items.isEmpty()
+                && items.getLast() instanceof Repeat(RegexNode body, int minCount, int maxCount, Preference _)
+                && minCount == 1
+                && maxCount == 1
+                && body.containsGroup()
+                && body.getPreference() == Preference.NONE) {
+            items.set(items.size() - 1, body);
+        }
     }
 
     private RegexNode parseItem() {

@@ -83,7 +83,8 @@ public final class DateFormatter {
         long fraction = timeMicros % MICROS_PER_SECOND;
         switch (element.keyword()) {
             case "HH24" -> appendNumber(element, hour, 2);
-            case "HH", "HH12" -> appendNumber(element, hour % 12 == 0 ? 12 : hour % 12, 2);
+            case "HH", "HH12" ->
+                appendNumber(element, hour % 12 == 0 ? 12 : hour % 12, hour < 0 && hour % 12 == 0 ? 3 : 2);
             case "MI" -> appendNumber(element, timeMicros / MICROS_PER_MINUTE % 60, 2);
             case "SS" -> appendNumber(element, timeMicros / MICROS_PER_SECOND % 60, 2);
             case "SSSS", "SSSSS" -> appendNumber(element, timeMicros / MICROS_PER_SECOND, 0);
@@ -112,7 +113,8 @@ public final class DateFormatter {
                 appendNumber(element, isInterval ? year / 100 : FieldExtraction.getPeriodNumber(date.year(), 100), 2);
             case "MM" -> appendNumber(element, date.month(), 2);
             case "DD" -> appendNumber(element, date.day(), date.day() < 0 ? 0 : 2);
-            case "DDD" -> appendNumber(element, isInterval ? days : date.getDayOfYear(), 3);
+            case "DDD" ->
+                appendNumber(element, isInterval ? days : date.getDayOfYear(), isInterval && days < 0 ? 2 : 3);
             default -> {
                 return false;
             }

@@ -110,15 +110,19 @@ public final class DateScanner {
         int namedYear = getField(hasIsoField ? Field.ISO_YEAR : Field.YEAR, 0) * (getField(Field.ERA, 0) == 1 ? -1 : 1);
         int year = namedYear < 0 ? namedYear + 1 : namedYear;
         checkRange(CivilDate.isValid(year, 1, 1));
-        if (hasField(Field.ISO_WEEK)) {
+        if (getField(Field.ISO_WEEK, 0) != 0) {
+            checkFormat(!hasField(Field.DAY_OF_YEAR), "a template must not mix IW with IDDD");
             return Timestamps.checkDate(CivilDate.getIsoYearStart(year)
                     + 7L * (getField(Field.ISO_WEEK, 1) - 1)
                     + getField(Field.DAY_OF_WEEK, 1)
                     - 1);
         }
         int month = getField(Field.MONTH, 1);
-        long day = hasField(Field.WEEK_OF_MONTH) ? getField(Field.WEEK_OF_MONTH, 1) * 7L - 6 : getField(Field.DAY, 1);
-        long dayOfYear = hasField(Field.WEEK) ? getField(Field.WEEK, 1) * 7L - 6 : getField(Field.DAY_OF_YEAR, 0);
+        long day = getField(Field.WEEK_OF_MONTH, 0) != 0
+                ? getField(Field.WEEK_OF_MONTH, 1) * 7L - 6
+                : getField(Field.DAY, 1);
+        long dayOfYear =
+                getField(Field.WEEK, 0) != 0 ? getField(Field.WEEK, 1) * 7L - 6 : getField(Field.DAY_OF_YEAR, 0);
         if (dayOfYear != 0 && (month <= 1 || day <= 1)) {
             checkFormat(namedYear != 0, "cannot calculate day of year without year information");
             long days =
@@ -199,7 +203,12 @@ public final class DateScanner {
                                 + 1);
             case "DD" -> setField(Field.DAY, readNumber(keyword, 2));
             case "DDD", "IDDD" -> setField(Field.DAY_OF_YEAR, readNumber(keyword, 3));
-            case "ID" -> setField(Field.DAY_OF_WEEK, readNumber(keyword, 1));
+            case "ID" -> {
+                int dayOfWeek = readNumber(keyword, 1);
+                checkRange(dayOfWeek >= 0);
+                // PostgreSQL reads 0 and the numbers above 7 as Sunday.
+                setField(Field.DAY_OF_WEEK, dayOfWeek == 0 ? 7 : Math.min(dayOfWeek, 7));
+            }
             case "D", "Q" -> replaceField(Field.IGNORED, readNumber(keyword, 1));
             case "WW", "IW" -> setField(keyword.equals("WW") ? Field.WEEK : Field.ISO_WEEK, readNumber(keyword, 2));
             case "W" -> setField(Field.WEEK_OF_MONTH, readNumber(keyword, 1));
@@ -217,8 +226,9 @@ public final class DateScanner {
             case "SS" -> setField(Field.SECOND, readNumber(keyword, 2));
             case "SSSS", "SSSSS" -> setField(Field.SECOND_OF_DAY, readNumber(keyword, keyword.length()));
             case "MS" -> readFraction(Field.MILLISECOND, 3, keyword, 3);
-            case "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> {
-                fractionDigits = keyword.equals("US") ? 6 : keyword.charAt(2) - '0';
+            case "US" -> readFraction(Field.MICROSECOND, 6, keyword, 6);
+            case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> {
+                fractionDigits = keyword.charAt(2) - '0';
                 readFraction(Field.MICROSECOND, 6, keyword, fractionDigits);
             }
             case "TZH" -> readZoneHour(keyword);

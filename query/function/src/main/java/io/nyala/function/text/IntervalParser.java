@@ -30,7 +30,30 @@ public final class IntervalParser {
             + "|(?<years>\\d{1,30})-(?<months>\\d{1,30})(?![-.\\d])"
             + "|(?<quantity>" + NUMBER + ")(?![-.\\d])\\s*(?<unit>[a-z]*))|(?<ago>ago))");
 
-    private static final Pattern ISO_FIELD = Pattern.compile("\\G(T?)(-?" + NUMBER + ")([YMWDHS])");
+    private static final Pattern ISO_FIELD = Pattern.compile("\\G(-?" + NUMBER + ")([A-Z])");
+
+    /**
+     * The text before or after the T of ISO 8601.
+     *
+     * @param designators the letters of units
+     * @param positionalFormats the basic and the extended alternative format, whose groups count the first of units
+     */
+    private record IsoPart(String designators, List<DateField> units, List<Pattern> positionalFormats) {
+        static final IsoPart DATE = new IsoPart(
+                "YMDW",
+                List.of(DateField.YEAR, DateField.MONTH, DateField.DAY, DateField.WEEK),
+                compileFormats(4, '-'));
+        static final IsoPart TIME =
+                new IsoPart("HMS", List.of(DateField.HOUR, DateField.MINUTE, DateField.SECOND), compileFormats(2, ':'));
+
+        /** The extended format excludes the basic one with a fraction, which is refused. */
+        private static List<Pattern> compileFormats(int firstWidth, char separator) {
+            return List.of(
+                    Pattern.compile("(\\d{%d})(\\d\\d)(\\d\\d)".formatted(firstWidth)),
+                    Pattern.compile("(?!\\d{%1$d}\\.)(%2$s)(?:%3$c(%2$s)(?:%3$c(%2$s))?)?"
+                            .formatted(firstWidth + 4, NUMBER, separator)));
+        }
+    }
 
     private final String text;
     private final Set<DateField> usedUnits = EnumSet.noneOf(DateField.class);
@@ -48,7 +71,6 @@ public final class IntervalParser {
     public static Interval parseInterval(String text, List<String> fieldRange) {
         IntervalParser parser = new IntervalParser(text);
         boolean isNegated = parser.readText(fieldRange);
-        parser.checkSyntax(!parser.usedUnits.isEmpty());
         parser.checkRange(parser.micros.bitLength() < Long.SIZE
                 && parser.days.bitLength() < Integer.SIZE
                 && parser.months.bitLength() < Long.SIZE);
@@ -66,11 +88,15 @@ public final class IntervalParser {
 
     /** Returns whether the result has to be negated. */
     private boolean readText(List<String> fieldRange) {
-        if (text.startsWith("P")) {
+        if (isIsoFormat()) {
             readIsoFields();
             return false;
         }
         return readFields(fieldRange);
+    }
+
+    private boolean isIsoFormat() {
+        return text.startsWith("P");
     }
 
     private void recordRounding(BigDecimal quantity, long stepsPerUnit) {
@@ -108,31 +134,49 @@ public final class IntervalParser {
                 impliedUnit = unit == DateField.HOUR ? DateField.DAY : null;
             }
         }
+        checkSyntax(!usedUnits.isEmpty());
         return isNegated;
     }
 
     private List<MatchResult> splitFields() {
-        String fieldText = text.strip().toLowerCase(Locale.ROOT);
+        String fieldText = text.toLowerCase(Locale.ROOT);
         List<MatchResult> fields = FIELD.matcher(fieldText)
                 .results()
                 .limit(DateField.values().length)
                 .toList();
-        checkSyntax(!fields.isEmpty() && fields.getLast().end() == fieldText.length());
+        checkSyntax(
+                !fields.isEmpty() && fieldText.substring(fields.getLast().end()).matches("[\\s,@]*+"));
         return fields;
     }
 
     private void readIsoFields() {
-        Matcher matcher = ISO_FIELD.matcher(text).region(1, text.length());
-        boolean isInTime = false;
+        String[] parts = text.substring(1).split("T", -1);
+        checkSyntax(text.length() > 1 && parts.length <= 2);
+        readIsoPart(parts[0], IsoPart.DATE);
+        if (parts.length == 2) {
+            readIsoPart(parts[1], IsoPart.TIME);
+        }
+    }
+
+    private void readIsoPart(String partText, IsoPart part) {
+        for (Pattern format : part.positionalFormats) {
+            Matcher matcher = format.matcher(partText);
+            if (matcher.matches()) {
+                for (int index = 0; index < matcher.groupCount() && matcher.group(index + 1) != null; index++) {
+                    addQuantity(matcher.group(index + 1), part.units.get(index));
+                }
+                return;
+            }
+        }
+        Matcher matcher = ISO_FIELD.matcher(partText);
         int end = 0;
         while (matcher.find()) {
-            isInTime |= !matcher.group(1).isEmpty();
-            String unit = matcher.group(3);
-            checkSyntax((isInTime ? "HMS" : "YMWD").contains(unit));
-            addQuantity(matcher.group(2), unit.equals("M") && !isInTime ? DateField.MONTH : DateField.findField(unit));
+            int index = part.designators.indexOf(matcher.group(2));
+            checkSyntax(index >= 0);
+            addQuantity(matcher.group(1), part.units.get(index));
             end = matcher.end();
         }
-        checkSyntax(end == text.length());
+        checkSyntax(end == partText.length());
     }
 
     /** Two numbers are hours and minutes, unless the second has a fraction or isMinuteToSecond. */
@@ -162,7 +206,7 @@ public final class IntervalParser {
         if (unit == null
                 || unit == DateField.QUARTER
                 || unit.compareTo(DateField.MILLENNIUM) > 0
-                || !usedUnits.add(unit)) {
+                || !(usedUnits.add(unit) || isIsoFormat())) {
             throw createSyntaxError();
         }
         BigDecimal quantity = new BigDecimal(number);

@@ -58,27 +58,29 @@ public final class JsonText {
         return members;
     }
 
-    /** Returns the last member with key, or the element whose index is key, from the end if negative. Null if there is none. */
-    public static @Nullable String findMember(String json, String key) {
+    /** Returns every member with key, in order, or the element whose index is key, from the end if negative. */
+    public static List<String> findMembers(String json, String key) {
         if (json.startsWith("[")) {
             List<Member> elements = listMembers(json);
             long index = INDEX.matcher(key).matches() ? Long.parseLong(key.strip()) : Long.MAX_VALUE;
             return index >= -elements.size() && index < elements.size()
-                    ? elements.get(Math.floorMod(index, elements.size())).json()
-                    : null;
+                    ? List.of(
+                            elements.get(Math.floorMod(index, elements.size())).json())
+                    : List.of();
         }
-        String member = null;
+        List<String> members = new ArrayList<>(1);
         try (JsonParser parser = createParser(json)) {
             boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
             while (isObject && !parser.nextValue().isStructEnd()) {
                 if (key.equals(parser.currentName())) {
-                    member = readValue(parser, json);
+                    members.add(readValue(parser, json));
+                    ValueLimits.checkArrayLength(members.size());
                 } else {
                     parser.skipChildren();
                 }
             }
         }
-        return member;
+        return members;
     }
 
     public static String removeNullMembers(String json) {

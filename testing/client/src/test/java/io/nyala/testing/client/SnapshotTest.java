@@ -93,6 +93,10 @@ class SnapshotTest extends ClientTestBase {
     void aParameterOfPrepareHasNoTypeModifier() throws SQLException {
         execute("PREPARE p (numeric(4,1), varchar(2)) AS SELECT $1, $2");
         assertThat(query("EXECUTE p (1.25, 'long')")).containsExactly("1.25|long");
+        execute(
+                "PREPARE nested (numeric(4,1)[], varchar(2)[], struct(price numeric(4,1))) AS SELECT $1, $2, ($3).price");
+        assertThat(query("EXECUTE nested ('{1.25}', ARRAY['long'], '{\"price\": 1.25}')"))
+                .containsExactly("{1.25}|{long}|1.25");
     }
 
     private void executeElsewhere(String sql) throws SQLException {

@@ -33,7 +33,7 @@ public final class SessionStatements {
                 prepare.statement(),
                 prepare.parameterTypes().stream()
                         .map(Analyzer::resolveType)
-                        .map(CommonTypes::removeModifiers)
+                        .map(CommonTypes::removeAllModifiers)
                         .toList());
         statement.getDescription(session);
         session.addStatement(prepare.name(), statement);

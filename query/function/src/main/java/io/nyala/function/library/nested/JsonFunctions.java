@@ -174,7 +174,7 @@ public final class JsonFunctions {
                 && expectedType.equals("array")
                 && JsonbText.isScalar(row.getString(0))) {
             // PostgreSQL stores a scalar as an array of one element.
-            return JsonText.findMember("[" + row.getString(0) + "]", row.formatValue(1));
+            return followPath("[" + row.getString(0) + "]", List.of(row.formatValue(1)));
         }
         return JsonText.getTypeName(row.getString(0)).equals(expectedType)
                 ? followPath(row, List.of(row.formatValue(1)))
@@ -182,14 +182,22 @@ public final class JsonFunctions {
     }
 
     private static @Nullable String followPath(Row row, List<?> path) {
-        String json = row.getString(0).strip();
-        for (Object step : path) {
-            EvaluationBudget.checkCancellation(json.length());
-            json = step == null ? null : JsonText.findMember(json, (String) step);
-            if (json == null) {
-                return null;
+        return followPath(row.getString(0).strip(), path);
+    }
+
+    /** Returns the last value at path. An object of type json can repeat a key, so a path can lead to several. */
+    private static @Nullable String followPath(String json, List<?> path) {
+        if (path.isEmpty()) {
+            return json;
+        }
+        EvaluationBudget.checkCancellation(json.length());
+        List<String> members = path.getFirst() instanceof String key ? JsonText.findMembers(json, key) : List.of();
+        for (String member : members.reversed()) {
+            String value = followPath(member, path.subList(1, path.size()));
+            if (value != null) {
+                return value;
             }
         }
-        return json;
+        return null;
     }
 }

@@ -160,7 +160,8 @@ class FunctionDifferentialTest {
                 "2024-02-29 13:45:30.123¦YYYY-MM-DD HH24:MI:SS.MS¦20240229¦YYYYMMDD¦5 Dec 2000¦DD Mon YYYY¦05 DECEMBER 69¦DD Month YY¦2024/2/3 1:02 PM¦YYYY-MM-DD HH:MI AM¦"
                         + "2023-02-29¦YYYY-MM-DD¦2024-13-01¦YYYY-MM-DD¦2024-xx-01¦YYYY-MM-DD¦2024¦YYYY-MM-DD¦2024   03¦YYYY MM¦2024-060¦YYYY-DDD¦2020-53-7¦IYYY-IW-ID¦2020-10-01¦IYYY-MM-DD¦2451187¦J¦"
                         + "44 BC¦YYYY BC¦13:00¦HH:MI¦2024-01-05T10:20:30-05:30¦YYYY-MM-DD\"T\"HH24:MI:SSTZH:TZM¦2024-01-05 10 -05¦YYYY-MM-DD HH24 TZH¦Monday 4th March 2024¦Day DDth Month YYYY¦2024 XI¦YYYY RM¦"
-                        + "2024 02 40¦YYYY MM DDD¦10:20:30.1256¦HH24:MI:SS.FF3¦1999 30.15¦YYYY SS.FF1¦202401¦YYYYMMDD¦2024011¦YYYYMMDD¦2024 10¦YYYY WW¦10:20:30.5¦HH24:MI:SS.US¦2024 2025¦YYYY YYYY¦¦YYYY¦2024-01-05 extra¦YYYY-MM-DD¦01/05/24¦MM/DD/YYYY¦2024 3601¦YYYY SSSS");
+                        + "2024 02 40¦YYYY MM DDD¦10:20:30.1256¦HH24:MI:SS.FF3¦1999 30.15¦YYYY SS.FF1¦202401¦YYYYMMDD¦2024011¦YYYYMMDD¦2024 10¦YYYY WW¦10:20:30.5¦HH24:MI:SS.US¦2024 2025¦YYYY YYYY¦¦YYYY¦2024-01-05 extra¦YYYY-MM-DD¦01/05/24¦MM/DD/YYYY¦2024 3601¦YYYY SSSS¦"
+                        + "2021-00¦IYYY-IW¦2021-10-0¦IYYY-IW-ID¦2021-10-9¦IYYY-IW-ID¦2021-00-045¦YYYY-WW-DDD¦00 000123¦FF2 US");
         for (int index = 0; index < cases.size(); index += 2) {
             String arguments = SampleValues.formatLiteral(cases.get(index), "text") + ", "
                     + SampleValues.formatLiteral(cases.get(index + 1), "text");
@@ -180,6 +181,24 @@ class FunctionDifferentialTest {
                     "SELECT regexp_like(%1$s'%2$s'), regexp_match(%1$s'%2$s'), regexp_replace(%1$s'<\\&|\\1|\\2>', 'g%2$s')"
                             .formatted(operands, flags),
                     false);
+        }
+        comparer.assertNoDifference();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"((){1,1}?)*", "((a){1,1}?)b*", "(a){1,1}?b*", "((a){1,1})b*?", "((a*){1,1}?)b*"})
+    void aSingleRepetitionOfAGroupMatches(String pattern) {
+        comparer.compareQuery(
+                "SELECT regexp_match('abb', '%1$s'), regexp_substr('abb', '%1$s')".formatted(pattern), false);
+        comparer.assertNoDifference();
+    }
+
+    @Test
+    void randomIntervalLiteralsAndTemplatesMatch() {
+        LiteralGenerator generator = new LiteralGenerator(random);
+        for (int count = 0; count < 200 * SAMPLE_COUNT; count++) {
+            comparer.compareQuery("SELECT interval '" + generator.generateInterval() + "'", false);
+            comparer.compareQuery("SELECT " + generator.generateIntervalFormatting(), false);
         }
         comparer.assertNoDifference();
     }
