@@ -14,4 +14,16 @@
 
 **Cost.** While a cluster waits after a restart, or has never had a worker, its followers answer 503.
 
-**Open.** A worker whose disk returns only errors stays `serving`, and keeps its replica sets. `OpenStorageBugsTest` shows it.
+## A worker whose disk returns only errors
+
+**Symptom.** It stayed `serving`, and its files kept two replicas for as long as it ran.
+
+**Cause.** Only a worker's own disk takes the restored copy of a damaged replica, and repair knew only dead and draining workers.
+
+**Fix.** While it has a suspect replica, `DiskMonitor` stores, reads and deletes a small file every second. Three errors in a row mark the disk as failed in
+the worker's replica report and in `/health`. Repair treats such a worker as dead, and its replicas do not count as live. One good probe ends that.
+Halting the worker was rejected: it would not return from a passing fault, and its readable replicas may be the last.
+
+**Test.** `FailedDiskTest` replaces a test that was marked as expected to fail.
+
+**Cost.** One field in the replica report, which earlier releases ignore. One fsync a second while a replica is suspect.

@@ -24,5 +24,7 @@ the workers that have them halt at their return, and a copy compares checksums.
 
 **Tests.** `SameClusterRestoreTest.twoRestoresOfOneBackupShareNoFileId`, which was marked as expected to fail, and `EpochPlannerTest`.
 
+**Original scripts.** `second_restore_overwrites_forked_files.py` passes, with 0 of 60 replicas overwritten, and so does `two_restores.py`.
+
 **Cost.** One field in a worker's report. A worker lists its data files before it starts its metadata service, not after. The nth restore of
 one backup uses n of the 2,048 ranges of 2^24 write ids.

@@ -15,5 +15,5 @@ Every new incarnation of a process searches its disk for missing replicas.
 
 **Original script.** `duplicate_worker_name_hides_missing_replicas.py` passes. Both tests failed without the fix.
 
-**Cost.** A start waits up to 3 s for a silent health service, and 2 s for a silent former address. While the health service is down, a
-duplicate is not refused: it finds no peers, but it reports to the catalog.
+**Cost.** A start waits up to 3 s for a silent health service, and 2 s for a silent former address. [operations-30](bug-operations-30-duplicate-without-health-service.md)
+covers a start while the health service is down.

@@ -1,5 +1,7 @@
 package io.nyala.catalog;
 
+import io.nyala.metadata.format.FeatureLevel;
+import java.util.concurrent.CompletableFuture;
 import io.netty.buffer.Unpooled;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -21,7 +23,7 @@ public final class CatalogBackup {
 
     private CatalogBackup() {}
 
-    /** Returns a state that includes every commit acknowledged before this call. */
+    /** Returns a state that includes every commit acknowledged before this call, and none that a recovery can lose. */
     public static MetadataState fetchState(RpcTransport transport, List<NodeAddress> catalogAddresses) {
         StringJoiner failures = new StringJoiner("; ");
         for (NodeAddress address : catalogAddresses) {
@@ -33,12 +35,19 @@ public final class CatalogBackup {
                                 Unpooled.EMPTY_BUFFER,
                                 Payloads::copyBytes,
                                 READ_TIMEOUT)
-                        .thenCompose(_ -> new BlobClient(transport, address, Thread::startVirtualThread)
-                                .fetchState(MetadataState.INITIAL, _ -> {})));
+                        .thenCompose(_ -> fetchStableState(new BlobClient(transport, address, Thread::startVirtualThread))));
             } catch (NyalaException e) {
                 failures.add(address + ": " + e.getMessage());
             }
         }
         throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "no catalog replica is serving (" + failures + ")");
+    }
+
+    /** Below FeatureLevel.VERIFIED_COMMITS the leader may be of a release that does not track stable commits. */
+    private static CompletableFuture<MetadataState> fetchStableState(BlobClient leader) {
+        return leader.fetchState(MetadataState.INITIAL, _ -> {})
+                .thenCompose(state -> state.getFeatureLevel() < FeatureLevel.VERIFIED_COMMITS
+                        ? CompletableFuture.completedFuture(state)
+                        : leader.fetchState(MetadataMessages.FETCH_STABLE_ROOT, state, _ -> {}));
     }
 }

@@ -107,12 +107,19 @@ public final class Daemon implements AutoCloseable {
                 : startedNode.getHaltReason().join();
     }
 
+    private String describeStatus(@Nullable Node startedNode) {
+        if (draining) {
+            return "draining";
+        } else if (startedNode == null || !startedNode.isServing()) {
+            return "starting";
+        }
+        return startedNode.hasFailedDisk() ? "disk_failed" : "serving";
+    }
+
     private HttpResponse getHealthResponse() {
         Node startedNode = node;
         String haltReason = findHaltReason();
-        String status = haltReason != null
-                ? "halted"
-                : draining ? "draining" : startedNode != null && startedNode.isServing() ? "serving" : "starting";
+        String status = haltReason != null ? "halted" : describeStatus(startedNode);
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("status", status);
         fields.put("name", context.transport.getLocalIdentity().name());

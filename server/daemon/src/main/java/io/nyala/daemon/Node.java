@@ -15,6 +15,11 @@ interface Node {
     /** Returns whether the node does its job: a worker accepts queries, a catalog replica follows the log. */
     boolean isServing();
 
+    /** Returns whether the node runs, but cannot store or read its data files. */
+    default boolean hasFailedDisk() {
+        return false;
+    }
+
     /** Completes with the reason if the node's disk is of a fork or of another cluster, so that it must not serve. */
     default CompletableFuture<String> getHaltReason() {
         return new CompletableFuture<>();

@@ -1,5 +1,6 @@
 package io.nyala.daemon;
 
+import java.util.stream.Stream;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.Coordinator;
@@ -190,6 +191,11 @@ final class WorkerNode implements Node {
     }
 
     @Override
+    public boolean hasFailedDisk() {
+        return storage.findDiskFailure().isPresent();
+    }
+
+    @Override
     public CompletableFuture<String> getHaltReason() {
         return metadata.getHaltReason();
     }
@@ -208,7 +214,7 @@ final class WorkerNode implements Node {
     public void addHealthFields(Map<String, Object> fields) {
         fields.put("metadata_version", metadata.getSnapshot().getVersion());
         fields.put("metadata_applied_at", metadataAppliedAt);
-        fields.putIfAbsent("alerts", metadata.listAlerts());
+        fields.putIfAbsent("alerts", Stream.concat(metadata.listAlerts().stream(), storage.findDiskFailure().stream()).toList());
         fields.put("witnesses", metadata.getSnapshot().getWitnessNames());
         fields.put("witness_count", metadata.getSnapshot().getWitnessNames().size());
         fields.put(

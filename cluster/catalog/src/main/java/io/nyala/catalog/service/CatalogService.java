@@ -264,6 +264,9 @@ public final class CatalogService implements AutoCloseable {
     private void handleReport(InboundMessage message) {
         WorkerReport report = message.parsePayload(WorkerReport.parser());
         Connection connection = message.getConnection();
+        if (!workers.admitReport(connection, report)) {
+            return;
+        }
         WorkerRegistry.Worker previous = workers.findWorker(connection.getPeer().name());
         WorkerRegistry.Worker worker = workers.recordReport(connection, report);
         if (report.getWitnessNamesList().contains(worker.getName())) {

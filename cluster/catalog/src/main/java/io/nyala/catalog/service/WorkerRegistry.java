@@ -1,5 +1,7 @@
 package io.nyala.catalog.service;
 
+import io.nyala.metadata.protocol.MetadataMessages;
+import com.google.protobuf.StringValue;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.NodeAddress;
@@ -55,6 +57,26 @@ final class WorkerRegistry {
 
     void resetSilence() {
         resetTick = tickCount;
+    }
+
+    /**
+     * Returns whether report may count for its worker. Without the health service, the peers go on polling a name at its
+     * known address, so a process elsewhere must not confirm commits under it. It halts if the known process still reports.
+     */
+    boolean admitReport(Connection connection, WorkerReport report) {
+        Worker known = workers.get(connection.getPeer().name());
+        if (known == null
+                || !report.getUnknownToPeers()
+                || known.report().getAddress().equals(report.getAddress())) {
+            return true;
+        }
+        if (isResponsive(known.getName())) {
+            connection.send(
+                    MetadataMessages.REFUSE_WORKER,
+                    StringValue.of("another worker named %s runs at %s. Stop it, or give this worker another name"
+                            .formatted(known.getName(), known.getAddress())));
+        }
+        return false;
     }
 
     Worker recordReport(Connection connection, WorkerReport report) {

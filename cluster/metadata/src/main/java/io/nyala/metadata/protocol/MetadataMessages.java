@@ -39,6 +39,9 @@ public final class MetadataMessages {
     /** Worker to catalog: as FETCH_ROOT, for the latest state whose commits are stable. */
     public static final int FETCH_STABLE_ROOT = 43;
 
+    /** Catalog to worker: a one-way StringValue, with the reason why the worker must halt as a duplicate. */
+    public static final int REFUSE_WORKER = 48;
+
     /** Catalog to worker: a FileIdList, answered by a FileIdList of those that its disk lacks. */
     public static final int FIND_MISSING_FILES = 49;
 

@@ -1,5 +1,6 @@
 package io.nyala.metadata.worker;
 
+import com.google.protobuf.StringValue;
 import com.google.protobuf.ByteString;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -336,6 +337,10 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             }
         }));
         replica.haltReason.thenAccept(transport::disconnect);
+        transport.registerHandler(
+                MetadataMessages.REFUSE_WORKER,
+                message -> replica.haltReason.complete(
+                        message.parsePayload(StringValue.parser()).getValue()));
         environment.start();
         synchronizer.start();
         link.start();

@@ -86,11 +86,7 @@ public final class BackupCopier {
     }
 
     public static Stream<DataFile> streamFiles(MetadataSnapshot snapshot) {
-        return snapshot.getTables().flatMap(BackupCopier::streamFiles);
-    }
-
-    public static Stream<DataFile> streamFiles(TableMetadata table) {
-        return table.getManifests().stream().flatMap(manifest -> manifest.getFiles().stream());
+        return snapshot.getTables().flatMap(TableMetadata::streamFiles);
     }
 
     /** Returns once every file of one result of stateSource is durable in the directory. */

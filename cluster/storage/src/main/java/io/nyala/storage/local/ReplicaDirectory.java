@@ -29,6 +29,7 @@ import java.util.regex.Pattern;
 public final class ReplicaDirectory {
     private static final String FORMAT_VERSION = "1";
     private static final String SUFFIX = ".parquet";
+    private static final String PROBE_NAME = "probe";
     private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.parquet");
 
     private final Path ownerFile;
@@ -151,6 +152,16 @@ public final class ReplicaDirectory {
     /** Whether the replica exists with the size of file. */
     public boolean hasRightSize(FileIdentity file) {
         return containsFile(file.fileId()) && getPath(file.fileId()).toFile().length() == file.sizeBytes();
+    }
+
+    /** Stores, reads and deletes a small file by the steps that a replica takes. */
+    public void probeDisk() throws IOException {
+        Path temporaryPath = temporaryDirectory.resolve(PROBE_NAME);
+        Path path = fileDirectory.resolve(PROBE_NAME);
+        DurableFiles.syncPath(Files.writeString(temporaryPath, PROBE_NAME));
+        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+        Files.readAllBytes(path);
+        Files.delete(path);
     }
 
     public void syncDirectory() throws IOException {

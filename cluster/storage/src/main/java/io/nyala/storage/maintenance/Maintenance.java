@@ -1,5 +1,6 @@
 package io.nyala.storage.maintenance;
 
+import java.util.Optional;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.storage.FileStore;
@@ -46,6 +47,7 @@ public final class Maintenance {
     private final ReplicaRestorer restorer;
     private final ReplicaAuditor auditor;
     private final ReplicaSetMover mover;
+    private final DiskMonitor diskMonitor;
     private final FileDeleter deleter;
     private final LinkedReplicaCopier linkCopier;
     private final LongAdder mergedFileCount = new LongAdder();
@@ -69,7 +71,8 @@ public final class Maintenance {
         linkCopier = new LinkedReplicaCopier(services, directory, copier);
         restorer = new ReplicaRestorer(services, copier, suspects);
         auditor = new ReplicaAuditor(services, directory, suspects, new Throttle(config.scrubBytesPerSecond()));
-        mover = new ReplicaSetMover(services, copier, config.repairDelay(), MonotonicClock.SYSTEM);
+        mover = new ReplicaSetMover(services, copier, reports::getRepairView, config.repairDelay(), MonotonicClock.SYSTEM);
+        diskMonitor = new DiskMonitor(directory, suspects);
         deleter = new FileDeleter(services, directory, copier, pins, executor, MonotonicClock.SYSTEM);
     }
 
@@ -93,6 +96,10 @@ public final class Maintenance {
         startLoop("copying of linked replicas", Duration.ZERO, INVENTORY_INTERVAL, linkCopier::copyLinkedReplicas);
         startLoop("reclamation", Duration.ZERO, INVENTORY_INTERVAL, deleter::reclaimFiles);
         startLoop("scrub", firstScrubDelay, config.scrubInterval(), auditor::scrubReplicas);
+        startPolling("check of the disk", () -> {
+            diskMonitor.checkDisk();
+            reports.setDiskFailed(diskMonitor.findFailure().isPresent());
+        });
         startPolling("repair", mover::moveReplicaSets);
         startPolling("restoration of uncommitted files", committer::restoreAnnouncedFiles);
         startPolling("deletion", deleter::deleteReleasedSets);
@@ -121,6 +128,11 @@ public final class Maintenance {
     /** Runs task every POLL_INTERVAL on a thread of its own. */
     public void startPolling(String name, Runnable task) {
         startLoop(name, POLL_INTERVAL, POLL_INTERVAL, task::run);
+    }
+
+    /** Returns the cause while the disk of the data files has failed. */
+    public Optional<String> findDiskFailure() {
+        return diskMonitor.findFailure();
     }
 
     public StorageStatistics getStatistics() {

@@ -40,7 +40,7 @@ final class RepairPlanner {
 
     private final String localName;
     private final long repairDelayNanos;
-    private final Map<String, Long> absenceStartNanos = new HashMap<>();
+    private final AbsenceTracker absences;
     private long nextBalanceNanos;
     private int availableCount;
     private long availableCountNanos;
@@ -49,6 +49,7 @@ final class RepairPlanner {
 
     RepairPlanner(String localName, Duration repairDelay, long nowNanos) {
         this.localName = localName;
+        absences = new AbsenceTracker(repairDelay);
         repairDelayNanos = repairDelay.toNanos();
         nextBalanceNanos = nowNanos + repairDelayNanos;
     }
@@ -62,16 +63,13 @@ final class RepairPlanner {
     List<Move> planRepairs(MetadataSnapshot snapshot, MembershipView view, Set<String> failedNames, long nowNanos) {
         List<Move> moves = new ArrayList<>();
         ReplicaPlacement placement = null;
-        absenceStartNanos.keySet().removeIf(name -> !isAbsent(view, name));
+        absences.forgetPresentWorkers(view);
         if (view.getAvailableWorkers().size() != availableCount) {
             availableCount = view.getAvailableWorkers().size();
             availableCountNanos = nowNanos;
         }
         for (ReplicaSet set : findLocalSets(snapshot)) {
-            List<String> keptNames = set.workerNames().stream()
-                    .filter(name -> !isLost(view, name, nowNanos)
-                            && snapshot.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE)
-                    .toList();
+            List<String> keptNames = absences.listKeptWorkers(set.workerNames(), snapshot, view, nowNanos);
             if (keptNames.size()
                             < Math.max(
                                     ReplicaPlacement.REPLICA_COUNT,
@@ -241,15 +239,5 @@ final class RepairPlanner {
                 .filter(name -> view.isAlive(name) && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED)
                 .findFirst()
                 .equals(Optional.of(localName));
-    }
-
-    private boolean isLost(MembershipView view, String name, long nowNanos) {
-        return isAbsent(view, name)
-                && nowNanos - absenceStartNanos.computeIfAbsent(name, _ -> nowNanos) >= repairDelayNanos;
-    }
-
-    private static boolean isAbsent(MembershipView view, String name) {
-        WorkerInfo worker = view.findWorker(name);
-        return worker == null || worker.state() == WorkerState.DEAD;
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.storage.maintenance;
 
+import java.util.function.Supplier;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
@@ -45,12 +46,14 @@ final class ReplicaSetMover {
 
     private final ClusterServices services;
     private final ReplicaCopier copier;
+    private final Supplier<MembershipView> repairView;
     private final RepairPlanner planner;
     private final MonotonicClock clock;
     private final Map<String, Long> workerFailureNanos = new ConcurrentHashMap<>();
     private final Map<Integer, Long> setFailureNanos = new HashMap<>();
 
-    ReplicaSetMover(ClusterServices services, ReplicaCopier copier, Duration repairDelay, MonotonicClock clock) {
+    ReplicaSetMover(ClusterServices services, ReplicaCopier copier, Supplier<MembershipView> repairView, Duration repairDelay, MonotonicClock clock) {
+        this.repairView = repairView;
         this.clock = clock;
         this.services = services;
         this.copier = copier;
@@ -87,7 +90,7 @@ final class ReplicaSetMover {
         setFailureNanos.values().removeIf(failureNanos -> nowNanos - failureNanos > RETRY_NANOS);
         workerFailureNanos.values().removeIf(failureNanos -> nowNanos - failureNanos > 3 * RETRY_NANOS);
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        MembershipView view = services.membership().getView();
+        MembershipView view = repairView.get();
         List<Move> moves = new ArrayList<>(planner.planRepairs(snapshot, view, workerFailureNanos.keySet(), nowNanos));
         if (moves.isEmpty() && workerFailureNanos.isEmpty() && setFailureNanos.isEmpty()) {
             planner.planBalancing(snapshot, view, () -> FileLists.sumBytesBySetId(snapshot), nowNanos)
@@ -107,7 +110,7 @@ final class ReplicaSetMover {
         // Without a new member, the remaining ones must confirm their replicas before another member is removed.
         List<String> targetNames = move.getAddedNames().isEmpty()
                 ? move.workerNames().stream()
-                        .filter(services.membership().getView()::isAlive)
+                        .filter(repairView.get()::isAlive)
                         .toList()
                 : move.getAddedNames();
         LongSet copiedFileIds = new LongOpenHashSet();

@@ -1,5 +1,6 @@
 package io.nyala.storage.service;
 
+import java.util.Optional;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.ThreadPools;
 import io.nyala.health.MembershipService;
@@ -219,6 +220,11 @@ public final class StorageService implements FileStore, AutoCloseable {
     @Override
     public Executor getShortWriteExecutor() {
         return shortWriteExecutor;
+    }
+
+    /** Returns the cause while the disk of the data files has failed. */
+    public Optional<String> findDiskFailure() {
+        return maintenance.findDiskFailure();
     }
 
     public StorageStatistics getStatistics() {

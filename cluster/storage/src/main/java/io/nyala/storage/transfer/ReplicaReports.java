@@ -38,7 +38,8 @@ public final class ReplicaReports {
     private record Subscription(
             long incarnation,
             Connection connection,
-            @Nullable LongSet suspectFileIds) {}
+            @Nullable LongSet suspectFileIds,
+            boolean hasFailedDisk) {}
 
     private final ClusterServices services;
     private final SuspectReplicas suspects;
@@ -46,6 +47,7 @@ public final class ReplicaReports {
     private final Set<Connection> subscribers = new HashSet<>();
     private ReplicaReport publishedReport = ReplicaReport.getDefaultInstance();
     private volatile boolean isDiskChecked;
+    private volatile boolean hasFailedDisk;
 
     public ReplicaReports(ClusterServices services, SuspectReplicas suspects) {
         this.services = services;
@@ -77,6 +79,32 @@ public final class ReplicaReports {
         }
     }
 
+    public void setDiskFailed(boolean hasFailed) {
+        hasFailedDisk = hasFailed;
+    }
+
+    /** Returns the membership view for repair, in which a worker with a failed disk is dead. */
+    public MembershipView getRepairView() {
+        MembershipView view = services.membership().getView();
+        return view.getWorkers().stream().noneMatch(this::hasFailedDisk)
+                ? view
+                : new MembershipView(view.getWorkers().stream()
+                        .map(worker -> hasFailedDisk(worker) ? markDead(worker) : worker)
+                        .toList());
+    }
+
+    private boolean hasFailedDisk(WorkerInfo worker) {
+        Subscription subscription = subscriptionsByName.get(worker.name());
+        return worker.name().equals(services.getLocalName())
+                ? hasFailedDisk
+                : subscription != null && subscription.incarnation == worker.incarnation() && subscription.hasFailedDisk;
+    }
+
+    private static WorkerInfo markDead(WorkerInfo worker) {
+        return new WorkerInfo(
+                worker.name(), worker.incarnation(), worker.address(), worker.rack(), WorkerState.DEAD, 0, false, false);
+    }
+
     /** Sends a change of the suspect replicas now, instead of within UPDATE_INTERVAL. */
     public void schedulePublication() {
         services.transport().getControlLoop().execute(this::publishReport);
@@ -85,7 +113,7 @@ public final class ReplicaReports {
     /** @param worker a member of the replica set of the file */
     public boolean isReplicaConfirmed(WorkerInfo worker, long fileId) {
         if (worker.name().equals(services.getLocalName())) {
-            return isDiskChecked && !suspects.containsFile(fileId);
+            return isDiskChecked && !hasFailedDisk && !suspects.containsFile(fileId);
         }
         Subscription subscription = subscriptionsByName.get(worker.name());
         return subscription != null
@@ -110,7 +138,7 @@ public final class ReplicaReports {
 
     private void subscribeToWorker(WorkerInfo worker) {
         Connection connection = worker.getConnection(services.transport(), Lane.CONTROL);
-        Subscription subscription = new Subscription(worker.incarnation(), connection, null);
+        Subscription subscription = new Subscription(worker.incarnation(), connection, null, false);
         subscriptionsByName.put(worker.name(), subscription);
         connection
                 .request(
@@ -131,14 +159,14 @@ public final class ReplicaReports {
         subscriptionsByName.computeIfPresent(
                 message.getSender().name(),
                 (_, existing) -> existing.connection.equals(message.getConnection())
-                        ? new Subscription(existing.incarnation, existing.connection, suspectFileIds)
+                        ? new Subscription(existing.incarnation, existing.connection, suspectFileIds, report.getHasFailedDisk())
                         : existing);
     }
 
     private void publishReport() {
         services.transport().getControlLoop().checkInLoop();
-        ReplicaReport.Builder builder = ReplicaReport.newBuilder();
-        if (isDiskChecked && suspects.getFileCount() <= MAX_SUSPECT_COUNT) {
+        ReplicaReport.Builder builder = ReplicaReport.newBuilder().setHasFailedDisk(hasFailedDisk);
+        if (isDiskChecked && !hasFailedDisk && suspects.getFileCount() <= MAX_SUSPECT_COUNT) {
             builder.setIsComplete(true).addAllSuspectFileIds(new TreeSet<>(suspects.copyFileIds()));
         }
         ReplicaReport report = builder.build();

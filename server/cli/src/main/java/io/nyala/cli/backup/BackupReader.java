@@ -81,7 +81,7 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
         List<Path> paths = new ArrayList<>();
         for (TableMetadata table : state.getTables().toList()) {
             for (FileIdentity file :
-                    BackupCopier.streamFiles(table).map(FileIdentity::of).toList()) {
+                    table.streamFiles().map(FileIdentity::of).toList()) {
                 if (isDamaged.test(directory, file)) {
                     tableNames.add(state.getSchemaName(table) + "." + table.getName());
                     paths.add(directory.getPath(file));

@@ -1,5 +1,6 @@
 package io.nyala.cli.cluster;
 
+import io.nyala.storage.transfer.ReplicaPlacement;
 import io.nyala.cli.backup.BackupReader;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.ValueParsers;
@@ -186,7 +187,8 @@ public final class ClusterCommand {
             handover.awaitOtherMembers("Restoring");
             // A set that has members and still names the backup has a file that could not be copied.
             backup.checkFileContents(handover.listFileIds());
-            handover.awaitCompletion("Restoring");
+            handover.awaitReplication(
+                    "Restoring", Math.min(ReplicaPlacement.REPLICA_COUNT, spec.getNodes(NodeRole.WORKER).size()));
         }
         return spec;
     }

@@ -14,6 +14,7 @@ import java.util.Set;
 
 /** Follows the files that one member of replica sets hands over to workers: a draining worker, or a backup. */
 public record FileHandover(Connection connection, String memberName) {
+    private static final String IS_MEMBER = "? = ANY (replicas)";
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(10);
 
@@ -25,21 +26,26 @@ public record FileHandover(Connection connection, String memberName) {
     }
 
     public long countFiles() throws SQLException {
-        return queryNumbers("count(*)", "true").getFirst();
+        return queryNumbers("count(*)", IS_MEMBER).getFirst();
     }
 
     public Set<Long> listFileIds() throws SQLException {
-        return Set.copyOf(queryNumbers("file_id", "true"));
+        return Set.copyOf(queryNumbers("file_id", IS_MEMBER));
     }
 
     /** @param activity starts each line of progress */
     public void awaitCompletion(String activity) throws SQLException, InterruptedException {
-        awaitNoFile(activity, "true");
+        awaitNoFile(activity, IS_MEMBER);
+    }
+
+    /** As awaitCompletion, and until every file has replicaCount replicas: the first workers to take it may be fewer. */
+    public void awaitReplication(String activity, int replicaCount) throws SQLException, InterruptedException {
+        awaitNoFile(activity, IS_MEMBER + " OR replica_count < " + replicaCount);
     }
 
     /** Returns when the member is the only replica of no file. */
     public void awaitOtherMembers(String activity) throws SQLException, InterruptedException {
-        awaitNoFile(activity, "replica_count = 1");
+        awaitNoFile(activity, IS_MEMBER + " AND replica_count = 1");
     }
 
     /** Polls source until it returns empty, and prints each new line. Throws if the line stays the same for PROGRESS_TIMEOUT. */
@@ -68,10 +74,10 @@ public record FileHandover(Connection connection, String memberName) {
                 .map(fileCount -> activity + ": " + fileCount + " files left"));
     }
 
-    /** Evaluates expression over the member's files that satisfy condition. */
+    /** Evaluates expression over the files that satisfy condition, which includes IS_MEMBER once. */
     private List<Long> queryNumbers(String expression, String condition) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(
-                "SELECT %s FROM system.files WHERE ? = ANY (replicas) AND %s".formatted(expression, condition))) {
+                "SELECT %s FROM system.files WHERE %s".formatted(expression, condition))) {
             statement.setString(1, memberName);
             ResultSet result = statement.executeQuery();
             List<Long> numbers = new ArrayList<>();

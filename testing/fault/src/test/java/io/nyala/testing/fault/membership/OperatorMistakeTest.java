@@ -1,5 +1,10 @@
 package io.nyala.testing.fault.membership;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URL;
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -69,6 +74,26 @@ class OperatorMistakeTest {
             assertThatThrownBy(duplicate::start).hasMessageContaining("another worker named worker-3 runs at");
         }
         assertThat(cluster.executeSql(0, LIST_ADDRESSES)).isEqualTo(expectedAddresses);
+    }
+
+    @Test
+    void aDuplicateHaltsWhileTheHealthServiceIsDown(@TempDir Path dataDirectory) throws Exception {
+        cluster.killNodes(LocalCluster.HEALTH);
+        try (Connection connection = cluster.openConnection(2);
+                PortReservation ports = Ports.reserveNodePorts(1);
+                Daemon duplicate = createDuplicate(ports, dataDirectory)) {
+            LocalCluster.executeSql(connection, "CREATE TEMPORARY TABLE scratch AS SELECT 7 AS id");
+
+            duplicate.start();
+
+            URL health = URI.create("http://127.0.0.1:%d/health".formatted(ports.getBasePort() + 2))
+                    .toURL();
+            HttpURLConnection request = (HttpURLConnection) health.openConnection(Proxy.NO_PROXY);
+            assertThat(request.getResponseCode()).as("the duplicate's status").isEqualTo(503);
+            assertThat(request.getErrorStream()).asString(UTF_8).contains("another worker named worker-3 runs at");
+            assertThat(LocalCluster.executeSql(connection, "SELECT id FROM scratch"))
+                    .containsExactly(List.of("7"));
+        }
     }
 
     @Test

@@ -1,5 +1,12 @@
 package io.nyala.testing.fault.storage;
 
+import static io.nyala.testing.harness.Await.waitUntil;
+import io.nyala.cli.cluster.NodeProcess;
+import io.nyala.cli.cluster.ClusterLauncher;
+import org.jspecify.annotations.Nullable;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import static io.nyala.testing.fault.storage.StorageCluster.SUM_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -77,29 +84,9 @@ class BackupTest {
 
         ClusterDirectory copy = new ClusterDirectory(root.resolve("copy"));
         try (PortReservation ports = Ports.reserveNodePorts(7)) {
-            assertThat(runCommand(
-                            "cluster",
-                            "start",
-                            "--dir",
-                            copy.getRoot().toString(),
-                            "--workers",
-                            "5",
-                            "--catalog-replicas",
-                            "1",
-                            "--heap",
-                            "512m",
-                            "--base-port",
-                            Integer.toString(ports.getBasePort()),
-                            "--set",
-                            "parent-pid=" + ProcessHandle.current().pid(),
-                            "--set",
-                            "warm-up-rounds=0",
-                            "--restore",
-                            backup.toString()))
-                    .isZero();
+            assertThat(restoreCluster(copy, ports, backup, 5)).isZero();
             FileTrees.deleteTree(backup);
-            String url = "jdbc:postgresql://127.0.0.1:" + ports.getBasePort() + "/nyala";
-            try (Connection connection = DriverManager.getConnection(url, "admin", copy.readAdminPassword())) {
+            try (Connection connection = openCopy(copy, ports)) {
                 LocalCluster.executeSql(connection, "CREATE TABLE later AS SELECT 1 AS id");
                 assertThat(
                                 LocalCluster.executeSql(
@@ -114,6 +101,68 @@ class BackupTest {
             }
         } finally {
             runCommand("cluster", "stop", "--dir", copy.getRoot().toString());
+        }
+    }
+
+    @Test
+    void aRestoreReturnsOnlyWhenALateWorkerHasItsReplicas() throws Exception {
+        Backups backups = new Backups(root.resolve("backup"));
+        try (StorageCluster cluster = StorageCluster.start(root.resolve("original"), 1, Map.of())) {
+            cluster.createShipments();
+            backups.createBackup(cluster).checkSuccess();
+        }
+        ClusterDirectory copy = new ClusterDirectory(root.resolve("copy"));
+        ClusterLauncher launcher = new ClusterLauncher(copy);
+        try (PortReservation ports = Ports.reserveNodePorts(4)) {
+            Future<Integer> restore = CompletableFuture.supplyAsync(
+                    () -> restoreCluster(copy, ports, backups.directory(), 2, "--set=repair-rate=512k"),
+                    Thread::startVirtualThread);
+            waitUntil(
+                    "worker-2 has a process",
+                    () -> copy.hasCluster()
+                            && !launcher.findProcesses(List.of(copy.readSpec().getNode("worker-2")))
+                                    .isEmpty());
+            List<ProcessHandle> lateWorker =
+                    launcher.findProcesses(List.of(copy.readSpec().getNode("worker-2")));
+            NodeProcess.sendSignal("STOP", lateWorker);
+            String replicaQuery = "SELECT DISTINCT replicas::text FROM system.files";
+            waitUntil(
+                    "worker-1 has taken all files from the backup",
+                    () -> queryCopy(copy, ports, replicaQuery).equals(List.of(List.of("{worker-1}"))));
+            NodeProcess.sendSignal("CONT", lateWorker);
+
+            assertThat(restore.get()).isZero();
+            assertThat(queryCopy(copy, ports, replicaQuery)).containsExactly(List.of("{worker-1,worker-2}"));
+        } finally {
+            runCommand("cluster", "stop", "--dir", copy.getRoot().toString());
+        }
+    }
+
+    private static int restoreCluster(
+            ClusterDirectory copy, PortReservation ports, Path backup, int workerCount, String... options) {
+        Stream<String> arguments = Stream.of(
+                "cluster",
+                "start",
+                "--dir=" + copy.getRoot(),
+                "--workers=" + workerCount,
+                "--catalog-replicas=1",
+                "--heap=512m",
+                "--base-port=" + ports.getBasePort(),
+                "--set=parent-pid=" + ProcessHandle.current().pid(),
+                "--set=warm-up-rounds=0",
+                "--restore=" + backup);
+        return runCommand(Stream.concat(arguments, Stream.of(options)).toArray(String[]::new));
+    }
+
+    private static Connection openCopy(ClusterDirectory copy, PortReservation ports) throws IOException, SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + ports.getBasePort() + "/nyala", "admin", copy.readAdminPassword());
+    }
+
+    private static List<List<@Nullable String>> queryCopy(ClusterDirectory copy, PortReservation ports, String sql)
+            throws IOException, SQLException {
+        try (Connection connection = openCopy(copy, ports)) {
+            return LocalCluster.executeSql(connection, sql);
         }
     }
 

@@ -49,23 +49,6 @@ class OpenStorageBugsTest {
     }
 
     @Test
-    @KnownBug(id = "operations-15", failure = "the failed worker is unhealthy")
-    void aWorkerWhoseFileDirectoryFailsIsUnhealthy(@TempDir Path root) throws Exception {
-        try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of("repair-delay", "1s"))) {
-            cluster.createShipments();
-            FileTrees.deleteTree(cluster.getFileDirectory("worker-3"));
-            Files.createFile(cluster.getFileDirectory("worker-3"));
-            cluster.query(SUM_QUERY);
-            cluster.query("INSERT INTO shipments VALUES (0, '', 0)");
-
-            waitUntil(
-                    "the failed worker is unhealthy",
-                    REPAIR_TIMEOUT,
-                    () -> !cluster.nodes().fetchPage("worker-3", "/health").contains("serving"));
-        }
-    }
-
-    @Test
     @KnownBug(id = "operations-21", failure = "the remaining worker has the files of the temporary table")
     void drainingHandsOverTheFilesOfTemporaryTables(@TempDir Path root) throws Exception {
         try (StorageCluster cluster = StorageCluster.start(root, 1, Map.of());
