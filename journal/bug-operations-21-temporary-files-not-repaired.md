@@ -1,12 +1,18 @@
-# operations-21: draining and repair do not copy the files of temporary tables (open)
+# operations-21: draining and repair did not copy the files of temporary tables
 
 **Found by** a model that listed the documented limits.
 
-**Symptom.** A temporary table becomes unreadable once all holders of one of its files are removed or lost.
+**Symptom.** A temporary table became unreadable once all holders of one of its files were removed or lost.
 
-**Cause.** Its files belong to an open write, and only the session knows them. Repair and removal work on the replica sets of the metadata.
+**Cause.** Its files belong to an open write, and only the session's worker knows them. Repair and removal worked on the replica sets of the metadata.
 
-**Why it is open.** No fix was attempted. The session would have to copy its files and rewrite its own manifests when a holder drains, and a removal would have to wait for
-all sessions. A file has three holders, so all three must leave during one session.
+**Fix.** That worker's `TemporaryFileMover` applies the rules of repair to the files of retained writes, and records their new holders. The
+session looks them up for each snapshot, so it has one private replica set per write and holders. The removal of a draining worker asks every
+coordinator for such files, and waits until none is left.
 
-**Test.** `OpenStorageBugsTest.drainingHandsOverTheFilesOfTemporaryTables`, expected to fail.
+**Limit.** The files of a transaction that is still open are not moved. It fails with 40001 if one of their holders is removed, as before.
+
+**Tests.** `TemporaryTableFaultTest.tableOutlivesTheRemovalOrLossOfAllItsHolders` and `aRemovalWaitsForTheFilesOfATemporaryTable`. They replace a test
+that was marked as expected to fail.
+
+**Cost.** One request to each worker per attempt of a removal. Coordinators of earlier releases count as having no such file.

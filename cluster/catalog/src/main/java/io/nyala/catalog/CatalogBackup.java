@@ -1,11 +1,10 @@
 package io.nyala.catalog;
 
-import io.nyala.metadata.format.FeatureLevel;
-import java.util.concurrent.CompletableFuture;
 import io.netty.buffer.Unpooled;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.protocol.BlobClient;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.MetadataState;
@@ -16,6 +15,7 @@ import io.nyala.rpc.RpcTransport;
 import java.time.Duration;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
 
 /** Reads a consistent copy of a running catalog. */
 public final class CatalogBackup {
@@ -35,7 +35,8 @@ public final class CatalogBackup {
                                 Unpooled.EMPTY_BUFFER,
                                 Payloads::copyBytes,
                                 READ_TIMEOUT)
-                        .thenCompose(_ -> fetchStableState(new BlobClient(transport, address, Thread::startVirtualThread))));
+                        .thenCompose(
+                                _ -> fetchStableState(new BlobClient(transport, address, Thread::startVirtualThread))));
             } catch (NyalaException e) {
                 failures.add(address + ": " + e.getMessage());
             }

@@ -50,6 +50,10 @@ class LostWitnessesTest {
                         cluster.getWorker(0).getSnapshot().findTable(tableId).isEmpty());
 
                 assertThat(TestTables.countFiles(cluster.getWorker(0), tableId)).isOne();
+                assertThat(CatalogBackup.fetchState(cluster.getWorkerTransport(0), cluster.getCatalogAddresses())
+                                .findTable(tableId))
+                        .as("the table in a backup")
+                        .isPresent();
                 TestCluster.waitUntil(() -> cluster.getCatalog(0)
                         .getRecoveryStatus()
                         .getAwaitedNamesList()

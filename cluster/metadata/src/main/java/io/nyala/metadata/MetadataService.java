@@ -3,6 +3,7 @@ package io.nyala.metadata;
 import io.nyala.metadata.file.FileDeletion;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -73,6 +74,11 @@ public interface MetadataService {
 
     /** Suspends the catalog's write timeout for writeId until abortWrite, while this worker is reachable. Never blocks. */
     default void retainWrite(long writeId) {}
+
+    /** Returns the workers that hold an announced file. They change when repair moves the files of a retained write. */
+    default Optional<List<String>> findHolders(long fileId) {
+        return Optional.empty();
+    }
 
     /** Aborts the write in the background, unless it has been committed. Never blocks or throws. */
     void abortWrite(long writeId);

@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -18,6 +19,9 @@ import picocli.CommandLine.Parameters;
 /** The commands that manage the workers of a running cluster. */
 @Command(name = "node", description = "Manages the workers of a running cluster.")
 final class NodeCommand {
+    /** The handover is under way, or a concurrent commit has outdated the verification. */
+    private static final List<String> RETRIED_STATES =
+            List.of(SqlState.OBJECT_IN_USE.getCode(), SqlState.SERIALIZATION_FAILURE.getCode());
 
     @Command(
             name = "remove",
@@ -66,7 +70,7 @@ final class NodeCommand {
             return Optional.empty();
         } catch (PSQLException e) {
             ServerErrorMessage error = e.getServerErrorMessage();
-            if (error == null || !SqlState.OBJECT_IN_USE.getCode().equals(e.getSQLState())) {
+            if (error == null || !RETRIED_STATES.contains(e.getSQLState())) {
                 throw e;
             }
             return Optional.ofNullable(error.getMessage());

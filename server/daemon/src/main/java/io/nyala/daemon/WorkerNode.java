@@ -1,6 +1,5 @@
 package io.nyala.daemon;
 
-import java.util.stream.Stream;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.Coordinator;
@@ -51,6 +50,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -214,7 +214,10 @@ final class WorkerNode implements Node {
     public void addHealthFields(Map<String, Object> fields) {
         fields.put("metadata_version", metadata.getSnapshot().getVersion());
         fields.put("metadata_applied_at", metadataAppliedAt);
-        fields.putIfAbsent("alerts", Stream.concat(metadata.listAlerts().stream(), storage.findDiskFailure().stream()).toList());
+        fields.putIfAbsent(
+                "alerts",
+                Stream.concat(metadata.listAlerts().stream(), storage.findDiskFailure().stream())
+                        .toList());
         fields.put("witnesses", metadata.getSnapshot().getWitnessNames());
         fields.put("witness_count", metadata.getSnapshot().getWitnessNames().size());
         fields.put(

@@ -409,6 +409,7 @@ final class ServingLeader {
                 && changes.stream()
                         .allMatch(change -> change instanceof Change.SetWorkerLifecycle
                                 || change instanceof Change.RecordTime
+                                || change instanceof Change.VerifyReplicas
                                 || change instanceof Change.VerifyDefinition);
     }
 

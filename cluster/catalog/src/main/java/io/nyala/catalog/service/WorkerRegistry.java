@@ -1,8 +1,8 @@
 package io.nyala.catalog.service;
 
-import io.nyala.metadata.protocol.MetadataMessages;
 import com.google.protobuf.StringValue;
 import io.nyala.metadata.proto.WorkerReport;
+import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.NodeIdentity;

@@ -82,6 +82,7 @@ public final class MetadataEditor {
             case Change.AddFiles add -> resolver.addFiles(add.tableId(), add.files(), false);
             case Change.OverwritePartitions overwrite -> resolver.overwritePartitions(overwrite);
             case Change.VerifyRows verify -> detector.verifyRows(verify);
+            case Change.VerifyReplicas verify -> ReplicaVerifier.verifyReplicas(state, verify);
             case Change.VerifyTables verify -> detector.verifyTables(verify);
             case Change.VerifyDefinition verify -> DefinitionVerifier.verifyDefinition(state, verify);
             case Change.VerifyAppend verify -> DefinitionVerifier.verifyAppend(state, verify);

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -54,19 +55,34 @@ public final class TemporaryRelations {
             Optional<List<DataType>> usedTypes,
             ImportedFiles importedFiles) {}
 
+    /** The files of one write with the same holders. Repair moves them together, so any of them shows their holders. */
+    private record FileGroup(ReplicaSet set, long fileId) {}
+
+    private record GroupKey(long writeId, List<String> initialHolderNames) {}
+
     private final Map<Integer, Entry> entries = new HashMap<>();
-    private final Map<List<String>, ReplicaSet> replicaSets = new HashMap<>();
+    private final Map<GroupKey, FileGroup> groups = new HashMap<>();
+    private int nextSetId = FIRST_REPLICA_SET_ID;
     private long retainedBytes;
 
     private TemporaryRelations() {}
 
-    /** Returns snapshot with the temporary schema. It omits each view whose dependency has been dropped or retyped. */
-    public MetadataSnapshot addTo(MetadataSnapshot snapshot) {
+    /**
+     * Returns snapshot with the temporary schema. It omits each view whose dependency has been dropped or retyped.
+     *
+     * @param holderSource as MetadataService.findHolders
+     */
+    public MetadataSnapshot addTo(MetadataSnapshot snapshot, LongFunction<Optional<List<String>>> holderSource) {
         MetadataState state = new MetadataState((MetadataState) snapshot);
         state.putSchema(Schema.TEMPORARY);
         state.schemaIdsByName = state.schemaIdsByName.plus(Schema.TEMPORARY_ALIAS, Schema.TEMPORARY.id());
         state.grants = state.grants.plus(Schema.TEMPORARY.id(), SCHEMA_GRANTS);
-        replicaSets.values().forEach(set -> state.replicaSets = state.replicaSets.plus(set.id(), set));
+        for (FileGroup group : groups.values()) {
+            ReplicaSet set = group.set;
+            List<String> names = holderSource.apply(group.fileId).orElse(set.workerNames());
+            state.replicaSets = state.replicaSets.plus(
+                    set.id(), new ReplicaSet(set.id(), names.stream().sorted().toList(), set.modifiedVersion()));
+        }
         entries.forEach((relationId, entry) -> {
             state.putRelation(entry.relation);
             if (!entry.importedFiles.chunks().isEmpty()) {
@@ -88,12 +104,15 @@ public final class TemporaryRelations {
     public TemporaryRelations extractFrom(MetadataSnapshot snapshot) {
         MetadataState state = (MetadataState) snapshot;
         TemporaryRelations result = new TemporaryRelations();
-        result.replicaSets.putAll(replicaSets);
+        result.groups.putAll(groups);
+        result.nextSetId = nextSetId;
         int schemaId = Schema.TEMPORARY.id();
         state.relationsByName
                 .subMap(new MetadataState.RelationName(schemaId, ""), new MetadataState.RelationName(schemaId + 1, ""))
                 .values()
                 .forEach(relation -> result.addEntry(state, relation, entries.get(relation.getId())));
+        Set<Long> writeIds = result.getWriteIds();
+        result.groups.keySet().removeIf(key -> !writeIds.contains(key.writeId));
         return result;
     }
 
@@ -170,10 +189,14 @@ public final class TemporaryRelations {
     }
 
     private DataFile detachFile(MetadataState state, DataFile file) {
-        int nextSetId = FIRST_REPLICA_SET_ID + replicaSets.size();
-        ReplicaSet set = replicaSets.computeIfAbsent(
-                state.getReplicaSet(file.replicaSetId()).workerNames(),
-                names -> new ReplicaSet(nextSetId, names, state.version));
+        if (file.replicaSetId() >= FIRST_REPLICA_SET_ID) {
+            return file;
+        }
+        List<String> names = state.getReplicaSet(file.replicaSetId()).workerNames();
+        ReplicaSet set = groups.computeIfAbsent(
+                        new GroupKey(FileIds.getWriteId(file.fileId()), names),
+                        _ -> new FileGroup(new ReplicaSet(nextSetId++, names, state.version), file.fileId()))
+                .set();
         return new DataFile(
                 file.fileId(),
                 file.sizeBytes(),

@@ -1,7 +1,7 @@
 package io.nyala.metadata.worker;
 
-import com.google.protobuf.StringValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.StringValue;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;

@@ -122,7 +122,7 @@ final class CommitGuard {
         }
     }
 
-    private record HolderGroup(long writeId, List<String> names) {}
+    record HolderGroup(long writeId, List<String> names) {}
 
     private Map<String, CompletableFuture<?>> requestConfirmations(
             HolderGroup group, List<FileIdentity> files, List<String> unchangedNames, MembershipView view) {
@@ -157,7 +157,7 @@ final class CommitGuard {
         }
     }
 
-    private static Map<HolderGroup, List<FileIdentity>> groupFiles(Collection<NewFile> files) {
+    static Map<HolderGroup, List<FileIdentity>> groupFiles(Collection<NewFile> files) {
         return files.stream()
                 .collect(Collectors.groupingBy(
                         file -> new HolderGroup(FileIds.getWriteId(file.fileId()), file.workerNames()),

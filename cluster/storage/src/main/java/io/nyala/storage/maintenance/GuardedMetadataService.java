@@ -7,7 +7,6 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.FileDeletion;
-import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
@@ -16,12 +15,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The metadata service for everything that commits data files or removes workers: commits pass the guards first. */
 public final class GuardedMetadataService implements MetadataService {
@@ -33,7 +32,7 @@ public final class GuardedMetadataService implements MetadataService {
     private final CommitGuard guard;
     private final RemovalGuard removalGuard;
     private final Map<Long, MembershipView> initialViewsByWriteId = new ConcurrentHashMap<>();
-    private final Map<Long, Queue<NewFile>> announcedFilesByWriteId = new ConcurrentHashMap<>();
+    private final AnnouncedFiles announcedFiles = new AnnouncedFiles();
 
     /** The incarnation of each holder that has confirmed the announced files of a write, by write id. */
     private final Map<Long, Map<String, Long>> confirmationsByWriteId = new HashMap<>();
@@ -60,10 +59,16 @@ public final class GuardedMetadataService implements MetadataService {
 
     @Override
     public void announceChanges(List<? extends Change> changes) {
-        listAllNewFiles(changes)
-                .forEach(file -> announcedFilesByWriteId
-                        .computeIfAbsent(FileIds.getWriteId(file.fileId()), _ -> new ConcurrentLinkedQueue<>())
-                        .add(file));
+        listAllNewFiles(changes).forEach(announcedFiles::addFile);
+    }
+
+    @Override
+    public Optional<List<String>> findHolders(long fileId) {
+        return announcedFiles.findHolders(fileId);
+    }
+
+    AnnouncedFiles getAnnouncedFiles() {
+        return announcedFiles;
     }
 
     /**
@@ -71,9 +76,9 @@ public final class GuardedMetadataService implements MetadataService {
      * missing by itself, since the metadata does not list them yet. For one thread.
      */
     public void restoreAnnouncedFiles() {
-        announcedFilesByWriteId.keySet().retainAll(initialViewsByWriteId.keySet());
-        confirmationsByWriteId.keySet().retainAll(announcedFilesByWriteId.keySet());
-        announcedFilesByWriteId.forEach((writeId, files) -> {
+        announcedFiles.removeOtherWrites(initialViewsByWriteId.keySet());
+        confirmationsByWriteId.keySet().retainAll(initialViewsByWriteId.keySet());
+        announcedFiles.forEachWrite((writeId, files) -> {
             MembershipView initialView = initialViewsByWriteId.get(writeId);
             if (initialView != null) {
                 guard.restoreFiles(
@@ -108,7 +113,10 @@ public final class GuardedMetadataService implements MetadataService {
             remainingTimeout = timeout.minusMillis((System.nanoTime() - startNanos) / 1_000_000);
             List<String> removedNames = listRemovedWorkers(changes);
             if (!removedNames.isEmpty()) {
-                removalGuard.checkRemoval(removedNames, cancellationCheck);
+                guardedChanges = Stream.concat(
+                                removalGuard.checkRemoval(removedNames, cancellationCheck).stream(),
+                                guardedChanges.stream())
+                        .toList();
             }
         } catch (RuntimeException e) {
             writeIds.forEach(this::abortWrite);
@@ -120,6 +128,7 @@ public final class GuardedMetadataService implements MetadataService {
 
     @Override
     public void retainWrite(long writeId) {
+        announcedFiles.retainWrite(writeId);
         delegate.retainWrite(writeId);
     }
 

@@ -1,6 +1,5 @@
 package io.nyala.storage.maintenance;
 
-import java.util.Optional;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.storage.FileStore;
@@ -15,6 +14,7 @@ import io.nyala.storage.transfer.Throttle;
 import io.nyala.storage.write.SortingWriter;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BinaryOperator;
@@ -41,6 +41,7 @@ public final class Maintenance {
     private final StorageConfig config;
     private final ClusterServices services;
     private final ReplicaDirectory directory;
+    private final ReplicaCopier copier;
     private final ExecutorService executor;
     private final SuspectReplicas suspects;
     private final ReplicaReports reports;
@@ -67,11 +68,13 @@ public final class Maintenance {
         this.config = config;
         this.services = services;
         this.directory = directory;
+        this.copier = copier;
         this.executor = executor;
         linkCopier = new LinkedReplicaCopier(services, directory, copier);
         restorer = new ReplicaRestorer(services, copier, suspects);
         auditor = new ReplicaAuditor(services, directory, suspects, new Throttle(config.scrubBytesPerSecond()));
-        mover = new ReplicaSetMover(services, copier, reports::getRepairView, config.repairDelay(), MonotonicClock.SYSTEM);
+        mover = new ReplicaSetMover(
+                services, copier, reports::getRepairView, config.repairDelay(), MonotonicClock.SYSTEM);
         diskMonitor = new DiskMonitor(directory, suspects);
         deleter = new FileDeleter(services, directory, copier, pins, executor, MonotonicClock.SYSTEM);
     }
@@ -102,6 +105,10 @@ public final class Maintenance {
         });
         startPolling("repair", mover::moveReplicaSets);
         startPolling("restoration of uncommitted files", committer::restoreAnnouncedFiles);
+        TemporaryFileMover temporaryMover = new TemporaryFileMover(
+                services, copier, committer.getAnnouncedFiles(), reports::getRepairView, config.repairDelay());
+        temporaryMover.registerHandler(executor);
+        startPolling("repair of temporary tables", temporaryMover::moveFiles);
         startPolling("deletion", deleter::deleteReleasedSets);
         startPolling("deletion after a fork", deleter::deleteHeldFiles);
     }

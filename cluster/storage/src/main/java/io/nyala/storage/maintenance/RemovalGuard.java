@@ -3,80 +3,147 @@ package io.nyala.storage.maintenance;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.state.ReplicaVerifier;
+import io.nyala.storage.proto.TemporaryFilesRequest;
+import io.nyala.storage.proto.TemporaryFilesResponse;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Refuses the removal of workers that may have the last intact replica of a file. Its methods block. */
 record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
     /**
      * Throws unless, for each replica set of removedNames, a remaining member verifies the checksums of its files. That
      * includes the files that an undo needs, except those of which no member has an intact replica any more.
+     *
+     * @return the changes that make the commit fail unless this verification still holds
      */
-    void checkRemoval(List<String> removedNames, Runnable cancellationCheck) {
+    List<Change> checkRemoval(List<String> removedNames, Runnable cancellationCheck) {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        boolean isDraining = isDraining(snapshot, removedNames);
+        if (isDraining) {
+            checkTemporaryFiles(removedNames, cancellationCheck);
+        }
         IntSet setIds = new IntOpenHashSet();
         removedNames.forEach(name -> setIds.addAll(FileLists.findSetIds(snapshot, name)));
-        verifySets(snapshot, removedNames, FileLists.findFiles(snapshot, setIds, _ -> true), false, cancellationCheck);
-        verifySets(
-                snapshot,
-                removedNames,
-                FileLists.findRetiredFiles(snapshot, setIds, _ -> true),
-                true,
-                cancellationCheck);
+        Removal removal = new Removal(snapshot, removedNames, isDraining, cancellationCheck);
+        Set<String> keeperNames = new TreeSet<>();
+        keeperNames.addAll(verifySets(removal, FileLists.findFiles(snapshot, setIds, _ -> true), false));
+        keeperNames.addAll(verifySets(removal, FileLists.findRetiredFiles(snapshot, setIds, _ -> true), true));
+        Change.VerifyReplicas condition =
+                new Change.VerifyReplicas(removedNames, snapshot.getVersion(), List.copyOf(keeperNames));
+        return ReplicaVerifier.requireCondition(services.metadata().getSnapshot(), condition);
     }
 
-    private void verifySets(
-            MetadataSnapshot snapshot,
-            List<String> removedNames,
-            List<DataFile> files,
-            boolean areRetired,
-            Runnable cancellationCheck) {
-        Map<ReplicaSet, CompletableFuture<?>> verifications = new LinkedHashMap<>();
+    /** @param isDraining whether all of names run and hand over their files */
+    private record Removal(
+            MetadataSnapshot snapshot, List<String> names, boolean isDraining, Runnable cancellationCheck) {}
+
+    /** Returns the members that have verified the files. */
+    private List<String> verifySets(Removal removal, List<DataFile> files, boolean areRetired) {
+        Map<ReplicaSet, CompletableFuture<String>> verifications = new LinkedHashMap<>();
         FileLists.groupBySetId(files).forEach((setId, setFiles) -> {
-            ReplicaSet set = snapshot.getReplicaSet(setId);
-            CompletableFuture<@Nullable Void> verification = CompletableFuture.failedFuture(
+            ReplicaSet set = removal.snapshot.getReplicaSet(setId);
+            CompletableFuture<String> verification = CompletableFuture.failedFuture(
                     new NyalaException(SqlState.CONNECTION_FAILURE, "no other member is running"));
-            for (String name : set.workerNames()) {
-                if (!removedNames.contains(name)
-                        && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED
-                        && services.membership().getView().isAlive(name)) {
-                    verification = verification.exceptionallyCompose(
-                            _ -> copier.requestVerification(name, setFiles, set.workerNames(), areRetired)
-                                    .thenRun(() -> {}));
-                }
+            for (String name : listKeepers(removal, set)) {
+                verification = verification.exceptionallyCompose(
+                        _ -> copier.requestVerification(name, setFiles, set.workerNames(), areRetired)
+                                .thenApply(_ -> name));
             }
             verifications.put(set, verification);
         });
+        List<String> keeperNames = new ArrayList<>();
         verifications.forEach((set, verification) -> {
-            Futures.awaitResult(verification.handle((_, _) -> true), cancellationCheck);
+            Futures.awaitResult(verification.handle((_, _) -> true), removal.cancellationCheck);
             try {
-                Futures.awaitResult(verification);
+                keeperNames.add(Futures.awaitResult(verification));
             } catch (NyalaException e) {
-                throw areRetired && isDraining(snapshot, removedNames)
-                        ? new NyalaException(
-                                SqlState.OBJECT_IN_USE,
-                                "%s has yet to hand over %d files of earlier versions and dropped tables"
-                                        .formatted(String.join(", ", removedNames), files.size()))
-                        : createRefusal(removedNames, set, areRetired, e);
+                throw removal.isDraining
+                                && (areRetired || listKeepers(removal, set).isEmpty())
+                        ? createHandoverError(
+                                removal.names,
+                                files.size(),
+                                areRetired ? "earlier versions and dropped tables" : "tables")
+                        : createRefusal(removal.names, set, areRetired, e);
             }
         });
+        return keeperNames;
+    }
+
+    /** Draining workers do not count for each other, since repair is about to give their files to a worker that stays. */
+    private List<String> listKeepers(Removal removal, ReplicaSet set) {
+        return set.workerNames().stream()
+                .filter(name -> !removal.names.contains(name)
+                        && services.membership().getView().isAlive(name))
+                .filter(name -> switch (removal.snapshot.getWorkerLifecycle(name)) {
+                    case ACTIVE -> true;
+                    case DRAINING -> !removal.isDraining;
+                    case REMOVED -> false;
+                })
+                .toList();
+    }
+
+    /** Only its coordinator knows the files of a temporary table. One of an earlier release does not move them. */
+    private void checkTemporaryFiles(List<String> removedNames, Runnable cancellationCheck) {
+        TemporaryFilesRequest request = TemporaryFilesRequest.newBuilder()
+                .addAllWorkerNames(removedNames)
+                .build();
+        List<CompletableFuture<Long>> counts = services.membership().getView().getAvailableWorkers().stream()
+                .filter(worker -> !removedNames.contains(worker.name()))
+                .map(worker -> services.sendRequest(
+                                worker.name(),
+                                ClusterServices.TEMPORARY_FILES_MESSAGE,
+                                request,
+                                TemporaryFilesResponse.parser(),
+                                REQUEST_TIMEOUT)
+                        .thenApply(TemporaryFilesResponse::getFileCount)
+                        .exceptionally(error -> countUnknownFiles(worker.name(), NyalaException.from(error))))
+                .toList();
+        long fileCount = counts.stream()
+                .mapToLong(count -> Futures.awaitResult(count, cancellationCheck))
+                .sum();
+        if (fileCount > 0) {
+            throw createHandoverError(removedNames, fileCount, "temporary tables");
+        }
+    }
+
+    private static long countUnknownFiles(String coordinatorName, NyalaException error) {
+        if (error.getSqlState() != SqlState.CANNOT_CONNECT_NOW) {
+            throw new NyalaException(
+                    SqlState.OBJECT_IN_USE,
+                    "%s has not reported the files of its temporary tables: %s"
+                            .formatted(coordinatorName, error.getMessage()));
+        }
+        return 0;
     }
 
     private boolean isDraining(MetadataSnapshot snapshot, List<String> names) {
         return names.stream()
                 .allMatch(name -> snapshot.getWorkerLifecycle(name) == WorkerLifecycle.DRAINING
                         && services.membership().getView().isAlive(name));
+    }
+
+    private static NyalaException createHandoverError(List<String> removedNames, long fileCount, String owners) {
+        return new NyalaException(
+                SqlState.OBJECT_IN_USE,
+                "%s has yet to hand over %d files of %s".formatted(String.join(", ", removedNames), fileCount, owners));
     }
 
     private static NyalaException createRefusal(

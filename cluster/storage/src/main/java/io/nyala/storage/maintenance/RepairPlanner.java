@@ -2,7 +2,6 @@ package io.nyala.storage.maintenance;
 
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
-import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.ReplicaSet;
@@ -12,7 +11,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +33,13 @@ final class RepairPlanner {
             return workerNames.stream()
                     .filter(name -> !set.workerNames().contains(name))
                     .toList();
+        }
+
+        /** Returns the workers that must verify the files: the new members, or without any the remaining ones that run. */
+        List<String> listTargetNames(MembershipView view) {
+            return getAddedNames().isEmpty()
+                    ? workerNames.stream().filter(view::isAlive).toList()
+                    : getAddedNames();
         }
     }
 
@@ -124,7 +129,7 @@ final class RepairPlanner {
     }
 
     /** A lost or draining member stays for as long as it has no replacement: a lost one may yet return. */
-    private static List<String> chooseMembers(
+    static List<String> chooseMembers(
             MetadataSnapshot snapshot,
             MembershipView view,
             ReplicaPlacement placement,

@@ -1,6 +1,5 @@
 package io.nyala.storage.maintenance;
 
-import java.util.function.Supplier;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
@@ -10,6 +9,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.state.ReplicaVerifier;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.maintenance.RepairPlanner.Move;
@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -52,7 +53,12 @@ final class ReplicaSetMover {
     private final Map<String, Long> workerFailureNanos = new ConcurrentHashMap<>();
     private final Map<Integer, Long> setFailureNanos = new HashMap<>();
 
-    ReplicaSetMover(ClusterServices services, ReplicaCopier copier, Supplier<MembershipView> repairView, Duration repairDelay, MonotonicClock clock) {
+    ReplicaSetMover(
+            ClusterServices services,
+            ReplicaCopier copier,
+            Supplier<MembershipView> repairView,
+            Duration repairDelay,
+            MonotonicClock clock) {
         this.repairView = repairView;
         this.clock = clock;
         this.services = services;
@@ -107,12 +113,7 @@ final class ReplicaSetMover {
      * target may lose its copies by a restart at any time, so it confirms all of them ahead of each commit.
      */
     private void runMove(Move move) {
-        // Without a new member, the remaining ones must confirm their replicas before another member is removed.
-        List<String> targetNames = move.getAddedNames().isEmpty()
-                ? move.workerNames().stream()
-                        .filter(repairView.get()::isAlive)
-                        .toList()
-                : move.getAddedNames();
+        List<String> targetNames = move.listTargetNames(repairView.get());
         LongSet copiedFileIds = new LongOpenHashSet();
         for (int attempt = 1; ; attempt++) {
             MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
@@ -149,7 +150,10 @@ final class ReplicaSetMover {
             throwFirst(copyFiles(files, targetNames, set, CopyMode.CONFIRMATION));
             try {
                 Change update = new Change.UpdateReplicaSet(set.id(), set.modifiedVersion(), move.workerNames());
-                services.metadata().commitChanges(List.of(update), List.of(), true);
+                List<Change> changes = new ArrayList<>(ReplicaVerifier.requireCondition(
+                        services.metadata().getSnapshot(), new Change.VerifyReplicas(List.of(), 0, targetNames)));
+                changes.add(update);
+                services.metadata().commitChanges(changes, List.of(), true);
                 movedSetCount.increment();
                 LOG.info(
                         "Moved {} files from workers {} to {}",

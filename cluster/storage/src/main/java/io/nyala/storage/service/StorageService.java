@@ -1,6 +1,5 @@
 package io.nyala.storage.service;
 
-import java.util.Optional;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.ThreadPools;
 import io.nyala.health.MembershipService;
@@ -47,6 +46,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;

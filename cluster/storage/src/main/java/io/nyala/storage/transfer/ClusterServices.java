@@ -38,6 +38,7 @@ public record ClusterServices(RpcTransport transport, MembershipService membersh
     /** To a catalog replica. */
     public static final int RESTORE_SOURCE_MESSAGE = 79;
 
+    public static final int TEMPORARY_FILES_MESSAGE = 88;
     public static final int BOUNDS_MESSAGE = 89;
 
     public String getLocalName() {

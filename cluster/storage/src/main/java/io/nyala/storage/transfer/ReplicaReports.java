@@ -97,12 +97,21 @@ public final class ReplicaReports {
         Subscription subscription = subscriptionsByName.get(worker.name());
         return worker.name().equals(services.getLocalName())
                 ? hasFailedDisk
-                : subscription != null && subscription.incarnation == worker.incarnation() && subscription.hasFailedDisk;
+                : subscription != null
+                        && subscription.incarnation == worker.incarnation()
+                        && subscription.hasFailedDisk;
     }
 
     private static WorkerInfo markDead(WorkerInfo worker) {
         return new WorkerInfo(
-                worker.name(), worker.incarnation(), worker.address(), worker.rack(), WorkerState.DEAD, 0, false, false);
+                worker.name(),
+                worker.incarnation(),
+                worker.address(),
+                worker.rack(),
+                WorkerState.DEAD,
+                0,
+                false,
+                false);
     }
 
     /** Sends a change of the suspect replicas now, instead of within UPDATE_INTERVAL. */
@@ -159,7 +168,8 @@ public final class ReplicaReports {
         subscriptionsByName.computeIfPresent(
                 message.getSender().name(),
                 (_, existing) -> existing.connection.equals(message.getConnection())
-                        ? new Subscription(existing.incarnation, existing.connection, suspectFileIds, report.getHasFailedDisk())
+                        ? new Subscription(
+                                existing.incarnation, existing.connection, suspectFileIds, report.getHasFailedDisk())
                         : existing);
     }
 

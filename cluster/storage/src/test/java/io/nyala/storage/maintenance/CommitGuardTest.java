@@ -8,9 +8,11 @@ import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
@@ -173,6 +175,37 @@ class CommitGuardTest {
         workers.addFile("a", "b");
 
         assertThatThrownBy(() -> removeWorkers("a", "b")).hasMessageContaining("no other member is running");
+    }
+
+    @Test
+    void drainingWorkersDoNotCountForEachOther() {
+        workers.addFile("a", "b");
+        List.of("a", "b")
+                .forEach(name -> workers.commit(new Change.SetWorkerLifecycle(name, WorkerLifecycle.DRAINING)));
+
+        assertThatThrownBy(() -> removeWorkers("a")).hasFieldOrPropertyWithValue("sqlState", SqlState.OBJECT_IN_USE);
+    }
+
+    @Test
+    void aRemovalFailsIfTheVerifyingMemberIsRemovedBeforeItsCommit() {
+        workers.commit(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED));
+        workers.addFile("a", "b");
+        workers.addCommitHook(() -> workers.commit(new Change.SetWorkerLifecycle("b", WorkerLifecycle.REMOVED)));
+
+        assertThatThrownBy(() -> removeWorkers("a"))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.SERIALIZATION_FAILURE);
+    }
+
+    @Test
+    void aRemovalFailsIfAFileThatItHasNotVerifiedKeepsFewerThanTwoHolders() {
+        workers.commit(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED));
+        workers.addCommitHook(() -> workers.addFile("a", "b", "c"));
+        removeWorkers("a");
+        workers.addCommitHook(() -> workers.addFile("b", "d"));
+
+        assertThatThrownBy(() -> removeWorkers("b"))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.SERIALIZATION_FAILURE);
+        removeWorkers("b");
     }
 
     @Test

@@ -151,6 +151,11 @@ class ReplicaSetMoverTest {
 
     private ReplicaSetMover createMover(Duration repairDelay) {
         TestWorkers.Worker worker = workers.getWorker("a");
-        return new ReplicaSetMover(worker.services(), worker.copier(), worker.services().membership()::getView, repairDelay, workers.getClock());
+        return new ReplicaSetMover(
+                worker.services(),
+                worker.copier(),
+                worker.services().membership()::getView,
+                repairDelay,
+                workers.getClock());
     }
 }

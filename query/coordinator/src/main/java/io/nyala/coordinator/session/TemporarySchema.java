@@ -62,7 +62,7 @@ public final class TemporarySchema {
     }
 
     MetadataSnapshot addTo(MetadataSnapshot committedSnapshot) {
-        return relations == null ? committedSnapshot : relations.addTo(committedSnapshot);
+        return relations == null ? committedSnapshot : relations.addTo(committedSnapshot, metadata::findHolders);
     }
 
     long getRetainedBytes() {

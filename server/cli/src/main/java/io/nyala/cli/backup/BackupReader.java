@@ -13,7 +13,6 @@ import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.metadata.store.StateArchive;
-import io.nyala.storage.backup.BackupCopier;
 import io.nyala.storage.backup.RestorePin;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
@@ -80,8 +79,7 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
         Set<String> tableNames = new TreeSet<>();
         List<Path> paths = new ArrayList<>();
         for (TableMetadata table : state.getTables().toList()) {
-            for (FileIdentity file :
-                    table.streamFiles().map(FileIdentity::of).toList()) {
+            for (FileIdentity file : table.streamFiles().map(FileIdentity::of).toList()) {
                 if (isDamaged.test(directory, file)) {
                     tableNames.add(state.getSchemaName(table) + "." + table.getName());
                     paths.add(directory.getPath(file));

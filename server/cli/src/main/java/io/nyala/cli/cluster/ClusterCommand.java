@@ -1,10 +1,10 @@
 package io.nyala.cli.cluster;
 
-import io.nyala.storage.transfer.ReplicaPlacement;
 import io.nyala.cli.backup.BackupReader;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.ValueParsers;
 import io.nyala.metadata.state.RestoredState;
+import io.nyala.storage.transfer.ReplicaPlacement;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -188,7 +188,10 @@ public final class ClusterCommand {
             // A set that has members and still names the backup has a file that could not be copied.
             backup.checkFileContents(handover.listFileIds());
             handover.awaitReplication(
-                    "Restoring", Math.min(ReplicaPlacement.REPLICA_COUNT, spec.getNodes(NodeRole.WORKER).size()));
+                    "Restoring",
+                    Math.min(
+                            ReplicaPlacement.REPLICA_COUNT,
+                            spec.getNodes(NodeRole.WORKER).size()));
         }
         return spec;
     }

@@ -76,8 +76,8 @@ public record FileHandover(Connection connection, String memberName) {
 
     /** Evaluates expression over the files that satisfy condition, which includes IS_MEMBER once. */
     private List<Long> queryNumbers(String expression, String condition) throws SQLException {
-        try (PreparedStatement statement = connection.prepareStatement(
-                "SELECT %s FROM system.files WHERE %s".formatted(expression, condition))) {
+        try (PreparedStatement statement =
+                connection.prepareStatement("SELECT %s FROM system.files WHERE %s".formatted(expression, condition))) {
             statement.setString(1, memberName);
             ResultSet result = statement.executeQuery();
             List<Long> numbers = new ArrayList<>();

@@ -1,11 +1,7 @@
 package io.nyala.testing.fault.membership;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
-import java.net.URI;
-import java.net.URL;
 import static io.nyala.testing.harness.Await.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +16,10 @@ import io.nyala.daemon.Daemon;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
 import io.nyala.testing.harness.LocalCluster;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.Collections;

@@ -1,17 +1,13 @@
 package io.nyala.testing.fault.storage;
 
-import static io.nyala.testing.harness.Await.waitUntil;
-import io.nyala.cli.cluster.NodeProcess;
-import io.nyala.cli.cluster.ClusterLauncher;
-import org.jspecify.annotations.Nullable;
-import java.sql.SQLException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import static io.nyala.testing.fault.storage.StorageCluster.SUM_QUERY;
+import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.cli.NyalaCommand;
 import io.nyala.cli.cluster.ClusterDirectory;
+import io.nyala.cli.cluster.ClusterLauncher;
+import io.nyala.cli.cluster.NodeProcess;
 import io.nyala.cli.cluster.Ports;
 import io.nyala.common.FileTrees;
 import io.nyala.common.PortReservation;
@@ -22,11 +18,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

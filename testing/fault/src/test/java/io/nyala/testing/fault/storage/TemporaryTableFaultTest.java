@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.CommandRun;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,6 +65,66 @@ class TemporaryTableFaultTest {
                     .hasMessageContaining("has expired");
             executeSql(session, "TRUNCATE scratch");
             assertThat(executeSql(session, "SELECT count(n) FROM scratch")).containsExactly(List.of("0"));
+        }
+    }
+
+    @Test
+    void tableOutlivesTheRemovalOrLossOfAllItsHolders(@TempDir Path directory) throws Exception {
+        Map<String, String> settings = Map.of("repair-delay", "1s", "repair-rate", "200k");
+        try (LocalCluster cluster = LocalCluster.start(directory, 4, 1, HEAP_BYTES, settings);
+                Connection session = cluster.openConnection(0)) {
+            executeSql(session, "SET query_cache = off");
+            // A coordinator would otherwise keep a replica itself.
+            cluster.executeSql(0, "CALL system.set_worker_lifecycle('worker-1', 'draining')");
+            executeSql(session, "CREATE TEMP TABLE scratch AS SELECT n, md5(n::text) FROM generate_series(1, 30000) n");
+            executeSql(session, "INSERT INTO scratch VALUES (1, '')");
+            cluster.executeSql(0, "CALL system.set_worker_lifecycle('worker-1', 'active')");
+            assertThat(new StorageCluster(cluster).listStoredFiles("worker-1")).isEmpty();
+
+            cluster.killNodes("worker-4");
+            Await.waitUntil(
+                    "worker-1 replaces the lost holder",
+                    () -> new StorageCluster(cluster)
+                                    .listStoredFiles("worker-1")
+                                    .size()
+                            == 2);
+            cluster.executeSql(0, "CALL system.set_worker_lifecycle('worker-4', 'removed')");
+            for (String name : List.of("worker-2", "worker-3")) {
+                CommandRun.executeCommand("node", "remove", "--url", cluster.getSqlUrl(0), name)
+                        .checkSuccess();
+                Await.waitUntil(name + " exits", () -> cluster.findProcess(name).isEmpty());
+            }
+
+            assertThat(executeSql(session, "SELECT sum(n) FROM scratch")).containsExactly(List.of("450015001"));
+            executeSql(session, "UPDATE scratch SET n = 2 WHERE md5 = ''");
+            assertThat(executeSql(session, "SELECT sum(n) FROM scratch")).containsExactly(List.of("450015002"));
+            executeSql(session, "DROP TABLE scratch");
+            Await.waitUntil(
+                    "the copies are deleted",
+                    () -> new StorageCluster(cluster)
+                            .listStoredFiles("worker-1")
+                            .isEmpty());
+        }
+    }
+
+    @Test
+    void aRemovalWaitsForTheFilesOfATemporaryTable(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(directory, 2, 1, HEAP_BYTES, Map.of("repair-rate", "200k"));
+                Connection session = cluster.openConnection(0)) {
+            cluster.executeSql(0, "CALL system.set_worker_lifecycle('worker-1', 'draining')");
+            Await.waitUntil(
+                    "worker-2 is the only witness",
+                    () -> cluster.fetchPage("worker-1", "/health").contains("\"witness_count\":1"));
+            executeSql(session, "CREATE TEMP TABLE scratch AS SELECT n, md5(n::text) FROM generate_series(1, 30000) n");
+            assertThat(new StorageCluster(cluster).listStoredFiles("worker-1")).isEmpty();
+            cluster.executeSql(0, "CALL system.set_worker_lifecycle('worker-1', 'active')");
+
+            CommandRun.executeCommand("node", "remove", "--url", cluster.getSqlUrl(0), "worker-2")
+                    .checkSuccess();
+            Await.waitUntil(
+                    "worker-2 exits", () -> cluster.findProcess("worker-2").isEmpty());
+
+            assertThat(executeSql(session, "SELECT sum(n) FROM scratch")).containsExactly(List.of("450015000"));
         }
     }
 

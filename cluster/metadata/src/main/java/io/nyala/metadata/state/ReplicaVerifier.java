@@ -1,0 +1,55 @@
+package io.nyala.metadata.state;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.format.FeatureLevel;
+import java.util.List;
+
+/**
+ * Decides Change.VerifyReplicas: whether the replicas that were verified before a commit still count. No keeper may have been
+ * removed, and a set of a leaving worker that has changed since baseVersion must keep two other members.
+ */
+public final class ReplicaVerifier {
+    /** Two of a new file's three holders have confirmed it, so any two include one that has it. */
+    private static final int MIN_UNVERIFIED_HOLDER_COUNT = 2;
+
+    private ReplicaVerifier() {}
+
+    /** Throws unless condition holds in snapshot. Returns it for the commit, if the cluster's feature level has it. */
+    public static List<Change> requireCondition(MetadataSnapshot snapshot, Change.VerifyReplicas condition) {
+        verifyReplicas(snapshot, condition);
+        return snapshot.getFeatureLevel() >= FeatureLevel.PERMANENT_LABELS ? List.of(condition) : List.of();
+    }
+
+    static void verifyReplicas(MetadataSnapshot snapshot, Change.VerifyReplicas condition) {
+        for (String name : condition.keeperNames()) {
+            if (isRemoved(snapshot, name)) {
+                throw createConflict("worker " + name + " was removed after it had verified its replicas");
+            }
+        }
+        for (ReplicaSet set : snapshot.getReplicaSets()) {
+            if (set.modifiedVersion() > condition.baseVersion()
+                    && set.workerNames().stream().anyMatch(condition.leavingNames()::contains)
+                    && set.workerNames().stream()
+                                    .filter(name ->
+                                            !condition.leavingNames().contains(name) && !isRemoved(snapshot, name))
+                                    .count()
+                            < MIN_UNVERIFIED_HOLDER_COUNT) {
+                throw createConflict("replica set " + set.workerNames() + " has changed during its verification");
+            }
+        }
+    }
+
+    private static boolean isRemoved(MetadataSnapshot snapshot, String name) {
+        return snapshot.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED;
+    }
+
+    private static NyalaException createConflict(String cause) {
+        return new NyalaException(SqlState.SERIALIZATION_FAILURE, "could not serialize access: " + cause)
+                .withHint("The statement might succeed if retried.");
+    }
+}

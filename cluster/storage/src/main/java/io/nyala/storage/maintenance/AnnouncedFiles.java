@@ -1,0 +1,59 @@
+package io.nyala.storage.maintenance;
+
+import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.NewFile;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** The files of this worker's open writes, with their current holders. The metadata does not list them. Thread-safe. */
+final class AnnouncedFiles {
+    private final Map<Long, Map<Long, NewFile>> filesByWriteId = new ConcurrentHashMap<>();
+
+    /** The writes of temporary tables, which get no further files. */
+    private final Set<Long> retainedWriteIds = ConcurrentHashMap.newKeySet();
+
+    void addFile(NewFile file) {
+        filesByWriteId
+                .computeIfAbsent(FileIds.getWriteId(file.fileId()), _ -> new ConcurrentHashMap<>())
+                .putIfAbsent(file.fileId(), file);
+    }
+
+    void retainWrite(long writeId) {
+        retainedWriteIds.add(writeId);
+    }
+
+    void removeOtherWrites(Set<Long> openWriteIds) {
+        filesByWriteId.keySet().retainAll(openWriteIds);
+        retainedWriteIds.retainAll(openWriteIds);
+    }
+
+    void forEachWrite(BiConsumer<Long, Collection<NewFile>> action) {
+        filesByWriteId.forEach((writeId, files) -> action.accept(writeId, files.values()));
+    }
+
+    Stream<NewFile> streamRetainedFiles() {
+        return retainedWriteIds.stream().flatMap(writeId -> getFiles(writeId).values().stream());
+    }
+
+    Optional<List<String>> findHolders(long fileId) {
+        return Optional.ofNullable(getFiles(FileIds.getWriteId(fileId)).get(fileId))
+                .map(NewFile::workerNames);
+    }
+
+    void setHolders(long fileId, List<String> workerNames) {
+        filesByWriteId.computeIfPresent(FileIds.getWriteId(fileId), (_, files) -> {
+            files.computeIfPresent(fileId, (_, file) -> file.withWorkerNames(workerNames));
+            return files;
+        });
+    }
+
+    private Map<Long, NewFile> getFiles(long writeId) {
+        return filesByWriteId.getOrDefault(writeId, Map.of());
+    }
+}

@@ -1,0 +1,108 @@
+package io.nyala.storage.maintenance;
+
+import io.nyala.common.Futures;
+import io.nyala.common.MonotonicClock;
+import io.nyala.common.NyalaException;
+import io.nyala.health.MembershipView;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.maintenance.CommitGuard.HolderGroup;
+import io.nyala.storage.proto.TemporaryFilesRequest;
+import io.nyala.storage.proto.TemporaryFilesResponse;
+import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.storage.transfer.ReplicaCopier;
+import io.nyala.storage.transfer.ReplicaPlacement;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Repairs the files of the temporary tables of this worker's sessions, as ReplicaSetMover does for replica sets. */
+final class TemporaryFileMover {
+    private static final Logger LOG = LoggerFactory.getLogger(TemporaryFileMover.class);
+    private static final long RETRY_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final ClusterServices services;
+    private final ReplicaCopier copier;
+    private final AnnouncedFiles announcedFiles;
+    private final Supplier<MembershipView> repairView;
+    private final AbsenceTracker absences;
+    private final Map<HolderGroup, Long> groupFailureNanos = new HashMap<>();
+
+    /** Varies the choice of new holders, so that a retry can avoid one that has failed. */
+    private int placementSeed;
+
+    TemporaryFileMover(
+            ClusterServices services,
+            ReplicaCopier copier,
+            AnnouncedFiles announcedFiles,
+            Supplier<MembershipView> repairView,
+            Duration repairDelay) {
+        this.services = services;
+        this.copier = copier;
+        this.announcedFiles = announcedFiles;
+        this.repairView = repairView;
+        absences = new AbsenceTracker(repairDelay);
+    }
+
+    void registerHandler(Executor executor) {
+        services.transport().registerHandler(ClusterServices.TEMPORARY_FILES_MESSAGE, message -> {
+            List<String> names =
+                    message.parsePayload(TemporaryFilesRequest.parser()).getWorkerNamesList();
+            message.respondWhenComplete(CompletableFuture.supplyAsync(
+                    () -> TemporaryFilesResponse.newBuilder()
+                            .setFileCount(announcedFiles
+                                    .streamRetainedFiles()
+                                    .filter(file -> !Collections.disjoint(file.workerNames(), names))
+                                    .count())
+                            .build(),
+                    executor));
+        });
+    }
+
+    /** Blocks. For one thread. */
+    void moveFiles() {
+        long nowNanos = MonotonicClock.SYSTEM.getNanos();
+        groupFailureNanos.values().removeIf(failureNanos -> nowNanos - failureNanos > RETRY_NANOS);
+        absences.forgetPresentWorkers(repairView.get());
+        CommitGuard.groupFiles(announcedFiles.streamRetainedFiles().toList()).forEach((group, files) -> {
+            try {
+                if (!groupFailureNanos.containsKey(group)) {
+                    moveGroup(group, files, nowNanos);
+                }
+            } catch (NyalaException e) {
+                groupFailureNanos.put(group, MonotonicClock.SYSTEM.getNanos());
+                LOG.warn("Could not move temporary files from {}; will retry: {}", group.names(), e.getMessage());
+            }
+        });
+    }
+
+    private void moveGroup(HolderGroup group, List<FileIdentity> files, long nowNanos) {
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        MembershipView view = repairView.get();
+        List<String> keptNames = absences.listKeptWorkers(group.names(), snapshot, view, nowNanos);
+        if (keptNames.size()
+                        >= Math.max(
+                                ReplicaPlacement.REPLICA_COUNT, group.names().size())
+                || snapshot.isWriteClosed(group.writeId())) {
+            return;
+        }
+        ReplicaSet set = new ReplicaSet(placementSeed++, group.names(), 0);
+        List<String> names = RepairPlanner.chooseMembers(
+                snapshot, view, new ReplicaPlacement(view, snapshot), set, keptNames, Set.of());
+        List<String> targetNames = new RepairPlanner.Move(set, names).listTargetNames(view);
+        if (Set.copyOf(names).equals(Set.copyOf(group.names())) || targetNames.isEmpty()) {
+            return;
+        }
+        targetNames.forEach(name -> Futures.awaitResult(copier.requestVerification(name, files, group.names(), true)));
+        files.forEach(file -> announcedFiles.setHolders(file.fileId(), names));
+    }
+}
