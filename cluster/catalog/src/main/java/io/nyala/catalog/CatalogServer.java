@@ -145,7 +145,7 @@ public final class CatalogServer implements AutoCloseable {
                         log.listAlerts().stream(),
                         ForkHolds.readFrom(store.getState()).getWorkerNames().stream()
                                 .map(name ->
-                                        "worker %s may have another history, whose files are kept until it has caught up or is removed (see Forks in docs/recovery.md)"
+                                        "worker %s may have another history, whose files are kept until it has caught up and has no archive of it, or is removed (see Forks in docs/recovery.md)"
                                                 .formatted(name)))
                 .toList();
     }

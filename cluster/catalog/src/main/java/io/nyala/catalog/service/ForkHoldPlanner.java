@@ -14,11 +14,11 @@ import java.util.TreeSet;
 final class ForkHoldPlanner {
     private ForkHoldPlanner() {}
 
-    /** Holds a worker that has reported a position outside state, until it has caught up or has been removed. */
+    /** Holds a worker that has reported a position outside state, until it has caught up and has no archive, or has been removed. */
     static Optional<Change> planForReports(MetadataState state, List<WorkerRegistry.Worker> workers) {
         Set<String> names = new TreeSet<>(ForkHolds.readFrom(state).getWorkerNames());
         for (WorkerRegistry.Worker worker : workers) {
-            if (!Histories.containsPosition(state, worker.report().getApplied())) {
+            if (!Histories.containsPosition(state, worker.report().getApplied()) || worker.report().getHasArchive()) {
                 names.add(worker.getName());
             } else if (worker.connection().isOpen() && worker.report().getCaughtUp()) {
                 names.remove(worker.getName());

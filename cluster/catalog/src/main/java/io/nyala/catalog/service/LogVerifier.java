@@ -1,5 +1,6 @@
 package io.nyala.catalog.service;
 
+import io.nyala.metadata.state.EmptyDiskRecoveries;
 import io.nyala.catalog.state.Adoption;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.Change;
@@ -228,6 +229,9 @@ final class LogVerifier {
                         .mapToLong(worker -> worker.report().getMaxStoredWriteId()),
                 Stream.concat(Stream.of(state), fetchedStates.stream()).mapToLong(known -> known.getNextWriteId() - 1));
         changes.addAll(EpochPlanner.planEpoch(state.getNextWriteId(), forced, usedWriteIds, runtime.random()));
+        if (forced && restore.isEmpty() && workers.getAbandonedNames().isEmpty() && state.getLineage().getEpochId() != 0) {
+            changes.add(EmptyDiskRecoveries.createChange(state));
+        }
         ForkHoldPlanner.planForRecovery(state, workers.getAbandonedNames()).ifPresent(changes::add);
         restore.map(RestoreRecovery::planWitnesses).ifPresent(changes::addAll);
         restore.map(RestoreRecovery::planFileRecovery).ifPresent(changes::addAll);

@@ -15,6 +15,8 @@ public enum Extension {
     TABLE_BOUND_COLUMNS(7),
     ROLE_DEFAULT_PRIVILEGES(20),
     CLUSTER_STANDBYS(30),
+    /** See EmptyDiskRecoveries. */
+    CLUSTER_EMPTY_DISK_RECOVERIES(31),
     /** See ForkHolds. */
     CLUSTER_FORK_HOLDS(22),
     /** See RestoredState.isCopyWithSourceId. */

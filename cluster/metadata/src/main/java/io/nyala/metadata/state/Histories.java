@@ -55,14 +55,14 @@ public final class Histories {
     }
 
     /**
-     * As supersedesState, if that recovery needed neither an operator nor empty disks, and knew the witnesses of other. It
-     * has then proved that the commits were never acknowledged or read.
+     * As supersedesState, if that recovery needed neither an operator nor a backup, and knew the witnesses of other. Within
+     * the fault budget, the commits were then never acknowledged or read.
      */
     public static boolean supersedesWithEvidence(MetadataState state, MetadataState other) {
         return supersedesState(state, other)
                 && state.lineage
                         .findSuccessor(other.lineage.getEpochId())
-                        .filter(epoch -> !epoch.isForced()
+                        .filter(epoch -> (!epoch.isForced() || EmptyDiskRecoveries.readEpochIds(state).contains(other.lineage.getEpochId()))
                                 && (other.witnesses.sinceVersion() < epoch.startVersion()
                                         || !other.witnesses.previousNames().isEmpty()))
                         .isPresent();

@@ -1,5 +1,7 @@
 package io.nyala.metadata.worker;
 
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.state.ForkHolds;
 import com.google.protobuf.ByteString;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
@@ -119,6 +121,10 @@ final class MetadataReplica implements TopicSource {
         return durablePosition;
     }
 
+    boolean hasArchive() {
+        return !storage.listArchives().isEmpty();
+    }
+
     boolean hasStorageFailed() {
         return storageFailed;
     }
@@ -197,6 +203,7 @@ final class MetadataReplica implements TopicSource {
         }
         boolean isSuperseded = !isStable && Histories.supersedesWithEvidence(catalogState, state);
         if (isSuperseded) {
+            checkFilesAreHeld(catalogState);
             archiveState(catalogState);
         }
         if (isSuperseded
@@ -252,6 +259,17 @@ final class MetadataReplica implements TopicSource {
     @Override
     public TopicSnapshot getSnapshot() {
         return new TopicSnapshot(state.getVersion(), ByteString.EMPTY);
+    }
+
+    /** Beyond the fault budget the archive is the last copy of acknowledged commits. The leader holds its files within a second. */
+    private void checkFilesAreHeld(MetadataState catalogState) {
+        if (!ForkHolds.readFrom(catalogState).getWorkerNames().contains(workerName)
+                && catalogState.getWorkerLifecycle(workerName) != WorkerLifecycle.REMOVED) {
+            throw new NyalaException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "the catalog does not keep the files of this worker's superseded metadata version %d yet"
+                            .formatted(state.getVersion()));
+        }
     }
 
     private void archiveState(MetadataState catalogState) {

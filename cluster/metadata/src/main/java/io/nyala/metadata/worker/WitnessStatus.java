@@ -84,6 +84,7 @@ final class WitnessStatus {
                 .setEmptyDisk(replica.isIncomplete())
                 .setCaughtUp(caughtUp)
                 .setStable(stablePositions.getLatestPosition())
+                .setHasArchive(replica.hasArchive())
                 .setRecoveryAnswerCount(recoveryAnswerCount);
     }
 }

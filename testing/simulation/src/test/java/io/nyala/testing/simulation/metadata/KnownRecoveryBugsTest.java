@@ -16,30 +16,6 @@ class KnownRecoveryBugsTest {
     private static final Duration RECOVERY_TIME = Duration.ofSeconds(15);
 
     @Test
-    @KnownBug(id = "catalog-13", failure = "the worker with the unacknowledged commit")
-    void workerRejoinsAfterARecoveryFromEmptyDisks() {
-        checkSchedule(3, 10, run -> {
-            List<String> witnessNames = run.getWitnessNames();
-            run.pauseNodes(run.listOtherWorkers(witnessNames).subList(1, 5));
-            String holderName = StabilitySchedules.commitWithoutWitnesses(run);
-            run.cluster.getDisk(holderName).syncLog();
-            run.killNodes(run.nodeNames);
-            run.cluster.catalog.names.forEach(name -> run.replaceDisk(name, Disk.EMPTY));
-            run.replaceDisk(witnessNames.getFirst(), Disk.EMPTY);
-            run.startNodes(run.nodeNames.stream()
-                    .filter(name -> !name.equals(holderName))
-                    .toList());
-            assertThat(run.waitFor(run.workload.startAppend(witnessNames.getLast(), true)))
-                    .isTrue();
-            run.startNodes(List.of(holderName));
-            run.simulator.runFor(RECOVERY_TIME);
-            assertThat(run.cluster.getService(holderName).getHaltReason())
-                    .as("the worker with the unacknowledged commit")
-                    .isNotDone();
-        });
-    }
-
-    @Test
     @KnownBug(id = "catalog-15", failure = "a write beside the foreign disk")
     void emptyReplicasIgnoreAForeignDiskWithoutAClusterId() {
         checkSchedule(3, 3, run -> {

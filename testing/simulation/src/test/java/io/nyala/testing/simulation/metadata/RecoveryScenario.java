@@ -47,6 +47,8 @@ enum RecoveryScenario {
     ABORT_IS_LOST_BEFORE_THE_COMMIT(1, 5, RecoveryScenario::loseAbort),
     LOST_COMMIT_RETURNS_AFTER_ITS_ABORT(1, 5, RecoveryScenario::recoverAbortedCommit),
     OBSERVED_COMMIT_LACKS_WITNESSES(1, 6, StabilitySchedules::loseCommitOfOneWorker),
+    COMMIT_OF_ONE_WORKER_IS_LOST_WITH_EMPTY_DISKS(3, 10, StabilitySchedules::loseCommitWithEmptyDisks),
+    COMMIT_BECOMES_STABLE_BEHIND_A_PARTITION(3, 3, StabilitySchedules::completeCommitBehindPartition),
     COMMIT_BECOMES_STABLE_DURING_A_RECOVERY(1, 6, StabilitySchedules::stabilizeCommitDuringRecovery),
     WITNESSES_ARE_LOST_DURING_A_COMMIT(3, 5, StabilitySchedules::loseWitnessesDuringCommit),
     CATALOG_IS_LOST_DURING_A_COMMIT(3, 5, StabilitySchedules::loseCatalogDuringCommit),

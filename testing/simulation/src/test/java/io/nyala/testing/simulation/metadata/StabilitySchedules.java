@@ -1,5 +1,7 @@
 package io.nyala.testing.simulation.metadata;
 
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.ForkHolds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.MetadataSnapshot;
@@ -37,6 +39,54 @@ final class StabilitySchedules {
                 .singleElement()
                 .asString()
                 .contains("superseded");
+    }
+
+    /** The recovery that loses the commit relies on empty disks. The worker rejoins, and the cluster keeps the files of its archive. */
+    static void loseCommitWithEmptyDisks(RecoveryRun run) {
+        List<String> witnessNames = run.getWitnessNames();
+        run.pauseNodes(run.listOtherWorkers(witnessNames).subList(1, 5));
+        String holderName = commitWithoutWitnesses(run);
+        run.cluster.getDisk(holderName).syncLog();
+        MetadataState supersededState = run.cluster.getService(holderName).getSnapshot();
+        run.killNodes(run.nodeNames);
+        run.cluster.catalog.names.forEach(name -> run.replaceDisk(name, Disk.EMPTY));
+        run.replaceDisk(witnessNames.getFirst(), Disk.EMPTY);
+        run.startNodes(run.nodeNames.stream().filter(name -> !name.equals(holderName)).toList());
+        assertThat(run.waitFor(run.workload.startAppend(witnessNames.getLast(), true))).isTrue();
+        run.startNodes(List.of(holderName));
+        run.simulator.runFor(RECOVERY_TIME);
+        assertThat(run.cluster.getService(holderName).getHaltReason())
+                .as("the worker with the unacknowledged commit")
+                .isNotDone();
+        for (int compactionIndex = 0; compactionIndex < 8; compactionIndex++) {
+            run.workload.startCompaction(holderName);
+            run.simulator.runFor(SimulatedCatalog.DELETION_GRACE_PERIOD.multipliedBy(2));
+        }
+        run.cluster.getWorkerNames().forEach(name -> run.workload.checkFiles(name, supersededState));
+
+        run.cluster.getDisk(holderName).archivedStates.clear();
+        run.simulator.runFor(RECOVERY_TIME);
+        assertThat(ForkHolds.readFrom(readSnapshot(run, holderName)).getWorkerNames()).isEmpty();
+    }
+
+    /**
+     * A partition follows the delta of a commit, which only the witnesses' side can then complete. Both sides must go on reading, so
+     * they disagree, but a session that has seen the commit gets no earlier version.
+     */
+    static void completeCommitBehindPartition(RecoveryRun run) {
+        long writeId = run.beginWrite("worker-0");
+        run.addPartition(
+                "worker-1 and worker-2 to the others",
+                (sender, receiver) -> sender.matches("worker-[12]") && !receiver.matches("worker-[12]"));
+        run.workload.commitRow(run.cluster.getService("worker-0"), writeId, true);
+        run.simulator.runFor(Duration.ofMillis(100));
+        run.isolateNodes(List.of("worker-1", "worker-2"));
+        MetadataSnapshot snapshot = readSnapshot(run, "worker-1");
+        assertThat(RecoveryWorkload.listRows(snapshot)).hasSize(2);
+        assertThat(run.waitFor(run.workload.startRead("worker-0"))).as("a read through the catalog").isTrue();
+        assertThat(run.waitFor(run.cluster.getService("worker-0").getFencedSnapshot(snapshot.getVersion(), false)))
+                .as("a read of the session that has seen the commit")
+                .isFalse();
     }
 
     /** The witnesses answer a recovery without a commit, and then get it from a query before they get the new epoch. */
