@@ -1,11 +1,16 @@
-# catalog-15: a foreign catalog disk without a cluster id blocks two empty replicas (open)
+# catalog-15: a foreign catalog disk without a cluster id blocked two empty replicas
 
 **Found by** a model tester with a history checker.
 
-**Symptom.** One replica has the disk of another cluster, from a release without cluster ids, and the two others are empty. They copy its log, and the catalog then waits for an operator. Reads go on, and nothing is lost.
+**Symptom.** One replica had the disk of another cluster, from a release without cluster ids, and the two others were empty. They copied its log, and the catalog then waited for an operator, with a message that blamed the workers. Nothing was lost.
 
-**Cause.** Such a disk shows no id until its log is applied, which needs an election, so `PeerFilter` cannot tell it from the cluster's own disk before an upgrade.
+**Cause.** Such a disk shows no id, so `PeerFilter` cannot tell it from the cluster's own disk before an upgrade. Only its commits differ, and those are known only after an election.
 
-**State.** No fix was tried. The replicas would have to give up an elected log by themselves once the witnesses contradict it, which today only an operator does.
+**Fix.** The elected leader decides as the filter would have. If its state has no id, a majority of the replicas started empty, and a read quorum of witnesses has a history with an id that lacks its commits, it archives its state and
+recovers from them, under the rule for empty disks. Without that majority, as with a single replica, it still waits, but now names itself as the fork.
 
-**Test.** `KnownRecoveryBugsTest.emptyReplicasIgnoreAForeignDiskWithoutAClusterId`, marked as expected to fail.
+**Test.** `ForeignCatalogDiskTest`. Its first case was an expected failure before.
+
+**Original script.** There is none, and the fix was not tried on real processes.
+
+**Cost.** None.

@@ -18,7 +18,8 @@ final class ForkHoldPlanner {
     static Optional<Change> planForReports(MetadataState state, List<WorkerRegistry.Worker> workers) {
         Set<String> names = new TreeSet<>(ForkHolds.readFrom(state).getWorkerNames());
         for (WorkerRegistry.Worker worker : workers) {
-            if (!Histories.containsPosition(state, worker.report().getApplied()) || worker.report().getHasArchive()) {
+            if (!Histories.containsPosition(state, worker.report().getApplied())
+                    || worker.report().getHasArchive()) {
                 names.add(worker.getName());
             } else if (worker.connection().isOpen() && worker.report().getCaughtUp()) {
                 names.remove(worker.getName());

@@ -10,6 +10,7 @@ import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.WitnessSet;
 import io.nyala.rpc.ClusterIdentity;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,7 +66,7 @@ record HistoryChoice(
 
     /** Explains why chooseState is empty. */
     RecoveryStatus describeWait() {
-        if (knownStates.stream().anyMatch(this::outvotesCatalog)) {
+        if (knownStates.stream().anyMatch(state -> outvotesCatalog(state) && !hasCopiedForeignLog(state))) {
             return RecoveryMessages.createCatalogForkStatus(
                     knownStates.getFirst().getVersion());
         }
@@ -90,10 +91,12 @@ record HistoryChoice(
     /** Whether state lacks a commit of the leader, and is the history of a read quorum of its witnesses. */
     private boolean outvotesCatalog(MetadataState state) {
         MetadataState ownState = knownStates.getFirst();
+        long ownClusterId = ownState.getLineage().getClusterId();
         List<String> names = state.getWitnessNames();
         return !keepsCommits(state, ownState)
                 && !Histories.supersedesState(state, ownState)
-                && state.getLineage().getClusterId() == ownState.getLineage().getClusterId()
+                && (ownClusterId == ClusterIdentity.UNKNOWN
+                        || ownClusterId == state.getLineage().getClusterId())
                 && names.stream()
                                 .map(reports::get)
                                 .filter(report -> report != null
@@ -103,12 +106,29 @@ record HistoryChoice(
                         >= WitnessSet.getReadQuorum(names);
     }
 
+    private boolean supersedesState(MetadataState candidate, MetadataState other) {
+        return Histories.supersedesState(candidate, other)
+                || (other == knownStates.getFirst() && hasCopiedForeignLog(candidate));
+    }
+
+    /**
+     * Whether empty replicas have elected the log of a disk from before cluster ids, which the witnesses of candidate contradict. The
+     * PeerFilter would have ignored that disk if it had had an id.
+     */
+    private boolean hasCopiedForeignLog(MetadataState candidate) {
+        return knownStates.getFirst().getLineage().getClusterId() == ClusterIdentity.UNKNOWN
+                && candidate.getLineage().getClusterId() != ClusterIdentity.UNKNOWN
+                && replicaStates.containsValue(RecoveryState.RESTARTED)
+                && Collections.frequency(replicaStates.values(), RecoveryState.EMPTY) > replicaStates.size() / 2
+                && outvotesCatalog(candidate);
+    }
+
     /** Returns the most advanced state first. */
     private Stream<MetadataState> listCandidates() {
         return knownStates.stream()
                 .filter(state -> state.getVersion() > 0)
-                .filter(state -> keepsCommits(state, knownStates.getFirst())
-                        || Histories.supersedesState(state, knownStates.getFirst()))
+                .filter(state ->
+                        keepsCommits(state, knownStates.getFirst()) || supersedesState(state, knownStates.getFirst()))
                 .filter(state -> clusterId == ClusterIdentity.UNKNOWN
                         || clusterId == state.getLineage().getClusterId()
                         || !rules.contains(FenceRule.LEADER_KEEPS_FORKED_HISTORY))
@@ -170,7 +190,7 @@ record HistoryChoice(
 
     private List<MetadataState> listSupersededStates(MetadataState candidate) {
         return knownStates.stream()
-                .filter(state -> Histories.supersedesState(candidate, state))
+                .filter(state -> supersedesState(candidate, state))
                 .toList();
     }
 

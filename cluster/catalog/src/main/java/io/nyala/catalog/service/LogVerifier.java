@@ -1,6 +1,5 @@
 package io.nyala.catalog.service;
 
-import io.nyala.metadata.state.EmptyDiskRecoveries;
 import io.nyala.catalog.state.Adoption;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.Change;
@@ -9,6 +8,7 @@ import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.BlobClient;
+import io.nyala.metadata.state.EmptyDiskRecoveries;
 import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.RestoredState;
@@ -135,9 +135,9 @@ final class LogVerifier {
             startEpoch(state, choice.mayLackCommits(chosen), restore);
         } else if (restore.isPresent() && !checkLaterFiles(state, restore.get(), reports)) {
             return;
-        } else if (Histories.supersedesState(chosen, state)) {
+        } else if (!Histories.containsCommits(chosen, state)) {
             LOG.error(
-                    "Version {} of the catalog has commits that an earlier recovery superseded; archiving it, and recovering version {} from a worker",
+                    "Version {} of the catalog has commits of another cluster, or that an earlier recovery superseded; archiving it, and recovering version {} from a worker",
                     state.getVersion(),
                     chosen.getVersion());
             runStep(runtime.log().archiveState(state).thenCompose(_ -> adoptState(state, chosen)));
@@ -229,7 +229,10 @@ final class LogVerifier {
                         .mapToLong(worker -> worker.report().getMaxStoredWriteId()),
                 Stream.concat(Stream.of(state), fetchedStates.stream()).mapToLong(known -> known.getNextWriteId() - 1));
         changes.addAll(EpochPlanner.planEpoch(state.getNextWriteId(), forced, usedWriteIds, runtime.random()));
-        if (forced && restore.isEmpty() && workers.getAbandonedNames().isEmpty() && state.getLineage().getEpochId() != 0) {
+        if (forced
+                && restore.isEmpty()
+                && workers.getAbandonedNames().isEmpty()
+                && state.getLineage().getEpochId() != 0) {
             changes.add(EmptyDiskRecoveries.createChange(state));
         }
         ForkHoldPlanner.planForRecovery(state, workers.getAbandonedNames()).ifPresent(changes::add);

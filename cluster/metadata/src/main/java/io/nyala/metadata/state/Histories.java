@@ -62,7 +62,9 @@ public final class Histories {
         return supersedesState(state, other)
                 && state.lineage
                         .findSuccessor(other.lineage.getEpochId())
-                        .filter(epoch -> (!epoch.isForced() || EmptyDiskRecoveries.readEpochIds(state).contains(other.lineage.getEpochId()))
+                        .filter(epoch -> (!epoch.isForced()
+                                        || EmptyDiskRecoveries.readEpochIds(state)
+                                                .contains(other.lineage.getEpochId()))
                                 && (other.witnesses.sinceVersion() < epoch.startVersion()
                                         || !other.witnesses.previousNames().isEmpty()))
                         .isPresent();

@@ -1,18 +1,18 @@
 package io.nyala.metadata.worker;
 
-import io.nyala.metadata.WorkerLifecycle;
-import io.nyala.metadata.state.ForkHolds;
 import com.google.protobuf.ByteString;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.RepeatedErrors;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.blob.CorruptBlobException;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.LogPosition;
+import io.nyala.metadata.state.ForkHolds;
 import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;

@@ -4,33 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.testing.harness.KnownBug;
-import io.nyala.testing.simulation.metadata.RecoveryRun.Disk;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Schedules within the fault budget that the recovery does not survive yet. */
 class KnownRecoveryBugsTest {
-    private static final Duration RECOVERY_TIME = Duration.ofSeconds(15);
-
-    @Test
-    @KnownBug(id = "catalog-15", failure = "a write beside the foreign disk")
-    void emptyReplicasIgnoreAForeignDiskWithoutAClusterId() {
-        checkSchedule(3, 3, run -> {
-            run.killNodes(run.cluster.catalog.names);
-            run.replaceDisk("catalog-0", Disk.FOREIGN_WITHOUT_ID);
-            run.cluster.catalog.disks.put("catalog-0", ForeignDisks.createCatalogDiskWithoutId());
-            Stream.of("catalog-1", "catalog-2").forEach(name -> run.replaceDisk(name, Disk.EMPTY));
-            run.startNodes(run.nodeNames);
-            run.simulator.runFor(RECOVERY_TIME);
-            assertThat(run.waitFor(run.workload.startAppend("worker-0", true)))
-                    .as("a write beside the foreign disk")
-                    .isTrue();
-        });
-    }
-
     @Test
     @KnownBug(id = "catalog-20", failure = "a read after the pause")
     void lastOfTwoWorkersReadsAfterAPauseWithoutTheCatalog() {

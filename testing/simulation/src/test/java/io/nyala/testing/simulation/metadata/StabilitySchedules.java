@@ -1,10 +1,10 @@
 package io.nyala.testing.simulation.metadata;
 
-import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.state.ForkHolds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.state.ForkHolds;
+import io.nyala.metadata.state.MetadataState;
 import io.nyala.testing.simulation.metadata.RecoveryRun.Disk;
 import java.time.Duration;
 import java.util.List;
@@ -51,8 +51,10 @@ final class StabilitySchedules {
         run.killNodes(run.nodeNames);
         run.cluster.catalog.names.forEach(name -> run.replaceDisk(name, Disk.EMPTY));
         run.replaceDisk(witnessNames.getFirst(), Disk.EMPTY);
-        run.startNodes(run.nodeNames.stream().filter(name -> !name.equals(holderName)).toList());
-        assertThat(run.waitFor(run.workload.startAppend(witnessNames.getLast(), true))).isTrue();
+        run.startNodes(
+                run.nodeNames.stream().filter(name -> !name.equals(holderName)).toList());
+        assertThat(run.waitFor(run.workload.startAppend(witnessNames.getLast(), true)))
+                .isTrue();
         run.startNodes(List.of(holderName));
         run.simulator.runFor(RECOVERY_TIME);
         assertThat(run.cluster.getService(holderName).getHaltReason())
@@ -66,7 +68,8 @@ final class StabilitySchedules {
 
         run.cluster.getDisk(holderName).archivedStates.clear();
         run.simulator.runFor(RECOVERY_TIME);
-        assertThat(ForkHolds.readFrom(readSnapshot(run, holderName)).getWorkerNames()).isEmpty();
+        assertThat(ForkHolds.readFrom(readSnapshot(run, holderName)).getWorkerNames())
+                .isEmpty();
     }
 
     /**
@@ -83,7 +86,9 @@ final class StabilitySchedules {
         run.isolateNodes(List.of("worker-1", "worker-2"));
         MetadataSnapshot snapshot = readSnapshot(run, "worker-1");
         assertThat(RecoveryWorkload.listRows(snapshot)).hasSize(2);
-        assertThat(run.waitFor(run.workload.startRead("worker-0"))).as("a read through the catalog").isTrue();
+        assertThat(run.waitFor(run.workload.startRead("worker-0")))
+                .as("a read through the catalog")
+                .isTrue();
         assertThat(run.waitFor(run.cluster.getService("worker-0").getFencedSnapshot(snapshot.getVersion(), false)))
                 .as("a read of the session that has seen the commit")
                 .isFalse();
