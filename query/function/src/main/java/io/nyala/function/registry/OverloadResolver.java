@@ -7,6 +7,7 @@ import io.nyala.function.cast.Coercions;
 import io.nyala.function.cast.CommonTypes;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.kernel.CallSite;
 import io.nyala.function.type.TypeCategory;
 import io.nyala.vector.type.DataType;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses among the overloads of a name by the rules of the "Type Conversion" chapter of PostgreSQL's manual. */
 public final class OverloadResolver {
+    private static final Expression UNKNOWN_VALUE = new Column(0, "value", DataType.UNKNOWN);
+
     private OverloadResolver() {}
 
     /** Returns the best overloads: none if no overload applies, and several if the call is ambiguous. */
@@ -101,7 +104,11 @@ public final class OverloadResolver {
                 return false;
             }
         }
-        return findElementType(overload, arguments) != null;
+        // The text of a literal must not be parsed as the type of an overload that may not be chosen.
+        List<Expression> placeholders = arguments.stream()
+                .map(argument -> isUnknown(argument.type()) ? UNKNOWN_VALUE : argument)
+                .toList();
+        return findElementType(overload, placeholders) != null;
     }
 
     /** Returns the type T of a call, or null if its arguments have no common type. */
@@ -118,6 +125,10 @@ public final class OverloadResolver {
                 elements.add(argument);
             } else if (form == TypePattern.Form.ARRAY && !isUnknown(argument.type())) {
                 elements.add(new Column(0, "element", argument.type().getElementType()));
+            } else if (form == TypePattern.Form.ARRAY
+                    && !(argument instanceof Literal literal && literal.value() == null)) {
+                // The elements of an untyped array can have any scale and length.
+                elements.add(UNKNOWN_VALUE);
             }
         }
         DataType type = CommonTypes.findCommonType(elements);

@@ -31,8 +31,8 @@ public final class QuantifiedComparisons {
     public static Expression resolveOperator(String symbol, Expression left, Expression array, boolean isAll) {
         DataType elementType;
         if (array.type().kind() == TypeKind.UNKNOWN) {
-            elementType =
-                    CommonTypes.removeModifiers(Coercions.resolveUnknown(left).type());
+            elementType = CommonTypes.removeAllModifiers(
+                    Coercions.resolveUnknown(left).type());
         } else if (array.type().kind() == TypeKind.ARRAY) {
             elementType = array.type().getElementType();
         } else {
