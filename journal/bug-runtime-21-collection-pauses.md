@@ -24,6 +24,8 @@ about 300 MB of query state nothing changes.
 
 **Tests.** `CollectionPauseTest` stops a worker that holds 900 MB for 6 s. Without the estimate, its incarnation rose.
 `MembershipSimulationTest.announcedPauseDelaysOnlyADeathBySilence` covers a pause of 12.4 s, a kill, a freeze and the limit.
+A real full collection was forced once per build, with `jcmd GC.run` on a worker with 2.1 GB of join state whose collector threads shared one
+processor with seven busy loops. At `6b86ebf8` it took 8.9 s and the worker was declared dead. With the fix it took 9.4 s, and the worker kept its incarnation.
 
 **Cost.** A worker that freezes while it holds large state is declared dead after up to 34 s instead of 5 s, and keeps its
 locks that much longer. Queries do not wait for that: they leave it after 7 s of silence, as they do without the health service. A pause

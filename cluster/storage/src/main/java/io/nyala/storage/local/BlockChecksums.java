@@ -62,7 +62,7 @@ public record BlockChecksums(long sizeBytes, int fileChecksum, int[] blockChecks
         return new BlockChecksums(position, (int) fileChecksum.getValue(), blockChecksums.toIntArray());
     }
 
-    static BlockChecksums computeChecksums(byte[] content) {
+    public static BlockChecksums computeChecksums(byte[] content) {
         int[] blockChecksums = new int[getBlockCount(content.length)];
         computeBlockChecksums(content, 0, content.length, getBlockBytes(content.length), blockChecksums);
         return new BlockChecksums(content.length, computeChecksum(content, 0, content.length), blockChecksums);

@@ -87,6 +87,11 @@ public final class FileOpener {
         return CompletableFuture.supplyAsync(() -> openFromDisk(path, file, failureHandler), DISK_EXECUTOR);
     }
 
+    /** @param input returns only bytes that match the checksum of file */
+    public OpenFile openVerifiedInput(FileIdentity file, ParquetInput input) {
+        return new OpenFile(input, FooterParser.readFooter(input, hasVerifiedBloomFilters.test(file.fileId())));
+    }
+
     private OpenFile openFromDisk(Path path, FileIdentity file, Function<IOException, NyalaException> failureHandler) {
         OpenFile blockingFile = openFile(path, file, failureHandler);
         if (blockingFile.input() instanceof VerifiedInput input) {

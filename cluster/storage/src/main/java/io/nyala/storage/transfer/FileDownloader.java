@@ -1,5 +1,6 @@
 package io.nyala.storage.transfer;
 
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import com.google.protobuf.Empty;
 import io.netty.buffer.ByteBufUtil;
 import io.nyala.common.Futures;
@@ -51,6 +52,11 @@ public final class FileDownloader {
 
     private record Silence(long timeNanos, NyalaException error) {}
 
+    private interface Transfer<T> {
+        /** Local failures are IOExceptions, and those of the source are NyalaExceptions. */
+        T readFrom(String sourceName, Predicate<Duration> shouldPostpone) throws IOException;
+    }
+
     /** A complete file in the temporary directory, not yet fsynced. */
     public record Download(Path path, BlockChecksums checksums) {}
 
@@ -67,13 +73,26 @@ public final class FileDownloader {
         return downloadFile(file, sourceNames, throttle, System.nanoTime());
     }
 
+    /** @param requestNanos when the file was requested. A source that has been found silent since then is not tried */
+    Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle, long requestNanos) {
+        return tryEachSource(file, sourceNames, requestNanos, (name, shouldPostpone) -> downloadToDisk(file, name, throttle, shouldPostpone));
+    }
+
+    /** Like downloadFile, but needs no disk. */
+    byte[] downloadContent(FileIdentity file, List<String> sourceNames, long requestNanos) {
+        return tryEachSource(file, sourceNames, requestNanos, (name, shouldPostpone) -> {
+            FastByteArrayOutputStream output = new FastByteArrayOutputStream(Math.toIntExact(file.sizeBytes()));
+            copyChunks(file, services.getConnection(name), output, Throttle.UNLIMITED, shouldPostpone);
+            verifyChecksums(file, name, BlockChecksums.computeChecksums(output.array));
+            return output.array;
+        });
+    }
+
     /**
-     * Tries each of sourceNames, the responsive ones first and in random order. The error is DATA_CORRUPTED only if
-     * every source has answered, since an unreachable one may have an intact replica.
-     *
-     * @param requestNanos when the file was requested. A source that has been found silent since then is not tried
+     * Tries the responsive sources first, in random order. The error is DATA_CORRUPTED only if every source has answered,
+     * since an unreachable one may have an intact replica.
      */
-    public Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle, long requestNanos) {
+    private <T> T tryEachSource(FileIdentity file, List<String> sourceNames, long requestNanos, Transfer<T> transfer) {
         List<String> candidates = new ArrayList<>(sourceNames);
         Collections.shuffle(candidates);
         sortSources(candidates);
@@ -85,9 +104,9 @@ public final class FileDownloader {
             try {
                 Silence silence = silencesByName.get(sourceName);
                 if (silence != null && silence.timeNanos - requestNanos > 0) {
-                    throw new ReplicaFailureException(sourceName, file.fileId(), silence.error);
+                    throw silence.error;
                 }
-                return downloadFrom(file, sourceName, throttle, waitTime -> {
+                return transfer.readFrom(sourceName, waitTime -> {
                     if (waitTime.compareTo(PROBE_DELAY) >= 0) {
                         candidates.stream().filter(probedNames::add).forEach(name -> probeSource(name, file));
                     }
@@ -97,8 +116,11 @@ public final class FileDownloader {
                 postponedNames.add(sourceName);
                 candidates.add(sourceName);
                 sortSources(candidates);
-            } catch (ReplicaFailureException e) {
-                failure = failure == null || failure.getSqlState() == SqlState.DATA_CORRUPTED ? e : failure;
+            } catch (NyalaException e) {
+                if (failure == null || failure.getSqlState() == SqlState.DATA_CORRUPTED) {
+                    failure = new ReplicaFailureException(sourceName, file.fileId(), e);
+                }
+                recordFailure(sourceName, e);
             } catch (IOException e) {
                 throw StorageErrors.createWriteError(e);
             }
@@ -124,7 +146,8 @@ public final class FileDownloader {
 
     private void recordFailure(String sourceName, NyalaException error) {
         if (StalledTargets.isSilence(error)) {
-            silencesByName.put(sourceName, new Silence(System.nanoTime(), error));
+            silencesByName.merge(
+ sourceName, new Silence(System.nanoTime(), error), (known, added) -> known.error == error ? known : added);
         }
     }
 
@@ -149,8 +172,7 @@ public final class FileDownloader {
         return worker.slow() ? 1 : 0;
     }
 
-    /** Local failures are IOExceptions, and those of the source are ReplicaFailureExceptions. */
-    private Download downloadFrom(
+    private Download downloadToDisk(
             FileIdentity file, String sourceName, Throttle throttle, Predicate<Duration> shouldPostpone)
             throws IOException {
         Path path = directory.createTemporaryPath();
@@ -160,19 +182,20 @@ public final class FileDownloader {
                 copyChunks(file, services.getConnection(sourceName), output, throttle, shouldPostpone);
             }
             BlockChecksums checksums = ChecksumFiles.computeChecksums(path);
-            if (!checksums.matchesFile(file)) {
-                services.getConnection(sourceName).send(ClusterServices.SUSPECT_MESSAGE, createRequest(file, 0));
-                throw new NyalaException(SqlState.DATA_CORRUPTED, "its content does not match its checksum");
-            }
+            verifyChecksums(file, sourceName, checksums);
             isComplete = true;
             return new Download(path, checksums);
-        } catch (NyalaException e) {
-            recordFailure(sourceName, e);
-            throw new ReplicaFailureException(sourceName, file.fileId(), e);
         } finally {
             if (!isComplete) {
                 Files.deleteIfExists(path);
             }
+        }
+    }
+
+    private void verifyChecksums(FileIdentity file, String sourceName, BlockChecksums checksums) {
+        if (!checksums.matchesFile(file)) {
+            services.getConnection(sourceName).send(ClusterServices.SUSPECT_MESSAGE, createRequest(file, 0));
+            throw new NyalaException(SqlState.DATA_CORRUPTED, "its content does not match its checksum");
         }
     }
 

@@ -1,5 +1,11 @@
 package io.nyala.storage.transfer;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.MemoryInput;
+import io.nyala.parquet.ByteWindow;
+import io.nyala.common.SqlState;
+import io.nyala.common.NyalaException;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
@@ -20,11 +26,41 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies on disk of other workers' files, evicted least recently used first. An entry is pinned from its request until it
- * has been opened; after that the open descriptor outlives an eviction.
+ * has been opened; after that the open descriptor outlives an eviction. A file that the disk does not take is read from memory.
  */
 public final class RemoteFileCache {
     private static final Logger LOG = LoggerFactory.getLogger(RemoteFileCache.class);
     private static final int MAX_CONCURRENT_DOWNLOADS = 8;
+
+    /** The files that are open in memory may take this many bytes together. */
+    private static final int MAX_MEMORY_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 0, 1 << 30);
+
+    /** Returns its bytes to memoryPermits at the first close. */
+    private final class ChargedInput implements ParquetInput {
+        private final MemoryInput input;
+        private final AtomicBoolean isClosed = new AtomicBoolean();
+
+        ChargedInput(byte[] content) {
+            input = new MemoryInput(content);
+        }
+
+        @Override
+        public long getSizeBytes() {
+            return input.getSizeBytes();
+        }
+
+        @Override
+        public void loadWindow(ByteWindow window, long position, int length) {
+            input.loadWindow(window, position, length);
+        }
+
+        @Override
+        public void close() {
+            if (!isClosed.getAndSet(true)) {
+                memoryPermits.release(input.content().length);
+            }
+        }
+    }
 
     private static final class Entry {
         final CompletableFuture<Path> path;
@@ -41,6 +77,7 @@ public final class RemoteFileCache {
     private final String localName;
     private final long capacityBytes;
     private final Semaphore downloadPermits = new Semaphore(MAX_CONCURRENT_DOWNLOADS, true);
+    private final Semaphore memoryPermits = new Semaphore(MAX_MEMORY_BYTES);
 
     @GuardedBy("this")
     private final Map<FileIdentity, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
@@ -64,7 +101,8 @@ public final class RemoteFileCache {
                     removeEntry(file, entry);
                     return new ReplicaFailureException(localName, file.fileId(), error);
                 }))
-                .whenComplete((_, error) -> releaseEntry(file, entry, error != null));
+                .whenComplete((_, error) -> releaseEntry(file, entry, error != null))
+                .exceptionallyCompose(error -> CompletableFuture.supplyAsync(() -> openInMemory(file, sourceNames, NyalaException.from(error)), executor));
     }
 
     public void prefetchFile(FileIdentity file, List<String> sourceNames) {
@@ -93,6 +131,22 @@ public final class RemoteFileCache {
             return download.path();
         } finally {
             downloadPermits.release();
+        }
+    }
+
+    /** Throws cacheError unless it comes from the local disk, and file fits in memory. */
+    private OpenFile openInMemory(FileIdentity file, List<String> sourceNames, NyalaException cacheError) {
+        int sizeBytes = Math.clamp(file.sizeBytes(), 0, Integer.MAX_VALUE);
+        if ((cacheError.getSqlState() != SqlState.DISK_FULL && cacheError.getSqlState() != SqlState.IO_ERROR)
+                || !memoryPermits.tryAcquire(sizeBytes)) {
+            throw cacheError;
+        }
+        try {
+            ChargedInput input = new ChargedInput(downloader.downloadContent(file, sourceNames, System.nanoTime()));
+            return opener.openVerifiedInput(file, input);
+        } catch (RuntimeException | Error e) {
+            memoryPermits.release(sizeBytes);
+            throw e;
         }
     }
 

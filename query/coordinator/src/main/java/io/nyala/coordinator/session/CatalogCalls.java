@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import java.util.concurrent.TimeUnit;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
@@ -26,6 +27,9 @@ public final class CatalogCalls {
 
     /** A failed attempt may have waited 7.5 s for a silent worker. This still covers the election of a catalog leader. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
+
+    /** After a shorter wait the fence keeps its own timeout, whose error names the silent nodes. */
+    private static final Duration MIN_NOTABLE_WAIT = Duration.ofMillis(100);
 
     private final MetadataService metadata;
     private final BooleanSupplier isSyncMode;
@@ -72,6 +76,20 @@ public final class CatalogCalls {
                 SqlState.STATEMENT_COMPLETION_UNKNOWN,
                 "the commit may or may not take effect, because the worker failed meanwhile: " + error.getMessage(),
                 error);
+    }
+
+    /** Returns fence, or a copy that fails when the statement's earlier waits have left it too little of its own timeout. */
+    <T> CompletableFuture<T> limitFence(CompletableFuture<T> fence) {
+        if (fence.isDone() || waitedNanos < MIN_NOTABLE_WAIT.toNanos()) {
+            return fence;
+        }
+        CompletableFuture<T> copy = fence.copy();
+        CompletableFuture.delayedExecutor(MetadataService.TIMEOUT.toNanos() - waitedNanos, TimeUnit.NANOSECONDS)
+                .execute(() -> copy.completeExceptionally(new NyalaException(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "the catalog service and the witnesses did not answer within the statement's %d s"
+                                .formatted(MetadataService.TIMEOUT.toSeconds()))));
+        return copy;
     }
 
     void beginStatement() {

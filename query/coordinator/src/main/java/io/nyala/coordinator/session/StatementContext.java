@@ -129,7 +129,7 @@ public final class StatementContext {
             return planner.apply(scope);
         }
         CompletableFuture<MetadataSnapshot> fence =
-                session.getFence().requestSnapshot(session.getChannel().getRequestNanos());
+                session.getCatalogCalls().limitFence(session.getFence().requestSnapshot(session.getChannel().getRequestNanos()));
         MetadataSnapshot pinnedSnapshot = getTransaction().getPinnedSnapshot();
         if (pinnedSnapshot != null) {
             checkMinVersion(pinnedSnapshot);

@@ -1,5 +1,7 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.common.Futures;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -78,6 +80,18 @@ class CatalogCallsTest {
         openedWriteId.complete(7L);
 
         assertThat(abortedWriteId.get()).isEqualTo(7L);
+    }
+
+    @Test
+    void fenceAfterEarlierCallsGetsOnlyTheRemainingTime() {
+        CompletableFuture<Long> fence = new CompletableFuture<>();
+        assertThat(calls.limitFence(fence)).isSameAs(fence);
+
+        calls.recordWait(MetadataService.TIMEOUT.minusMillis(1).toNanos());
+
+        assertThatThrownBy(() -> Futures.awaitResult(calls.limitFence(fence).orTimeout(11, TimeUnit.SECONDS)))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.CANNOT_CONNECT_NOW);
+        assertThat(fence).isNotDone();
     }
 
     private long getNanos() {

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(15);
     private static final long SAMPLE_INTERVAL_NANOS = 1_000_000_000;
+    /** A node that has answered no probe for this long may be silent. It is well below the transport's silence timeout. */
+    private static final long MAX_ANSWER_AGE_NANOS = 3_000_000_000L;
+
     /** With less work than this on each node, an attempt overtakes the heavy queries that raise the loads. */
     private static final double CHEAP_WORK_NANOS = 15e6;
 
@@ -58,6 +61,7 @@ final class Attempt {
         NodeProfile sample;
 
         long probedNanos;
+        long answeredNanos;
         long sentNanos;
         boolean isComplete;
 
@@ -212,13 +216,23 @@ final class Attempt {
         }
         executionNanos = elapsedNanos;
         recordSample(nodes.getFirst(), runtime.getHost().getStatistics(createReference()));
+        // While a node is silent, the answers of the finished ones show whether this coordinator is cut off.
+        boolean isAnySilent = nodes.stream().skip(1).anyMatch(node -> node.profile == null && !hasRecentAnswer(node));
         for (int nodeIndex = 1; nodeIndex < nodes.size(); nodeIndex++) {
             Node node = nodes.get(nodeIndex);
-            if (node.profile == null && elapsedNanos - node.probedNanos >= SAMPLE_INTERVAL_NANOS) {
+            if ((node.profile == null || isAnySilent) && elapsedNanos - node.probedNanos >= SAMPLE_INTERVAL_NANOS) {
                 sendProbe(nodeIndex);
             }
         }
         return Optional.of(getProfile());
+    }
+
+    /** Returns the workers that have answered a probe within MAX_ANSWER_AGE_NANOS. */
+    List<String> listResponsiveNames() {
+        return nodes.stream()
+                .filter(node -> node.answeredNanos > 0 && hasRecentAnswer(node))
+                .map(node -> node.worker.name())
+                .toList();
     }
 
     boolean hasAllStatistics() {
@@ -227,15 +241,17 @@ final class Attempt {
 
     AttemptProfile getProfile() {
         List<NodeProfile> profiles = new ArrayList<>(nodes.size());
-        for (Node node : nodes) {
-            if (node.profile != null) {
-                profiles.add(node.profile);
-            } else if (node.sample != null) {
-                profiles.add(node.sample);
+        long backupRowCount = 0;
+        for (int nodeIndex = 0; nodeIndex < nodes.size(); nodeIndex++) {
+Node node = nodes.get(nodeIndex);
+            NodeProfile profile = node.profile == null ? node.sample : node.profile;
+            if (profile != null) {
+                profiles.add(profile);
             }
+            backupRowCount += Math.max(0, backups.getScannedRowCount(nodeIndex) - (profile == null ? 0 : profile.statistics().getScannedRowCount()));
         }
         return new AttemptProfile(
-                nodes.size(), dispatchNanos, executionNanos, profiles, backups.getScanCount(), backups.getCpuNanos());
+                nodes.size(), dispatchNanos, executionNanos, profiles, backups.getScanCount(), backups.getCpuNanos(), backupRowCount);
     }
 
     /** Cancels whatever still runs, without waiting. The spool stays open. */
@@ -323,9 +339,18 @@ final class Attempt {
     }
 
     private void recordProgress(int nodeIndex, NodeStatistics statistics) {
-        recordSample(nodes.get(nodeIndex), statistics);
+        Node node = nodes.get(nodeIndex);
+        node.answeredNanos = getElapsedNanos();
+        if (node.profile != null) {
+            return;
+        }
+        recordSample(node, statistics);
         lateness.recordProgress(nodeIndex, getLatenessNanos(getElapsedNanos()), statistics.getAreScansFinished(), (long)
                 ((double) statistics.getStarvedNanos() / tailFactor));
+    }
+
+    private boolean hasRecentAnswer(Node node) {
+        return getElapsedNanos() - node.answeredNanos < MAX_ANSWER_AGE_NANOS;
     }
 
     private long getElapsedNanos() {

@@ -30,6 +30,7 @@ final class BackupScans {
     private static final class Backup {
         final BackupSpec spec;
         final WorkerInfo worker;
+        final int nodeIndex;
 
         @Nullable
         Connection connection;
@@ -39,9 +40,10 @@ final class BackupScans {
 
         boolean isEnded;
 
-        Backup(BackupSpec spec, WorkerInfo worker) {
+        Backup(BackupSpec spec, WorkerInfo worker, int nodeIndex) {
             this.spec = spec;
             this.worker = worker;
+ this.nodeIndex = nodeIndex;
         }
     }
 
@@ -93,7 +95,7 @@ final class BackupScans {
                     fragmentId, encoder.getTally(fragmentId, lateNode).fileCount());
         }
         for (Participant member : members) {
-            Backup backup = new Backup(spec.setBackupId(backups.size() + 1).build(), member.getWorker());
+            Backup backup = new Backup(spec.setBackupId(backups.size() + 1).build(), member.getWorker(), nodeIndex);
             backups.add(backup);
             ByteBuf payload = encoder.encodeBackup(nodeIndex, member, backup.spec);
             if (member.getWorker().name().equals(getCoordinatorName())) {
@@ -122,6 +124,17 @@ final class BackupScans {
 
     int getScanCount() {
         return backups.size();
+    }
+
+    /** Returns the rows that the backup scans of nodeIndex have reported. */
+    long getScannedRowCount(int nodeIndex) {
+        long rowCount = 0;
+        for (Backup backup : backups) {
+            if (backup.nodeIndex == nodeIndex && backup.profile != null) {
+                rowCount += backup.profile.statistics().getScannedRowCount();
+            }
+        }
+        return rowCount;
     }
 
     long getCpuNanos() {

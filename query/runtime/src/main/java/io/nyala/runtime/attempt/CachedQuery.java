@@ -67,6 +67,6 @@ record CachedQuery(QueryCache cache, CacheAdmission admission, SpoolDirectory sp
             spool.close();
             throw e;
         }
-        return new QueryResult(spool, 0, new AttemptProfile(0, 0, 0, List.of(), 0, 0));
+        return new QueryResult(spool, 0, new AttemptProfile(0, 0, 0, List.of(), 0, 0, 0));
     }
 }

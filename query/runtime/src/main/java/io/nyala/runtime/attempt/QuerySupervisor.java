@@ -68,6 +68,9 @@ public final class QuerySupervisor implements AutoCloseable {
     private int damagedReplicaCount;
     private int nodeCount;
     private long lastSilenceNanos;
+    /** The workers that still answered while the connection of lastSilenceNanos was silent. */
+    private List<String> responsiveNames = List.of();
+
     private long lastStartNanos;
     private long lastPollNanos;
     private long minTickNanos = MIN_TICK_NANOS;
@@ -167,14 +170,14 @@ public final class QuerySupervisor implements AutoCloseable {
                 profileDeadlineNanos = runtime.getNanos() + PROFILE_WAIT_NANOS;
             } else if (outcome != null) {
                 discardAttempt(attempt);
-                handleFailure(Objects.requireNonNull(outcome.failure()), outcome.reporter());
+                handleFailure(Objects.requireNonNull(outcome.failure()), outcome.reporter(), attempt);
                 index = 0;
             }
         }
     }
 
     /** No failure ends the query while another attempt runs: a lack of memory, for one, may concern only this attempt. */
-    private void handleFailure(Failure failure, WorkerInfo reporter) {
+    private void handleFailure(Failure failure, WorkerInfo reporter, Attempt attempt) {
         NyalaException error = Failures.createException(failure);
         if (failure.getKind() != Failure.Kind.STATEMENT) {
             LOG.info("An attempt of query {} failed: {}", environment.queryId(), error.getMessage());
@@ -203,6 +206,7 @@ public final class QuerySupervisor implements AutoCloseable {
         }
         if (failure.getAfterSilence()) {
             lastSilenceNanos = runtime.getNanos();
+            responsiveNames = attempt.listResponsiveNames();
         }
         if (failure.getKind() != Failure.Kind.REPLICA && attemptCount > 1) {
             pendingRetry = new PendingRetry(runtime.getNanos() + REPEATED_FAILURE_DELAY_NANOS, error);
@@ -226,12 +230,14 @@ public final class QuerySupervisor implements AutoCloseable {
     /**
      * Whether failure suggests that the coordinator itself is partitioned: its own write reached no replica target, or it is
      * the second silent connection within REPEATED_SILENCE_NANOS. A third silence would exceed the 15 s of promise P4.
+     * The silence of a worker that answered during the first one is a new fault, which has its own 15 s.
      */
     private boolean isPartitioned(Failure failure) {
+        boolean isNodeFailure = failure.getKind() == Failure.Kind.NODE;
+        boolean isSameFault = runtime.getNanos() - lastSilenceNanos < REPEATED_SILENCE_NANOS
+                && !(isNodeFailure && responsiveNames.contains(failure.getWorkerName()));
         return failure.getAfterSilence()
-                && ((failure.getKind() == Failure.Kind.NODE
-                                && failure.getWorkerName().equals(getLocalName()))
-                        || runtime.getNanos() - lastSilenceNanos < REPEATED_SILENCE_NANOS);
+                && (isSameFault || (isNodeFailure && failure.getWorkerName().equals(getLocalName())));
     }
 
     private void excludeFault(Failure failure, WorkerInfo reporter) {

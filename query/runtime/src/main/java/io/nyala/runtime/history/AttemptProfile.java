@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * Where the time of an attempt went. As plan annotations, it is the body of EXPLAIN ANALYZE.
  *
  * @param nodes the participants that had reported when the attempt ended
+ * @param backupRowCount the rows of backup scans beyond those that the replaced nodes have reported
  */
 public record AttemptProfile(
         int nodeCount,
@@ -26,7 +27,8 @@ public record AttemptProfile(
         long executionNanos,
         List<NodeProfile> nodes,
         int backupScanCount,
-        long backupCpuNanos)
+        long backupCpuNanos,
+ long backupRowCount)
         implements PlanPrinter.Annotations {
     /**
      * @param arrivalNanos when the node received its start message, from the start of dispatch. It includes the
@@ -47,6 +49,7 @@ public record AttemptProfile(
         info.setNodeCount(nodeCount)
                 .setBackupScanCount(backupScanCount)
                 .setCpuNanos(info.getCpuNanos() + backupCpuNanos)
+                .setScannedRowCount(info.getScannedRowCount() + backupRowCount)
                 .setDispatchNanos(dispatchNanos)
                 .setExecutionNanos(executionNanos)
                 .setFirstInstanceStartNanos(nodes.stream()

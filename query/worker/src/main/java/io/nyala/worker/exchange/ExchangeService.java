@@ -132,11 +132,16 @@ public final class ExchangeService {
             }
             frame.setBackupGroupId(source.backup().getGroupId())
                     .setGroupFileCount(source.backup().getGroupFileCountsOrThrow(source.fragmentId()));
-            streams.add(new BackupStream(
-                    frame,
-                    isLocal
-                            ? whole -> receiveFrame(whole, null)
-                            : whole -> getDataConnection(receiver).send(MessageTypes.FRAME, whole)));
+            streams.add(new BackupStream(frame, whole -> {
+                // Inside the report, the rows cannot end the query before the scan's figures have arrived.
+                if (listener.isCoordinator(receiver) && whole.getSerializedSize() < RemoteStream.FRAME_BYTES) {
+                    listener.addInlineFrame(whole);
+                } else if (isLocal) {
+                    receiveFrame(whole, null);
+                } else {
+                    getDataConnection(receiver).send(MessageTypes.FRAME, whole);
+                }
+            }));
         }
         return new Outbox(streams, keyRoutes, () -> listener.finishFragmentOutput(source.isReplaceable()));
     }

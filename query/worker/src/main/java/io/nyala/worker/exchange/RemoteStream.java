@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * receiver acknowledges the last, so a lost frame always surfaces as a link failure.
  */
 final class RemoteStream extends OutboundStream {
-    private static final int FRAME_BYTES = 64 << 10;
+    static final int FRAME_BYTES = 64 << 10;
     /** The first frame binds its receiver to this sender, so a scan that may be replaced holds it back for longer. */
     private static final int REPLACEABLE_FRAME_BYTES = 512 << 10;
 

@@ -83,9 +83,18 @@ class RoutedJoinFaultTest {
     }
 
     @Test
-    @KnownBug(id = "runtime-22", failure = "statements that report too few scanned rows", isIntermittent = true)
     void statementWithBackupScansCountsAllScannedRows() throws SQLException {
-        String sql = "SELECT sum(id % 7) FROM lines";
+        checkScannedRowCounts("SELECT sum(id % 7) FROM lines");
+    }
+
+    /** Rows beyond one frame travel apart from the figures of their sender. */
+    @Test
+    @KnownBug(id = "runtime-22", failure = "statements that report too few scanned rows", isIntermittent = true)
+    void statementWithALargeResultCountsAllScannedRows() throws SQLException {
+        checkScannedRowCounts("SELECT md5(id::text) FROM lines");
+    }
+
+    private static void checkScannedRowCounts(String sql) throws SQLException {
         try (Connection connection = cluster.openSession(1, FORCE_ROUTING + "; SET query_cache = off")) {
             for (int index = 0; index < 30; index++) {
                 String workerName = "worker-" + (3 + index % 3);

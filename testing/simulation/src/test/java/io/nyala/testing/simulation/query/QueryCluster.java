@@ -161,6 +161,7 @@ final class QueryCluster {
                 }
                 QueryResult result = supervisor.pollResult();
                 if (result == null) {
+                    supervisor.pollProgress();
                     timer = process.schedule(Duration.ofNanos(supervisor.getTickNanos()), this::pollSupervisor);
                     return;
                 }

@@ -13,7 +13,6 @@ class SilentWorkersTest {
     private static final int WORKER_COUNT = 8;
 
     @Test
-    @KnownBug(id = "runtime-19", failure = "the error of a query with an attempt left")
     void thirdAttemptAnswersAfterTwoSilentWorkersWithoutTheHealthService() {
         QueryCluster cluster = new QueryCluster(1, WORKER_COUNT);
         cluster.network.getProcess(MembershipCluster.HEALTH).killProcess();

@@ -1,0 +1,55 @@
+package io.nyala.storage.transfer;
+
+import static io.nyala.common.Futures.awaitResult;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.common.FileTrees;
+import io.nyala.parquet.write.BatchFileWriter;
+import io.nyala.storage.TestWorkers;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.FileOpener;
+import io.nyala.storage.local.OpenFile;
+import io.nyala.vector.Batch;
+import io.nyala.vector.type.DataType;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RemoteFileCacheTest {
+    @Test
+    void readsAnIntactReplicaFromMemoryIfTheDiskTakesNoCopy(@TempDir Path root) throws IOException {
+        try (TestWorkers workers = new TestWorkers(root, "reader", "corrupt", "intact")) {
+            Path path = workers.getWorker("intact").directory().getPath(1);
+            List<DataType> types = List.of(DataType.BIGINT);
+            try (BatchFileWriter writer = new BatchFileWriter(path, List.of("id"), types)) {
+                writer.writeBatch(Batch.fromRows(types, List.of(List.<Object>of(7L))));
+                writer.finishFile();
+            }
+            byte[] content = Files.readAllBytes(path);
+            Files.write(workers.getWorker("corrupt").directory().getPath(1), new byte[content.length]);
+            CRC32C checksum = new CRC32C();
+            checksum.update(content);
+            FileIdentity file = new FileIdentity(1, content.length, (int) checksum.getValue());
+            TestWorkers.Worker reader = workers.getWorker("reader");
+            FileTrees.deleteTree(root.resolve("reader"));
+            RemoteFileCache cache = new RemoteFileCache(
+                    new FileDownloader(reader.services(), reader.directory()),
+                    new FileOpener(),
+                    Thread::startVirtualThread,
+                    "reader",
+                    1 << 20);
+
+            // The sources are tried in random order.
+            for (int index = 0; index < 8; index++) {
+                try (OpenFile opened = awaitResult(cache.openFile(file, List.of("corrupt", "intact")))) {
+                    assertThat(opened.footer().rowGroups()).hasSize(1);
+                    assertThat(opened.input().getSizeBytes()).isEqualTo(content.length);
+                }
+            }
+        }
+    }
+}
