@@ -1,6 +1,5 @@
 package io.nyala.storage.transfer;
 
-import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import com.google.protobuf.Empty;
 import io.netty.buffer.ByteBufUtil;
 import io.nyala.common.Futures;
@@ -18,6 +17,7 @@ import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.local.StorageErrors;
 import io.nyala.storage.proto.ReadRequest;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -75,7 +75,11 @@ public final class FileDownloader {
 
     /** @param requestNanos when the file was requested. A source that has been found silent since then is not tried */
     Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle, long requestNanos) {
-        return tryEachSource(file, sourceNames, requestNanos, (name, shouldPostpone) -> downloadToDisk(file, name, throttle, shouldPostpone));
+        return tryEachSource(
+                file,
+                sourceNames,
+                requestNanos,
+                (name, shouldPostpone) -> downloadToDisk(file, name, throttle, shouldPostpone));
     }
 
     /** Like downloadFile, but needs no disk. */
@@ -147,7 +151,9 @@ public final class FileDownloader {
     private void recordFailure(String sourceName, NyalaException error) {
         if (StalledTargets.isSilence(error)) {
             silencesByName.merge(
- sourceName, new Silence(System.nanoTime(), error), (known, added) -> known.error == error ? known : added);
+                    sourceName,
+                    new Silence(System.nanoTime(), error),
+                    (known, added) -> known.error == error ? known : added);
         }
     }
 

@@ -1,12 +1,11 @@
 package io.nyala.storage.transfer;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.nyala.parquet.ParquetInput;
-import io.nyala.parquet.MemoryInput;
-import io.nyala.parquet.ByteWindow;
-import io.nyala.common.SqlState;
-import io.nyala.common.NyalaException;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.parquet.ByteWindow;
+import io.nyala.parquet.MemoryInput;
+import io.nyala.parquet.ParquetInput;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.FileOpener;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -102,7 +102,8 @@ public final class RemoteFileCache {
                     return new ReplicaFailureException(localName, file.fileId(), error);
                 }))
                 .whenComplete((_, error) -> releaseEntry(file, entry, error != null))
-                .exceptionallyCompose(error -> CompletableFuture.supplyAsync(() -> openInMemory(file, sourceNames, NyalaException.from(error)), executor));
+                .exceptionallyCompose(error -> CompletableFuture.supplyAsync(
+                        () -> openInMemory(file, sourceNames, NyalaException.from(error)), executor));
     }
 
     public void prefetchFile(FileIdentity file, List<String> sourceNames) {

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.session;
 
-import java.util.concurrent.TimeUnit;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
@@ -11,6 +10,7 @@ import io.nyala.metadata.MetadataService;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

@@ -128,8 +128,9 @@ public final class StatementContext {
         if (scope != null) {
             return planner.apply(scope);
         }
-        CompletableFuture<MetadataSnapshot> fence =
-                session.getCatalogCalls().limitFence(session.getFence().requestSnapshot(session.getChannel().getRequestNanos()));
+        CompletableFuture<MetadataSnapshot> fence = session.getCatalogCalls()
+                .limitFence(
+                        session.getFence().requestSnapshot(session.getChannel().getRequestNanos()));
         MetadataSnapshot pinnedSnapshot = getTransaction().getPinnedSnapshot();
         if (pinnedSnapshot != null) {
             checkMinVersion(pinnedSnapshot);

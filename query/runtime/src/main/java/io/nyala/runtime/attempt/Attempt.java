@@ -243,15 +243,24 @@ final class Attempt {
         List<NodeProfile> profiles = new ArrayList<>(nodes.size());
         long backupRowCount = 0;
         for (int nodeIndex = 0; nodeIndex < nodes.size(); nodeIndex++) {
-Node node = nodes.get(nodeIndex);
+            Node node = nodes.get(nodeIndex);
             NodeProfile profile = node.profile == null ? node.sample : node.profile;
             if (profile != null) {
                 profiles.add(profile);
             }
-            backupRowCount += Math.max(0, backups.getScannedRowCount(nodeIndex) - (profile == null ? 0 : profile.statistics().getScannedRowCount()));
+            backupRowCount += Math.max(
+                    0,
+                    backups.getScannedRowCount(nodeIndex)
+                            - (profile == null ? 0 : profile.statistics().getScannedRowCount()));
         }
         return new AttemptProfile(
-                nodes.size(), dispatchNanos, executionNanos, profiles, backups.getScanCount(), backups.getCpuNanos(), backupRowCount);
+                nodes.size(),
+                dispatchNanos,
+                executionNanos,
+                profiles,
+                backups.getScanCount(),
+                backups.getCpuNanos(),
+                backupRowCount);
     }
 
     /** Cancels whatever still runs, without waiting. The spool stays open. */

@@ -43,7 +43,7 @@ final class BackupScans {
         Backup(BackupSpec spec, WorkerInfo worker, int nodeIndex) {
             this.spec = spec;
             this.worker = worker;
- this.nodeIndex = nodeIndex;
+            this.nodeIndex = nodeIndex;
         }
     }
 

@@ -28,7 +28,7 @@ public record AttemptProfile(
         List<NodeProfile> nodes,
         int backupScanCount,
         long backupCpuNanos,
- long backupRowCount)
+        long backupRowCount)
         implements PlanPrinter.Annotations {
     /**
      * @param arrivalNanos when the node received its start message, from the start of dispatch. It includes the

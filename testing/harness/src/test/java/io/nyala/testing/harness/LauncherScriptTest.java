@@ -1,8 +1,8 @@
 package io.nyala.testing.harness;
 
-import static org.assertj.core.api.Assumptions.assumeThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.File;
 import java.io.IOException;
@@ -27,9 +27,12 @@ class LauncherScriptTest {
     @Test
     void messagesOfTheCLibraryAreEnglishInEveryLocale(@TempDir Path release) throws IOException {
         createRelease(release);
-        String unwritablePath = Files.createFile(release.resolve("file")).resolve("tls").toString();
+        String unwritablePath =
+                Files.createFile(release.resolve("file")).resolve("tls").toString();
 
-        assumeThat(runInGerman("mkdir", unwritablePath)).as("the C library has translations").contains("kein Verzeichnis");
+        assumeThat(runInGerman("mkdir", unwritablePath))
+                .as("the C library has translations")
+                .contains("kein Verzeichnis");
         assertThat(runInGerman(release + "/bin/nyala", "certificate", "create", "--dir", unwritablePath, "localhost"))
                 .contains("Not a directory");
     }

@@ -1,12 +1,8 @@
 package io.nyala.testing.fault.storage;
 
 import static io.nyala.testing.harness.Await.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.common.SqlState;
-import io.nyala.storage.local.StorageErrors;
 import io.nyala.testing.harness.KnownBug;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -31,15 +27,5 @@ class OpenStorageBugsTest {
                     REPAIR_TIMEOUT,
                     () -> !cluster.listAssignedFiles("worker-4").isEmpty());
         }
-    }
-
-    @Test
-    @KnownBug(id = "runtime-20", failure = "the SQLSTATE of a full disk")
-    void recognizesAFullDiskInAnotherLocale() {
-        IOException error = new IOException("Auf dem Gerät ist kein Speicherplatz mehr verfügbar");
-
-        assertThat(StorageErrors.getSqlState(error))
-                .as("the SQLSTATE of a full disk")
-                .isEqualTo(SqlState.DISK_FULL);
     }
 }

@@ -3,7 +3,6 @@ package io.nyala.testing.simulation.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.runtime.attempt.RunOptions;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.simulation.MembershipCluster;
 import java.time.Duration;
 import java.util.stream.IntStream;
