@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +26,11 @@ public final class ClusterIdentity {
     public static final String FILE_NAME = "cluster-id";
 
     private static final Logger LOG = LoggerFactory.getLogger(ClusterIdentity.class);
-    private static final String FILE_PREFIX = "format-version 1\ncluster-id ";
+    private static final String CHECKSUM_PREFIX = "crc32c ";
+    private static final String FILE_PREFIX = "format-version 2\ncluster-id ";
     private static final Pattern FILE_PATTERN = Pattern.compile(FILE_PREFIX + "([0-9a-f]{16})\n");
+    private static final Pattern UNCHECKED_FILE_PATTERN =
+            Pattern.compile("format-version 1\ncluster-id ([0-9a-f]{16})\n");
 
     private final CompletableFuture<Long> id = new CompletableFuture<>();
 
@@ -64,24 +68,44 @@ public final class ClusterIdentity {
                                 .formatted(peerName, formatId(peerClusterId), formatId(clusterId)));
     }
 
-    /** Reads the id from the file FILE_NAME in directory, or writes it there as soon as it is known. */
+    /** Reads the id from the file FILE_NAME in directory. If that is missing or damaged, writes it as soon as the id is known. */
     public void bindDirectory(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
-        if (!FileLookups.exists(file)) {
+        long storedId = FileLookups.exists(file) ? readFile(file) : UNKNOWN;
+        setId(storedId);
+        if (storedId == UNKNOWN) {
             addListener(() -> writeFile(file));
-            return;
         }
-        Matcher content = FILE_PATTERN.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
-        if (!content.matches()) {
-            throw new NyalaException(SqlState.DATA_CORRUPTED, file + " is damaged, or does not have format version 1")
-                    .withHint("Copy it from another node of the same cluster.");
+    }
+
+    /** Returns UNKNOWN if file is damaged. */
+    private static long readFile(Path file) throws IOException {
+        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+        String lines = content.substring(0, Math.max(0, content.lastIndexOf(CHECKSUM_PREFIX)));
+        boolean hasValidChecksum = appendChecksum(lines).equals(content);
+        Matcher match = hasValidChecksum ? FILE_PATTERN.matcher(lines) : UNCHECKED_FILE_PATTERN.matcher(content);
+        if (match.matches()) {
+            return HexFormat.fromHexDigitsToLong(match.group(1));
+        } else if (hasValidChecksum) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "%s has %s, and this release reads versions 1 and 2"
+                            .formatted(file, lines.lines().findFirst().orElse("no version")));
         }
-        setId(HexFormat.fromHexDigitsToLong(content.group(1)));
+        LOG.error("{} is damaged; writing it again from the metadata", file);
+        return UNKNOWN;
+    }
+
+    static String appendChecksum(String lines) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(lines.getBytes(StandardCharsets.ISO_8859_1));
+        return lines + CHECKSUM_PREFIX + HexFormat.of().toHexDigits((int) checksum.getValue()) + "\n";
     }
 
     private void writeFile(Path file) {
         try {
-            DurableFiles.replaceFile(file, (FILE_PREFIX + formatId(getId()) + "\n").getBytes(StandardCharsets.UTF_8));
+            DurableFiles.replaceFile(
+                    file, appendChecksum(FILE_PREFIX + formatId(getId()) + "\n").getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
             LOG.error("Cannot write {}; the next start tries again: {}", file, e.toString());
         }

@@ -1,6 +1,9 @@
 package io.nyala.catalog.raft;
 
+import io.nyala.catalog.proto.ReplicaStatus;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 
 /** Decides when a leader must make way for another replica, in the cases that Ratis does not notice. No I/O; for one thread. */
@@ -23,6 +26,13 @@ final class LeadershipMonitor {
             long flushIndex,
             long followerIndex,
             boolean isCutOffFromWitnesses) {}
+
+    /** Whether a peer reaches a majority of witnessNames. One that lags may reach a former set, which could confirm no commit. */
+    static boolean isReachedByPeer(List<String> witnessNames, Collection<ReplicaStatus> peerStatuses) {
+        return peerStatuses.stream()
+                .anyMatch(status -> status.getReachesWitnesses()
+                        && status.getWitnessNamesList().equals(witnessNames));
+    }
 
     /** Call repeatedly, also on a follower. */
     Optional<String> findReasonToStepDown(Observation observation, long nowNanos) {

@@ -331,7 +331,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 Map<String, ReplicaStatus> statuses =
                         peerFilter.filterStatuses(current.getStatus(false), readPeerStatuses(peerFilter));
                 current.checkLeadership(!service.isReachingWitnesses()
-                        && statuses.values().stream().anyMatch(ReplicaStatus::getReachesWitnesses));
+                        && LeadershipMonitor.isReachedByPeer(store.getState().getWitnessNames(), statuses.values()));
                 current.compareLogs(statuses, states -> waitedForPeers && service.hasElectionEvidence(states));
                 if (current.getBarrier().isCaughtUp()) {
                     failureAlert = null;

@@ -2,7 +2,9 @@ package io.nyala.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.catalog.proto.ReplicaStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +27,19 @@ class LeadershipMonitorTest {
         assertThat(monitor.findAlert()).isPresent();
         assertThat(observeLeader(26, 21, 21)).isEmpty();
         assertThat(monitor.findAlert()).isEmpty();
+    }
+
+    @Test
+    void followerThatReachesFormerWitnessesIsNoBetterLeader() {
+        List<ReplicaStatus> statuses = List.of(ReplicaStatus.newBuilder()
+                .setReachesWitnesses(true)
+                .addAllWitnessNames(List.of("a", "b", "c"))
+                .build());
+
+        assertThat(LeadershipMonitor.isReachedByPeer(List.of("a", "b", "c"), statuses))
+                .isTrue();
+        assertThat(LeadershipMonitor.isReachedByPeer(List.of("a", "d", "e"), statuses))
+                .isFalse();
     }
 
     private Optional<String> observeLeader(int second, long flushIndex, long followerIndex) {

@@ -26,6 +26,16 @@ class KnownRecoveryBugsTest {
         });
     }
 
+    @Test
+    @KnownBug(id = "catalog-33", failure = "without the acknowledged")
+    void imageOfTheOnlyWitnessAndReplicaWaitsForStoppedWorkers() {
+        checkSchedule(
+                1,
+                3,
+                run -> OverrideSimulationTest.restoreImageOfOneWitness(
+                        run, List.of("worker-1", "worker-2"), Duration.ZERO));
+    }
+
     private static void checkSchedule(int replicaCount, int workerCount, Consumer<RecoveryRun> schedule) {
         try (RecoveryRun run = new RecoveryRun(1, replicaCount, workerCount, FenceRule.ALL)) {
             assertThat(run.checkSchedule(schedule, false)).isEmpty();
