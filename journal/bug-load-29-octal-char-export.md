@@ -1,14 +1,14 @@
-# load-29: an exported "char" above 127 does not load
+# load-29: an exported "char" above 127 did not load
 
 **Found by** a second model tester of the fixes.
 
-**Symptom.** `nyala load` refuses the export of a table whose `"char"` partition value is `\377`. Nothing is stored.
+**Symptom.** `nyala load` refused the export of a table whose `"char"` value is `\377`. Nothing was stored.
 
-**Cause.** By reading: `ExactText` compares the parsed character with its octal text. `ValueValidator` allows one byte, and such a
-value has two in UTF-8, so other columns are probably refused too.
+**Cause.** Such a byte is held as a private-use character. `ExactText` compared that with the octal text of a directory name, and
+`ValueValidator` allowed only one byte of UTF-8 in a file.
 
-**Fix.** None was tried.
+**Fix.** Both ask `InternalChars`, which has moved to `core/vector` for that.
 
-**Test.** `ExportTest.loadsAnExportedCharAbove127` is expected to fail.
+**Test.** `ExportTest.loadsAnExportedCharAbove127`, which failed before the fix.
 
 **Cost.** None.

@@ -1,9 +1,12 @@
-# load-30: one text value of 17 MB cannot be inserted (open)
+# load-30: one text value of 17 MB could not be inserted
 
 **Found by** a model tester of the runtime's limits, also on 6b86ebf. The documented limit of a value is 128 MiB.
 
-**Cause.** A commit carries the whole minimum and maximum of each column, and may have 30 MiB.
+**Cause.** The column statistics of a commit carried the whole minimum and maximum, and a commit may have 30 MiB. The catalog
+shortened them only afterwards.
 
-**Not attempted.** The bounds must be shortened before they are sent, as the stored ones are.
+**Fix.** `StatisticsCollector` shortens text and `bytea` bounds to the 16 characters that the catalog keeps. They serve only estimates.
 
-**Test.** `StatementLimitsTest`, marked as expected to fail.
+**Test.** `StatementLimitsTest.storesAValueBelowTheLimitAlone`, which failed before the fix.
+
+**Cost.** None.

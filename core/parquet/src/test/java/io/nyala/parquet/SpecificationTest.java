@@ -10,7 +10,10 @@ import io.nyala.parquet.encoding.ValueDecoders;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.ParquetFooter;
+import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.ColumnReader;
+import io.nyala.vector.Batch;
+import io.nyala.vector.ListVector;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.type.DataType;
 import java.io.ByteArrayInputStream;
@@ -21,12 +24,16 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
@@ -89,6 +96,44 @@ class SpecificationTest {
                 .isFalse();
     }
 
+    /** The writer needs gigabytes for such a row group, so this test repeats the page of one long array. */
+    @Test
+    void readsAnOwnRowGroupWhoseLongArraysAreAdjacent() throws IOException {
+        int elementCount = 1 << 20;
+        int addedRowCount = 33;
+        List<Object> values = new ArrayList<>(Collections.nCopies(30_000, List.of()));
+        values.addFirst(Collections.nCopies(elementCount, true));
+        writeColumn(DataType.ofArray(DataType.BOOLEAN), values.toArray());
+        RowGroup rowGroup = footer.getRow_groups().getFirst();
+        ColumnMetaData chunk = rowGroup.getColumns().getFirst().getMeta_data();
+        int start = (int) chunk.getData_page_offset();
+        ByteArrayInputStream remainder = new ByteArrayInputStream(pages, start, pages.length - start);
+        remainder.skipNBytes(Util.readPageHeader(remainder).getCompressed_page_size());
+        int pageBytes = pages.length - start - remainder.available();
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        output.write(pages, 0, start);
+        for (int count = 0; count < addedRowCount; count++) {
+            output.write(pages, start, pageBytes);
+        }
+        output.write(pages, start, pages.length - start);
+        pages = output.toByteArray();
+        rowGroup.setNum_rows(rowGroup.getNum_rows() + addedRowCount);
+        chunk.setNum_values(chunk.getNum_values() + (long) addedRowCount * elementCount)
+                .setTotal_compressed_size(chunk.getTotal_compressed_size() + (long) addedRowCount * pageBytes);
+
+        MemoryInput input = createInput(encodeFooter());
+        ParquetFooter parsed = FooterParser.readFooter(input);
+        FileColumn.Supported column = TestFiles.getSupportedColumns(parsed).getFirst();
+        BatchFileReader reader =
+                new BatchFileReader(input, parsed.rowGroups(), List.of(new ColumnReader(column, column.getType())));
+        long readElementCount = 0;
+        for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+            readElementCount += Arrays.stream(((ListVector) batch.getColumn(0).toFlat()).lengths(), 0, batch.rowCount())
+                    .sum();
+        }
+        assertThat(readElementCount).isEqualTo((addedRowCount + 1L) * elementCount);
+    }
+
     @Test
     void deltaEncodedValueOfAnotherLengthThanItsFixedTypeIsRefused() {
         ByteSink page = new ByteSink();
@@ -137,14 +182,17 @@ class SpecificationTest {
     }
 
     private ParquetFooter parseFooter(byte[] footerBytes) {
-        return FooterParser.readFooter(
-                new MemoryInput(ByteBuffer.allocate(pages.length + footerBytes.length + TAIL_BYTES)
-                        .order(ByteOrder.LITTLE_ENDIAN)
-                        .put(pages)
-                        .put(footerBytes)
-                        .putInt(footerBytes.length)
-                        .put("PAR1".getBytes(StandardCharsets.US_ASCII))
-                        .array()));
+        return FooterParser.readFooter(createInput(footerBytes));
+    }
+
+    private MemoryInput createInput(byte[] footerBytes) {
+        return new MemoryInput(ByteBuffer.allocate(pages.length + footerBytes.length + TAIL_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(pages)
+                .put(footerBytes)
+                .putInt(footerBytes.length)
+                .put("PAR1".getBytes(StandardCharsets.US_ASCII))
+                .array());
     }
 
     private ValueBounds readBounds(byte[] footerBytes) {

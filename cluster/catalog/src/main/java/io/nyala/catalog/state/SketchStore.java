@@ -36,7 +36,6 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
 
     private static final double MATERIAL_RATIO = 0.2;
     private static final double MATERIAL_NULL_FRACTION = 0.05;
-    private static final int MAX_BOUND_LENGTH = 16;
 
     /** Accounts for change, which editor has just applied, and adds any new summary to editor. */
     SketchStore recordChange(Change change, MetadataEditor editor) {
@@ -120,9 +119,7 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
             case Long number when type.kind().isFloatingPoint() -> number.doubleValue();
             case Long number
             when type.isFixedNumeric() -> BigDecimal.valueOf(number).setScale(type.scale());
-            case String text
-            when text.codePointCount(0, text.length()) > MAX_BOUND_LENGTH ->
-                text.substring(0, text.offsetByCodePoints(0, MAX_BOUND_LENGTH));
+            case String text -> ColumnSketch.shortenText(text);
             case ByteString _, List<?> _ -> null;
             case null, default -> bound;
         };

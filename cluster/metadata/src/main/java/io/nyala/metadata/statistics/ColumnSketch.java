@@ -18,6 +18,14 @@ public record ColumnSketch(
         @Nullable Object maximum,
         ByteString distinctSketch) {
     public static final int LOG_BUCKET_COUNT = 10;
+    static final int MAX_BOUND_LENGTH = 16;
+
+    /** Returns the prefix of text that is kept as a minimum or maximum. */
+    public static String shortenText(String text) {
+        return text.codePointCount(0, text.length()) > MAX_BOUND_LENGTH
+                ? text.substring(0, text.offsetByCodePoints(0, MAX_BOUND_LENGTH))
+                : text;
+    }
 
     /** Both sketches must hold values of one boxed class. */
     public ColumnSketch mergeSketch(ColumnSketch other) {

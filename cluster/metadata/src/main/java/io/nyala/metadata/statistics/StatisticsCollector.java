@@ -163,11 +163,23 @@ public final class StatisticsCollector {
         /** @param minimumRow -1 if vector has no new value */
         private void extendRange(FlatVector vector, int minimumRow, int maximumRow) {
             if (minimumRow >= 0) {
-                Object least = vector.getValue(column.type(), minimumRow);
-                Object greatest = vector.getValue(column.type(), maximumRow);
+                Object least = shortenBound(vector.getValue(column.type(), minimumRow));
+                Object greatest = shortenBound(vector.getValue(column.type(), maximumRow));
                 minimum = Values.compareValues(least, minimum) < 0 ? least : minimum;
                 maximum = maximum == null || Values.compareValues(greatest, maximum) > 0 ? greatest : maximum;
             }
+        }
+
+        /** A commit carries both bounds of each column, and the catalog keeps at most a prefix of a string. */
+        private static @Nullable Object shortenBound(@Nullable Object bound) {
+            return switch (bound) {
+                case String text -> ColumnSketch.shortenText(text);
+                case ByteString bytes
+                when bytes.size() > ColumnSketch.MAX_BOUND_LENGTH ->
+                    ByteString.copyFrom(
+                            bytes.substring(0, ColumnSketch.MAX_BOUND_LENGTH).toByteArray());
+                case null, default -> bound;
+            };
         }
 
         ColumnSketch buildSketch() {

@@ -12,6 +12,7 @@ import io.nyala.vector.ListVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.StructVector;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.InternalChars;
 import io.nyala.vector.type.Interval;
 import io.nyala.vector.type.Names;
 import io.nyala.vector.type.TypeKind;
@@ -132,7 +133,7 @@ public final class ValueValidator {
         }
         boolean isTooLong = switch (type.kind()) {
             case NAME -> length > Names.MAX_NAME_BYTES;
-            case INTERNAL_CHAR -> length > 1;
+            case INTERNAL_CHAR -> !InternalChars.isValid(vector.getString(row));
             default -> type.precision() > 0 && characterCount > type.precision();
         };
         if (isTooLong) {

@@ -113,6 +113,8 @@ public final class FooterParser {
     }
 
     private ParquetFooter createFooter() {
+        boolean isWrittenByNyala =
+                metadata.isSetCreated_by() && metadata.getCreated_by().startsWith("nyala ");
         List<RowGroup> rowGroups = new ArrayList<>();
         for (org.apache.parquet.format.RowGroup group : metadata.getRow_groups()) {
             checkFormat(
@@ -124,13 +126,10 @@ public final class FooterParser {
                 for (int index = 0; index < chunks.length; index++) {
                     chunks[index] = createChunk(group.getColumns().get(index), index);
                 }
-                rowGroups.add(new RowGroup((int) group.getNum_rows(), List.of(chunks)));
+                rowGroups.add(new RowGroup((int) group.getNum_rows(), List.of(chunks), isWrittenByNyala));
             }
         }
-        return new ParquetFooter(
-                schema,
-                List.copyOf(rowGroups),
-                metadata.isSetCreated_by() && metadata.getCreated_by().startsWith("nyala "));
+        return new ParquetFooter(schema, List.copyOf(rowGroups), isWrittenByNyala);
     }
 
     private ColumnChunk createChunk(org.apache.parquet.format.ColumnChunk chunk, int chunkIndex) {

@@ -131,6 +131,10 @@ public final class ColumnReader {
         long rowBytes = 0;
         for (LeafReader leaf : leaves) {
             ColumnChunk chunk = leaf.getChunk(rowGroup);
+            if (rowGroup.isWrittenByNyala() && chunk.entryCount() > EntryReader.MAX_ENTRY_COUNT) {
+                // Only a run of very long lists overfills such a row group, and each of them alone fits a batch.
+                return 1;
+            }
             long entryBytes = leaf.column.repetitionLevel() > 0 ? ENTRY_BYTES * chunk.entryCount() : 0;
             rowBytes += Math.max(
                     nestedReader == null ? 1 : ENTRY_BYTES,

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * entries of a row may span pages.
  */
 final class EntryReader {
-    private static final int MAX_ENTRY_COUNT = 1 << 25;
+    static final int MAX_ENTRY_COUNT = 1 << 25;
     private static final int BLOCK_ENTRY_COUNT = 1024;
 
     final LeafReader leaf;

@@ -1,7 +1,7 @@
 package io.nyala.coordinator.copy;
 
+import io.nyala.coordinator.copy.InputBuffer.IncompleteInputException;
 import io.nyala.vector.BytesVectorBuilder;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -11,7 +11,9 @@ final class BinaryRowSplitter implements RowSplitter {
 
     private final InputBuffer input;
     private final int columnCount;
-    private long rowNumber;
+    private long rowNumber = 1;
+    private long completedRowCount;
+    private boolean isHeaderParsed;
 
     BinaryRowSplitter(InputBuffer input, int columnCount) {
         this.input = input;
@@ -33,10 +35,13 @@ final class BinaryRowSplitter implements RowSplitter {
     }
 
     @Override
-    public boolean splitRow(BytesVectorBuilder rows) throws IOException {
-        if (rowNumber++ == 0) {
+    public boolean splitRow(BytesVectorBuilder rows) throws IncompleteInputException {
+        if (!isHeaderParsed) {
             parseHeader();
+            input.markPosition();
+            isHeaderParsed = true;
         }
+        rowNumber = completedRowCount + 1;
         if (!input.ensureBytes(1)) {
             return false;
         }
@@ -58,6 +63,8 @@ final class BinaryRowSplitter implements RowSplitter {
         }
         rows.appendBytes(input.bytes, input.position, rowBytes);
         input.position += rowBytes;
+        input.markPosition();
+        completedRowCount++;
         return true;
     }
 
@@ -66,7 +73,7 @@ final class BinaryRowSplitter implements RowSplitter {
         return rowNumber;
     }
 
-    private void parseHeader() throws IOException {
+    private void parseHeader() throws IncompleteInputException {
         int length = requireBytes(0, SIGNATURE.length);
         if (!Arrays.equals(input.bytes, input.position, input.position + length, SIGNATURE, 0, length)) {
             throw RowSplitter.createFormatError("COPY file signature not recognized");
@@ -78,7 +85,7 @@ final class BinaryRowSplitter implements RowSplitter {
     }
 
     /** @param offset from the input's position */
-    private int peekInteger(int offset, int byteCount) throws IOException {
+    private int peekInteger(int offset, int byteCount) throws IncompleteInputException {
         requireBytes(offset, byteCount);
         int start = input.position + offset;
         int value = input.bytes[start];
@@ -89,7 +96,7 @@ final class BinaryRowSplitter implements RowSplitter {
     }
 
     /** Reads until the input has byteCount bytes from offset after its position, and returns their end. */
-    private int requireBytes(int offset, int byteCount) throws IOException {
+    private int requireBytes(int offset, int byteCount) throws IncompleteInputException {
         if (byteCount < 0) {
             throw RowSplitter.createFormatError("invalid field size " + byteCount);
         } else if (byteCount > MAX_ROW_BYTES - offset) {

@@ -2,6 +2,7 @@ package io.nyala.coordinator.copy;
 
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
+import io.nyala.coordinator.copy.InputBuffer.IncompleteInputException;
 import io.nyala.execution.memory.MemoryQuota;
 import io.nyala.execution.memory.QuotaCharge;
 import io.nyala.function.EvaluationContext;
@@ -12,8 +13,6 @@ import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.BytesVectorBuilder;
 import io.nyala.vector.type.DataType;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -27,11 +26,14 @@ import java.util.function.Supplier;
  * chunks of them in parallel. Batches and errors come in the order of the input.
  */
 public final class CopyReader implements CopyInput {
+    /** The capacity of the spool, which must hold the longest row wherever in a chunk it starts. */
+    public static final long SPOOL_BYTES = RowSplitter.MAX_ROW_BYTES + 2L * InputSpool.CHUNK_BYTES;
+
     private static final int MAX_CHUNK_BYTES = 1 << 20;
     private static final int MAX_PENDING_BYTES = 8 << 20;
     private static final int MAX_PENDING_CHUNK_COUNT = Math.min(2 * DecoderPool.THREAD_COUNT, 32);
 
-    /** With this much input in the spool, reading a chunk waits for the client only if a row is very long. */
+    /** With this much input in the spool, a chunk is incomplete only if a row is very long. */
     private static final long MIN_BUFFERED_BYTES = 8 << 20;
 
     /** A chunk is held as input and as vectors, in which a short number takes 8 bytes. */
@@ -47,6 +49,7 @@ public final class CopyReader implements CopyInput {
     private final Queue<RowDecoder> idleDecoders = new ConcurrentLinkedQueue<>();
     private final Queue<PendingChunk> chunks = new ArrayDeque<>();
     private final QuotaCharge charge;
+    private long requiredBufferedBytes = MIN_BUFFERED_BYTES;
     private long pendingBytes;
     private int previousChunkBytes;
     private CopyOptions.Header pendingHeader;
@@ -62,7 +65,7 @@ public final class CopyReader implements CopyInput {
         charge = new QuotaCharge(quota);
         this.spool = spool;
         this.table = table;
-        input = new InputBuffer(spool.openStream());
+        input = new InputBuffer(spool.openReader());
         splitter = options.isBinary()
                 ? new BinaryRowSplitter(input, inputColumns.size())
                 : new TextRowSplitter(input, options);
@@ -72,24 +75,38 @@ public final class CopyReader implements CopyInput {
 
     /** Pending chunks are returned even if the client has stalled, so that a stalled COPY holds none. */
     @Override
-    public CompletableFuture<?> getReadableFuture() {
-        return chunks.isEmpty() ? spool.getBufferedFuture(MIN_BUFFERED_BYTES) : CompletableFuture.completedFuture(null);
-    }
-
-    @Override
-    public boolean hasNext() {
-        while (!isInputEnded && (chunks.isEmpty() || canReadAhead())) {
+    public boolean tryPrepareBatch() {
+        while (!isInputEnded && spool.isBuffered(requiredBufferedBytes) && (chunks.isEmpty() || canReadAhead())) {
             try {
                 submitChunk();
+                requiredBufferedBytes = MIN_BUFFERED_BYTES;
             } catch (NyalaException e) {
                 isInputEnded = true;
                 chunks.add(new PendingChunk(
                         0,
                         CompletableFuture.failedFuture(
                                 RowDecoder.addLocation(e, table, "line " + splitter.getLineNumber()))));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+            } catch (IncompleteInputException _) {
+                input.resetToMark();
+                requiredBufferedBytes = SPOOL_BYTES;
             }
+        }
+        boolean isPrepared = isInputEnded || !chunks.isEmpty();
+        if (!isPrepared) {
+            input.resetToMark();
+        }
+        return isPrepared;
+    }
+
+    @Override
+    public CompletableFuture<?> getReadableFuture() {
+        return spool.getBufferedFuture(isInputEnded || !chunks.isEmpty() ? 0 : requiredBufferedBytes);
+    }
+
+    @Override
+    public boolean hasNext() {
+        while (!tryPrepareBatch()) {
+            Futures.awaitResult(getReadableFuture());
         }
         return !chunks.isEmpty();
     }
@@ -116,14 +133,11 @@ public final class CopyReader implements CopyInput {
     }
 
     private boolean canReadAhead() {
-        return chunks.size() < MAX_PENDING_CHUNK_COUNT
-                && pendingBytes < MAX_PENDING_BYTES
-                && !charge.isQuotaFull()
-                && spool.isBuffered(MIN_BUFFERED_BYTES);
+        return chunks.size() < MAX_PENDING_CHUNK_COUNT && pendingBytes < MAX_PENDING_BYTES && !charge.isQuotaFull();
     }
 
     /** Also submits the rows before one that cannot be split, since they may have an earlier error. */
-    private void submitChunk() throws IOException {
+    private void submitChunk() throws IncompleteInputException {
         if (pendingHeader != CopyOptions.Header.ABSENT) {
             readHeader();
             return;
@@ -157,7 +171,7 @@ public final class CopyReader implements CopyInput {
         }
     }
 
-    private void readHeader() throws IOException {
+    private void readHeader() throws IncompleteInputException {
         BytesVectorBuilder header = new BytesVectorBuilder(DataType.BYTEA, 1);
         isInputEnded = !splitter.splitRow(header);
         if (!isInputEnded && pendingHeader == CopyOptions.Header.MATCH) {

@@ -11,6 +11,7 @@ import io.nyala.function.text.TextFormat;
 import io.nyala.parquet.read.InexactValueException;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.InternalChars;
 import io.nyala.vector.type.Interval;
 import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
@@ -100,7 +101,8 @@ public final class ExactText {
         return switch (type.kind()) {
             case NUMERIC -> NumberText.parseNumeric(text).compareTo((BigDecimal) value) == 0;
             case REAL, DOUBLE -> isExactFloat(type.kind(), text.trim(), (Double) value);
-            case VARCHAR, NAME, INTERNAL_CHAR -> value.equals(text);
+            case VARCHAR, NAME -> value.equals(text);
+            case INTERNAL_CHAR -> InternalChars.formatValue((String) value).equals(text);
             case DATE -> isExactTimestamp(text, (Long) value * Interval.MICROS_PER_DAY);
             case TIMESTAMP, TIMESTAMPTZ -> isExactTimestamp(text, (Long) value);
             case TIME -> TIME_ONLY.matcher(text).matches() && hasExactSeconds(text);

@@ -1,19 +1,27 @@
 package io.nyala.coordinator.copy;
 
-import java.io.IOException;
-import java.io.InputStream;
+import io.nyala.runtime.spool.InputSpool;
 
-/** A window on the input of COPY. The unread bytes are bytes[position..limit), and a refill moves them. */
+/**
+ * A window on the input of COPY. The unread bytes are bytes[position..limit), and a refill moves them. The spool keeps the
+ * input from the mark on, so that a row whose end has not arrived need not wait in the heap.
+ */
 final class InputBuffer {
     private static final int INITIAL_CAPACITY = 64 << 10;
 
-    private final InputStream source;
+    /** The client has not yet sent the requested bytes. */
+    static final class IncompleteInputException extends Exception {
+        private static final long serialVersionUID = 1;
+    }
+
+    private final InputSpool.Reader source;
     private long discardedByteCount;
+    private long markedByteCount;
     byte[] bytes = new byte[INITIAL_CAPACITY];
     int position;
     int limit;
 
-    InputBuffer(InputStream source) {
+    InputBuffer(InputSpool.Reader source) {
         this.source = source;
     }
 
@@ -21,8 +29,22 @@ final class InputBuffer {
         return discardedByteCount + position;
     }
 
+    /** Sets the mark: the bytes before position are never read again. */
+    void markPosition() {
+        markedByteCount = getConsumedByteCount();
+    }
+
+    /** Returns to the mark, and frees the memory of a long row. */
+    void resetToMark() {
+        source.releaseBytes(markedByteCount);
+        bytes = bytes.length == INITIAL_CAPACITY ? bytes : new byte[INITIAL_CAPACITY];
+        discardedByteCount = markedByteCount;
+        position = 0;
+        limit = 0;
+    }
+
     /** Reads until at least byteCount bytes are unread, and returns false if the input ends first. */
-    boolean ensureBytes(int byteCount) throws IOException {
+    boolean ensureBytes(int byteCount) throws IncompleteInputException {
         while (limit - position < byteCount) {
             if (byteCount > RowSplitter.MAX_ROW_BYTES) {
                 throw RowSplitter.createSizeError();
@@ -35,9 +57,12 @@ final class InputBuffer {
                 limit -= position;
                 position = 0;
             }
-            int readCount = source.read(bytes, limit, bytes.length - limit);
+            source.releaseBytes(markedByteCount);
+            int readCount = source.readBytes(discardedByteCount + limit, bytes, limit, bytes.length - limit);
             if (readCount < 0) {
                 return false;
+            } else if (readCount == 0) {
+                throw new IncompleteInputException();
             }
             limit += readCount;
         }
@@ -45,9 +70,10 @@ final class InputBuffer {
     }
 
     /** Discards the rest of the input. */
-    void skipRemainingBytes() throws IOException {
+    void skipRemainingBytes() throws IncompleteInputException {
         do {
             position = limit;
+            markPosition();
         } while (ensureBytes(1));
     }
 }

@@ -50,7 +50,17 @@ public final class ParquetUploadReader implements CopyInput {
         this.context = context;
     }
 
-    /** After a file without rows, hasNext may still wait. */
+    @Override
+    public boolean tryPrepareBatch() {
+        while (getReadableFuture().isDone()) {
+            if (openingFuture == null || !Futures.awaitResult(openingFuture)) {
+                return true;
+            }
+            openingFuture = null;
+        }
+        return false;
+    }
+
     @Override
     public CompletableFuture<?> getReadableFuture() {
         if (nextBatch == null && openingFuture == null) {
@@ -69,14 +79,10 @@ public final class ParquetUploadReader implements CopyInput {
 
     @Override
     public boolean hasNext() {
-        while (nextBatch == null) {
+        while (!tryPrepareBatch()) {
             Futures.awaitResult(getReadableFuture());
-            if (openingFuture != null && !openingFuture.join()) {
-                return false;
-            }
-            openingFuture = null;
         }
-        return true;
+        return nextBatch != null;
     }
 
     @Override

@@ -2,15 +2,18 @@ package io.nyala.coordinator.copy;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.copy.InputBuffer.IncompleteInputException;
 import io.nyala.vector.BytesVectorBuilder;
-import java.io.IOException;
 
 /** Splits the input of COPY into rows. */
 interface RowSplitter {
     int MAX_ROW_BYTES = 64 << 20;
 
-    /** Appends the bytes of the next row to rows, or returns false at the end of the input. */
-    boolean splitRow(BytesVectorBuilder rows) throws IOException;
+    /**
+     * Appends the bytes of the next row to rows and marks its end in the input, or returns false at the end of the input.
+     * After an IncompleteInputException, the call can be repeated from the input's mark.
+     */
+    boolean splitRow(BytesVectorBuilder rows) throws IncompleteInputException;
 
     /** Returns the 1-based line, or the row number in binary format, at which the last row or error began. */
     long getLineNumber();

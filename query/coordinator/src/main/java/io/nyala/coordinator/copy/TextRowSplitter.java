@@ -1,8 +1,8 @@
 package io.nyala.coordinator.copy;
 
+import io.nyala.coordinator.copy.InputBuffer.IncompleteInputException;
 import io.nyala.parquet.encoding.LittleEndian;
 import io.nyala.vector.BytesVectorBuilder;
-import java.io.IOException;
 
 /** Finds the rows of COPY's text and CSV formats. A row is stored without its line break. */
 final class TextRowSplitter implements RowSplitter {
@@ -15,6 +15,8 @@ final class TextRowSplitter implements RowSplitter {
     private final byte escape;
     private long lineNumber;
     private long nextLineNumber = 1;
+    private int innerLineBreakCount;
+    private boolean hasEndMarker;
 
     /** The last byte of the first line break, or 0 before it. */
     private byte lineEnd;
@@ -27,8 +29,11 @@ final class TextRowSplitter implements RowSplitter {
     }
 
     @Override
-    public boolean splitRow(BytesVectorBuilder rows) throws IOException {
-        lineNumber = nextLineNumber++;
+    public boolean splitRow(BytesVectorBuilder rows) throws IncompleteInputException {
+        lineNumber = nextLineNumber;
+        if (hasEndMarker) {
+            input.skipRemainingBytes();
+        }
         if (!input.ensureBytes(1)) {
             return false;
         }
@@ -45,7 +50,10 @@ final class TextRowSplitter implements RowSplitter {
             checkLineEnd(input.bytes[start + length + terminatorLength - 1]);
         }
         input.position += length + terminatorLength;
+        input.markPosition();
+        nextLineNumber += 1 + innerLineBreakCount;
         if (length == 2 && input.bytes[start] == '\\' && input.bytes[start + 1] == '.') {
+            hasEndMarker = true;
             input.skipRemainingBytes();
             return false;
         }
@@ -68,10 +76,11 @@ final class TextRowSplitter implements RowSplitter {
     }
 
     /** Returns the distance to the first line break that is neither quoted nor escaped, or to the end of the input. */
-    private int findLineLength() throws IOException {
+    private int findLineLength() throws IncompleteInputException {
         boolean isQuoted = false;
         boolean isEscaped = false;
         int length = 0;
+        innerLineBreakCount = 0;
         while (input.ensureBytes(length + 1)) {
             byte[] bytes = input.bytes;
             int start = input.position;
@@ -82,7 +91,7 @@ final class TextRowSplitter implements RowSplitter {
                     if (!isQuoted && !isEscaped) {
                         return index - start;
                     }
-                    nextLineNumber += character == '\n' ? 1 : 0;
+                    innerLineBreakCount += character == '\n' ? 1 : 0;
                     isEscaped = false;
                 } else if (isEscaped) {
                     isEscaped = false;

@@ -11,6 +11,7 @@ import io.nyala.function.column.LongWriter;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.type.TypeCategory;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.InternalChars;
 import io.nyala.vector.type.Interval;
 import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * memory. An input that has ended within the ring's capacity can be read again. Thread-safe.
  */
 public final class InputSpool implements AutoCloseable {
-    private static final int CHUNK_BYTES = 128 << 10;
+    public static final int CHUNK_BYTES = 128 << 10;
 
     private record Waiter(long byteCount, CompletableFuture<Void> future) {}
 
@@ -47,14 +47,14 @@ public final class InputSpool implements AutoCloseable {
         Thread.ofVirtual().name("copy-receiver").start(this::receiveInput);
     }
 
-    /** Returns a future that completes when byteCount unread bytes, a full ring or the end of the input have arrived. */
+    /** Returns a future that completes when byteCount unreleased bytes, a full ring or the end of the input have arrived. */
     public CompletableFuture<Void> getBufferedFuture(long byteCount) {
         Waiter waiter = new Waiter(Math.min(byteCount, capacityBytes - CHUNK_BYTES + 1), new CompletableFuture<>());
         changeState(() -> waiters.add(waiter));
         return waiter.future();
     }
 
-    /** Whether reading byteCount bytes would not wait for the client. */
+    /** Whether byteCount unreleased bytes, or the end of the input, have arrived. */
     public synchronized boolean isBuffered(long byteCount) {
         return isEnded || receivedBytes - consumedBytes >= byteCount;
     }
@@ -66,8 +66,8 @@ public final class InputSpool implements AutoCloseable {
 
     /** Returns the input from its start. It throws the client's errors as NyalaException. */
     public InputStream openStream() {
+        Reader reader = new Reader();
         return new InputStream() {
-            private ByteBuffer chunk = ByteBuffer.allocate(0);
             private long position;
 
             @Override
@@ -82,16 +82,48 @@ public final class InputSpool implements AutoCloseable {
                     return 0;
                 }
                 waitUntil(() -> isEnded || receivedBytes > position);
-                if (!chunk.hasRemaining()) {
-                    chunk = readChunk(position);
-                }
-                int byteCount = Math.min(length, chunk.remaining());
-                chunk.get(buffer, offset, byteCount);
-                position += byteCount;
-                changeState(() -> consumedBytes = position);
-                return byteCount == 0 ? -1 : byteCount;
+                int byteCount = reader.readBytes(position, buffer, offset, length);
+                position += Math.max(0, byteCount);
+                reader.releaseBytes(position);
+                return byteCount;
             }
         };
+    }
+
+    public Reader openReader() {
+        return new Reader();
+    }
+
+    /** Reads the part of the input that has arrived and is not released, without waiting. Confined to one thread at a time. */
+    public final class Reader {
+        private ByteBuffer chunk = ByteBuffer.allocate(0);
+        private long chunkPosition;
+
+        private Reader() {}
+
+        /** Returns the number of bytes read: 0 if none has arrived at position, and -1 at the end of the input. */
+        public int readBytes(long position, byte[] buffer, int offset, int length) {
+            synchronized (InputSpool.this) {
+                if (failure != null) {
+                    throw failure;
+                } else if (position == receivedBytes) {
+                    return isEnded ? -1 : 0;
+                }
+            }
+            if (position < chunkPosition || position >= chunkPosition + chunk.limit()) {
+                chunk = readChunk(getChunkStart(position));
+                chunkPosition = getChunkStart(position);
+            }
+            int chunkOffset = (int) (position - chunkPosition);
+            int byteCount = Math.min(length, chunk.limit() - chunkOffset);
+            chunk.get(chunkOffset, buffer, offset, byteCount);
+            return byteCount;
+        }
+
+        /** Lets later input overwrite the chunks that end at or before endPosition. */
+        public void releaseBytes(long endPosition) {
+            changeState(() -> consumedBytes = getChunkStart(endPosition));
+        }
     }
 
     @Override
@@ -102,15 +134,17 @@ public final class InputSpool implements AutoCloseable {
         }
     }
 
-    /** Returns the verified chunk that starts at position. It is empty at the end of the input. */
+    private static long getChunkStart(long position) {
+        return position - position % CHUNK_BYTES;
+    }
+
+    /** Returns the verified chunk that starts at position. */
     private ByteBuffer readChunk(long position) {
         int length;
         int checksum;
         synchronized (this) {
             length = (int) Math.min(CHUNK_BYTES, receivedBytes - position);
-            if (length == 0) {
-                return ByteBuffer.allocate(0);
-            } else if (shortInput != null) {
+            if (shortInput != null) {
                 return ByteBuffer.wrap(shortInput, 0, length);
             }
             checksum = checksumsBySlot.get(position % capacityBytes);

@@ -3,7 +3,6 @@ package io.nyala.testing.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.cli.NyalaCommand;
-import io.nyala.testing.harness.KnownBug;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,14 +88,16 @@ class ExportTest extends ClientTestBase {
     }
 
     @Test
-    @KnownBug(id = "load-29", failure = "the export loads")
     void loadsAnExportedCharAbove127() throws Exception {
-        execute("CREATE TABLE t (id int, key \"char\") PARTITIONED BY (key)", "INSERT INTO t VALUES (1, '\\377')");
+        execute(
+                "CREATE TABLE t (flag \"char\", key \"char\") PARTITIONED BY (key)",
+                "INSERT INTO t VALUES ('\\200', '\\377')");
         assertThat(runCommand("export", "t", directory.resolve("tree"))).isZero();
         assertThat(runCommand("load", "t", directory.resolve("tree")))
                 .as("the export loads")
                 .isZero();
-        assertThat(query("SELECT count(*) FROM t GROUP BY key")).containsExactly("2");
+        assertThat(query("SELECT flag, key, count(*) FROM t GROUP BY flag, key"))
+                .containsExactly("\\200|\\377|2");
     }
 
     private int runCommand(String command, String tableName, Path path, String... options) {

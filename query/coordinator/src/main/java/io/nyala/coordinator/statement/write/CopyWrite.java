@@ -2,6 +2,7 @@ package io.nyala.coordinator.statement.write;
 
 import io.nyala.common.Futures;
 import io.nyala.coordinator.copy.CopyInput;
+import io.nyala.coordinator.copy.CopyReader;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.execution.write.WriteResult;
@@ -29,7 +30,7 @@ import java.util.stream.Stream;
  * can be retried; a longer one is a series of writes that cannot.
  */
 final class CopyWrite implements AutoCloseable {
-    static final long SPOOL_BYTES = 64 << 20;
+    static final long SPOOL_BYTES = CopyReader.SPOOL_BYTES;
 
     /** A write continues while its next batch becomes readable within this time. */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
@@ -114,10 +115,12 @@ final class CopyWrite implements AutoCloseable {
     }
 
     private Optional<Batch> pollBatch(CopyInput reader) {
-        CompletableFuture<Boolean> isReadable = reader.getReadableFuture().thenApply(_ -> true);
-        if (!Futures.awaitResult(
-                isReadable.completeOnTimeout(false, STALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))) {
-            return Optional.empty();
+        while (!reader.tryPrepareBatch()) {
+            CompletableFuture<Boolean> isReadable = reader.getReadableFuture().thenApply(_ -> true);
+            if (!Futures.awaitResult(
+                    isReadable.completeOnTimeout(false, STALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))) {
+                return Optional.empty();
+            }
         }
         isReaderExhausted = !reader.hasNext();
         return isReaderExhausted ? Optional.empty() : Optional.of(reader.next());

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.parquet.write.BatchFileWriter;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
@@ -16,7 +15,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -138,7 +136,6 @@ class OverloadTest {
     }
 
     @Test
-    @KnownBug(id = "runtime-14", failure = "the load has given up its permit", isIntermittent = true)
     void aLoadThatStallsInsideALongRowGivesUpItsPermit() throws Exception {
         cluster.executeSql(0, "CREATE TABLE unfinished (id int, note text)");
         try (Connection connection = cluster.openConnection(0)) {
@@ -147,16 +144,12 @@ class OverloadTest {
             byte[] rowStart = ("1\t" + "x".repeat(10 << 20)).getBytes(UTF_8);
             copy.writeToCopy(rowStart, 0, rowStart.length);
             copy.flushCopy();
-            try {
-                waitUntil(
-                        "the load has given up its permit",
-                        Duration.ofSeconds(15),
-                        () -> cluster.getWorkerNames().stream()
-                                .allMatch(name -> cluster.readMetric(name, "nyala_permits") == 0));
-            } finally {
-                copy.cancelCopy();
-            }
+            waitForZero("nyala_permits");
+            copy.writeToCopy(new byte[] {'\n'}, 0, 1);
+            assertThat(copy.endCopy()).isEqualTo(100 * 1024 + 1);
         }
+        assertThat(cluster.executeSql(1, "SELECT sum(length(note)) FROM unfinished"))
+                .containsExactly(List.of(Integer.toString(100 * 1024 * 1021 + (10 << 20))));
     }
 
     @Test

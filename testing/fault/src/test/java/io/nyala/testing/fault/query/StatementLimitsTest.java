@@ -1,10 +1,8 @@
 package io.nyala.testing.fault.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.nyala.common.Futures;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -63,13 +61,18 @@ class StatementLimitsTest {
     }
 
     @Test
-    @KnownBug(id = "load-30", failure = "the insert of one long value")
     void storesAValueBelowTheLimitAlone() throws SQLException {
-        cluster.executeSql(0, "CREATE TABLE manuals (body text)");
+        cluster.executeSql(0, "CREATE TABLE manuals (body text, scan bytea)");
 
-        assertThatCode(() -> cluster.executeSql(0, "INSERT INTO manuals VALUES (repeat('x', 17000000))"))
-                .as("the insert of one long value")
-                .doesNotThrowAnyException();
+        cluster.executeSql(0, "INSERT INTO manuals (body) VALUES (repeat('x', 17000000))");
+        try (Connection connection = cluster.openConnection(0);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO manuals (scan) VALUES (?)")) {
+            insert.setBytes(1, new byte[17_000_000]);
+            insert.executeUpdate();
+        }
+
+        assertThat(cluster.executeSql(1, "SELECT sum(length(body)), sum(length(scan)) FROM manuals"))
+                .containsExactly(List.of("17000000", "17000000"));
     }
 
     static Stream<Named<String>> listDeepStatements() {

@@ -1,4 +1,4 @@
-package io.nyala.function.text;
+package io.nyala.vector.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -24,6 +24,11 @@ public final class InternalChars {
         return value.isEmpty() ? 0 : (byte) value.charAt(0);
     }
 
+    /** Whether value is the string that holds some byte. */
+    public static boolean isValid(String value) {
+        return fromByte(toByte(value)).equals(value);
+    }
+
     /** PostgreSQL's cast to character copies the byte, which for 0 and from 128 is not valid text. */
     public static void checkCharacter(String value) {
         if (toByte(value) <= 0) {
@@ -35,7 +40,7 @@ public final class InternalChars {
     }
 
     /** Reads an octal escape, or else the first byte of text. */
-    static String parseValue(String text) {
+    public static String parseValue(String text) {
         if (OCTAL_ESCAPE.matcher(text).matches()) {
             return fromByte((byte) Integer.parseInt(text, 1, text.length(), 8));
         }
@@ -44,7 +49,7 @@ public final class InternalChars {
                 : fromByte(Character.toString(text.codePointAt(0)).getBytes(UTF_8)[0]);
     }
 
-    static String formatValue(String value) {
+    public static String formatValue(String value) {
         boolean isHighByte = !value.isEmpty() && (value.charAt(0) & ~0xFF) == HIGH_BYTE_BASE;
         return isHighByte ? "\\" + Integer.toOctalString(value.charAt(0) - HIGH_BYTE_BASE) : value;
     }
