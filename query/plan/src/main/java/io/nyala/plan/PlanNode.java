@@ -218,7 +218,8 @@ public sealed interface PlanNode {
      *
      * @param kind INNER, LEFT, SINGLE or MARK
      * @param condition for MARK: TRUE for EXISTS, or the comparison of IN and ANY. The mark is the three-valued OR of
-     *     condition over the rows of right
+     *     condition over the rows of right. For SINGLE and MARK, a conjunct that is a column of left is a guard: a correlated
+     *     right must not run for a row in which that is not true, and the result for such a row is unspecified
      */
     record DependentJoin(
             JoinKind kind,

@@ -1,5 +1,7 @@
 package io.nyala.analyzer.clause;
 
+import io.nyala.function.registry.FunctionRegistry;
+import java.util.HashMap;
 import io.nyala.analyzer.expression.ProjectionBuilder;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.SelectCalls.PendingFrame;
@@ -34,6 +36,9 @@ public final class WindowPlanner {
     /** The filters of the calls with IGNORE NULLS. They test the projected argument, which can be volatile. */
     private final Map<Column, Expression> valueTests = new LinkedHashMap<>();
 
+    /** By canonical key. */
+    private final Map<Expression, Column> keyColumns = new HashMap<>();
+
     private WindowPlanner(
             Scope scope, ProjectionBuilder projection, UnaryOperator<Expression> rewriter, Set<Column> inputColumns) {
         this.scope = scope;
@@ -42,10 +47,13 @@ public final class WindowPlanner {
         this.rewriter = rewriter;
     }
 
+    /** @param rewriter maps an expression of the SELECT's input to one of the output of plan */
+    public record PlannedWindows(PlanNode plan, UnaryOperator<Expression> rewriter) {}
+
     /** @param rewriter maps an expression of the SELECT's input to one of the output of its aggregation */
-    public static PlanNode planWindows(Scope scope, PlanNode input, UnaryOperator<Expression> rewriter) {
+    public static PlannedWindows planWindows(Scope scope, PlanNode input, UnaryOperator<Expression> rewriter) {
         if (scope.calls().getWindows().isEmpty()) {
-            return input;
+            return new PlannedWindows(input, rewriter);
         }
         ProjectionBuilder projection = new ProjectionBuilder(scope, input);
         projection.keepInputColumns();
@@ -56,11 +64,33 @@ public final class WindowPlanner {
                 .forEach((output, window) -> callsByOrdering
                         .computeIfAbsent(planner.planOrdering(window), _ -> new ArrayList<>())
                         .add(planner.planCall(window, output)));
+        planner.projectUnrepeatableKeys();
         PlanNode plan = ProjectionBuilder.appendColumns(projection.buildPlan(), planner.valueTests);
         for (Map.Entry<Ordering, List<WindowCall>> entry : callsByOrdering.entrySet()) {
             plan = new Window(plan, entry.getKey().partitionBy(), entry.getKey().orderBy(), entry.getValue());
         }
-        return plan;
+        return new PlannedWindows(plan, expression -> rewriter.apply(planner.replaceKeys(expression)));
+    }
+
+    /** As in PostgreSQL, a select item has the value of a volatile or set-returning key that is written identically. */
+    private void projectUnrepeatableKeys() {
+        scope.calls().getWindowKeys().forEach((canonicalKey, key) -> {
+            Expression value = rewriter.apply(key);
+            if (FunctionRegistry.isVolatile(canonicalKey)
+                    || scope.state().getPlaceholders().containsSetFunction(List.of(value))) {
+                keyColumns.put(canonicalKey, projection.addShared(value));
+            }
+        });
+    }
+
+    private Expression replaceKeys(Expression expression) {
+        if (keyColumns.isEmpty()) {
+            return expression;
+        }
+        Column column = keyColumns.get(scope.state().getPlaceholders().getCanonicalForm(expression));
+        return column != null
+                ? column
+                : expression.withChildren(expression.getChildren().stream().map(this::replaceKeys).toList());
     }
 
     /** Returns input with the result of a ranking function, such as row_number, in output. */

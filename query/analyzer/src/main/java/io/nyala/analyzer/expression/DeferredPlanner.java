@@ -1,5 +1,7 @@
 package io.nyala.analyzer.expression;
 
+import io.nyala.analyzer.scope.PlanErrors;
+import io.nyala.plan.ExpressionRewrites;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.scope.DeferredExpression;
@@ -180,49 +182,51 @@ public final class DeferredPlanner {
         }
     }
 
-    /**
-     * The join runs for every row, but must not fail for a row whose guard is false. For such a row, the subquery's operands
-     * that depend on it and can fail are NULL. It matches nothing, so that it raises no cardinality violation.
-     */
+    /** The subquery must not fail for a row whose guard is false. Such a row raises no cardinality violation either. */
     private void planSubquery(DeferredExpression.Subquery subquery, Expression guard) {
         PlanNode right = subquery.plan();
-        Expression condition = subquery.condition();
+        boolean isMark = subquery.kind() == JoinKind.MARK;
+        Expression condition = isMark || PlanErrors.hasAtMostOneRow(right) ? subquery.condition() : guard;
         if (!guard.equals(Literal.TRUE)) {
             Set<Column> inputColumns = Set.copyOf(plan.getOutputColumns());
             Column isAdmitted = scope.allocateColumn("guard", DataType.BOOLEAN);
             appendColumn(isAdmitted, guard);
-            right = PlanExpressions.rewriteExpressions(
-                    right,
-                    (node, expression) ->
-                            guardOuterOperands(expression, inputColumns, isAdmitted, node instanceof Unnest));
-            condition = guardOuterOperands(condition, inputColumns, isAdmitted, false);
+            if (isMark) {
+                condition = guardOperands(condition, inputColumns, isAdmitted);
+            }
+            if (PlanExpressions.hasOuterReferences(right)) {
+                if (PlanErrors.canFailAnywhere(right)) {
+                    condition = Expressions.combineConjuncts(
+                            condition.equals(Literal.TRUE) || !isMark ? List.of(isAdmitted) : List.of(isAdmitted, condition));
+                }
+            } else if (!isMark) {
+                right = guardSelectList(right, isAdmitted);
+            }
         }
-        plan = subquery.kind() == JoinKind.MARK
-                ? new DependentJoin(
-                        JoinKind.MARK,
-                        plan,
-                        right,
-                        condition,
-                        subquery.outputs().getFirst())
-                : new DependentJoin(JoinKind.SINGLE, plan, right, hasAtMostOneRow(right) ? Literal.TRUE : guard, null);
+        plan = new DependentJoin(
+                subquery.kind(), plan, right, condition, isMark ? subquery.outputs().getFirst() : null);
     }
 
-    /**
-     * Other operands keep their values, since the subquery may fail for a NULL. Conditions keep their form, for the join keys.
-     *
-     * @param isSetArgument whether expression is an argument of a set-returning function, which can fail for any value
-     */
-    private static Expression guardOuterOperands(
-            Expression expression, Set<Column> inputColumns, Column guard, boolean isSetArgument) {
-        if (Collections.disjoint(Expressions.getColumns(expression), inputColumns)
-                || !(isSetArgument || FunctionRegistry.canFail(expression))) {
-            return expression;
+    /** An uncorrelated subquery runs once in any case. Only its select list can be evaluated for the admitted rows alone. */
+    private static PlanNode guardSelectList(PlanNode subquery, Column guard) {
+        return subquery instanceof Project project
+                        && project.expressions().stream().noneMatch(FunctionRegistry::isVolatile)
+                ? ExpressionRewrites.rewriteExpressions(
+                        project, value -> FunctionRegistry.canFail(value) ? guardValue(value, guard) : value)
+                : subquery;
+    }
+
+    /** Makes the operands of comparison that can fail NULL for an excluded row. It keeps its form, for the join keys. */
+    private static Expression guardOperands(Expression comparison, Set<Column> inputColumns, Column guard) {
+        if (Collections.disjoint(Expressions.getColumns(comparison), inputColumns)
+                || !FunctionRegistry.canFail(comparison)) {
+            return comparison;
         }
-        return expression instanceof Expression.Condition && !isSetArgument
-                ? expression.withChildren(expression.getChildren().stream()
-                        .map(child -> guardOuterOperands(child, inputColumns, guard, false))
+        return comparison instanceof Expression.Condition
+                ? comparison.withChildren(comparison.getChildren().stream()
+                        .map(child -> guardOperands(child, inputColumns, guard))
                         .toList())
-                : guardValue(expression, guard);
+                : guardValue(comparison, guard);
     }
 
     private static Expression guardValue(Expression value, Expression guard) {
@@ -246,16 +250,5 @@ public final class DeferredPlanner {
         return guards.size() == 1
                 ? guards.getFirst()
                 : new Case(failures, Collections.nCopies(guards.size(), Literal.FALSE), Literal.TRUE, DataType.BOOLEAN);
-    }
-
-    public static boolean hasAtMostOneRow(PlanNode node) {
-        return switch (node) {
-            case Aggregate aggregate -> aggregate.keys().isEmpty();
-            case Limit limit -> limit.rowCount() <= 1;
-            case Values values -> values.rows().size() <= 1;
-            case Project project -> hasAtMostOneRow(project.input());
-            case Filter filter -> hasAtMostOneRow(filter.input());
-            default -> false;
-        };
     }
 }

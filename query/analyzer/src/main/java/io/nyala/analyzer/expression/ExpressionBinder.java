@@ -229,6 +229,11 @@ public final class ExpressionBinder {
         }
         // PostgreSQL gives the ELSE result priority when it chooses the type.
         results.addFirst(syntax.defaultResult() == null ? UNTYPED_NULL : bindExpression(scope, syntax.defaultResult()));
+        if (conditions.stream().anyMatch(FunctionRegistry::isVolatile)
+                && !scope.state().getPlaceholders().listPending(results).isEmpty()) {
+            // The conditions also guard the subqueries of the results, and must take the same branch there.
+            conditions.replaceAll(condition -> FunctionRegistry.isVolatile(condition) ? shareOperand(scope, condition) : condition);
+        }
         List<Expression> typedResults = TypeCoercion.coerceToCommonType("CASE", results);
         Expression defaultResult = typedResults.getFirst();
         Expression node =

@@ -81,7 +81,9 @@ final class SelectAnalyzer {
             plan = DeferredPlanner.planFilter(scope, aggregation.getPlan(), groupFilter);
         }
         if (select.qualify() == null) {
-            plan = WindowPlanner.planWindows(scope, plan, rewriter);
+            WindowPlanner.PlannedWindows windows = WindowPlanner.planWindows(scope, plan, rewriter);
+            plan = windows.plan();
+            rewriter = windows.rewriter();
         } else {
             plan = planQualify(scope, plan, selectList, qualify, rewriter);
         }
@@ -109,7 +111,7 @@ final class SelectAnalyzer {
             }
         }
         PlanNode plan = WindowPlanner.planWindows(
-                scope, DeferredPlanner.planDeferred(scope, input, valuesBelowWindows), rewriter);
+                scope, DeferredPlanner.planDeferred(scope, input, valuesBelowWindows), rewriter).plan();
         return DeferredPlanner.planFilter(
                 scope, DeferredPlanner.planDeferred(scope, plan, valuesAboveWindows), rewriter.apply(condition));
     }

@@ -1,5 +1,6 @@
 package io.nyala.analyzer.query;
 
+import io.nyala.analyzer.scope.PlanErrors;
 import io.nyala.analyzer.expression.DeferredPlanner;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
@@ -21,7 +22,7 @@ public final class ViewBarriers {
 
     public static SecurityBarrier createBarrier(PlanNode view, String viewName) {
         return new SecurityBarrier(
-                view, viewName, choosePruning(view), PlanTraversal.containsNode(view, ViewBarriers::canFailOnRow));
+                view, viewName, choosePruning(view), PlanTraversal.containsNode(view, PlanErrors::canFailOnRow));
     }
 
     /** The operators above the last one that excludes rows see only rows that contribute to the view's result. */
@@ -33,7 +34,7 @@ public final class ViewBarriers {
             case PlanNode.Aggregate _, PlanNode.Expand _, PlanNode.Window _, PlanNode.Sort _ ->
                 pruning = Pruning.PARTITION_KEYS;
             default -> {
-                return PlanTraversal.containsNode(node, ViewBarriers::canFailOnRow)
+                return PlanTraversal.containsNode(node, PlanErrors::canFailOnRow)
                         ? Pruning.NONE
                         : Pruning.PARTITION_KEYS;
             }
@@ -42,31 +43,5 @@ public final class ViewBarriers {
             pruning = Collections.max(List.of(pruning, choosePruning(input)));
         }
         return pruning;
-    }
-
-    private static boolean canFailOnRow(PlanNode node) {
-        return switch (node) {
-            case PlanNode.Unnest unnest
-            when unnest.calls().stream().anyMatch(call -> !call.name().equals("unnest")) -> true;
-            case PlanNode.DependentJoin join
-            when join.kind() == JoinKind.SINGLE && !DeferredPlanner.hasAtMostOneRow(join.right()) -> true;
-            default -> {
-                List<Expression> expressions = new ArrayList<>();
-                ExpressionRewrites.rewriteExpressions(node, expression -> {
-                    expressions.add(removeConstants(expression));
-                    return expression;
-                });
-                yield expressions.stream().anyMatch(FunctionRegistry::canFail);
-            }
-        };
-    }
-
-    /** The error of an operand without columns, such as current_date - 30, depends on no row. */
-    private static Expression removeConstants(Expression expression) {
-        return Expressions.getColumns(expression).isEmpty()
-                ? new Literal(null, expression.type())
-                : expression.withChildren(expression.getChildren().stream()
-                        .map(ViewBarriers::removeConstants)
-                        .toList());
     }
 }

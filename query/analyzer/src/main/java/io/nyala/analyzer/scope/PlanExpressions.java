@@ -41,6 +41,13 @@ public final class PlanExpressions {
         return result;
     }
 
+    /** Whether root refers to a column of an enclosing query. */
+    public static boolean hasOuterReferences(PlanNode root) {
+        Set<Column> columns = getReferencedColumns(root);
+        PlanTraversal.visitNodes(root, node -> node.getOutputColumns().forEach(columns::remove));
+        return !columns.isEmpty();
+    }
+
     public static Set<Column> getReferencedColumns(PlanNode root) {
         Set<Column> columns = new HashSet<>();
         rewriteExpressions(root, expression -> {

@@ -63,7 +63,7 @@ public final class SelectCalls {
     private final Map<Column, PendingGrouping> groupings = new HashMap<>();
     private final Map<Column, PendingWindow> windows = new LinkedHashMap<>();
     private final Map<String, WindowDefinition> namedWindows = new HashMap<>();
-    private final Map<Expression, Expression> windowKeys = new HashMap<>();
+    private final Map<Expression, Expression> windowKeys = new LinkedHashMap<>();
     private final Map<Object, List<Column>> outputsBySignature = new HashMap<>();
 
     /** Returns the outputs of the first call with signature, which are outputs if this call is the first. */
@@ -93,6 +93,11 @@ public final class SelectCalls {
     /** Returns the value that the first window key with canonicalKey got from binder. */
     public Expression shareWindowKey(Expression canonicalKey, Supplier<Expression> binder) {
         return windowKeys.computeIfAbsent(canonicalKey, _ -> binder.get());
+    }
+
+    /** Returns the values of shareWindowKey, by their canonical keys. */
+    public Map<Expression, Expression> getWindowKeys() {
+        return windowKeys;
     }
 
     private <T> Column addRowCall(

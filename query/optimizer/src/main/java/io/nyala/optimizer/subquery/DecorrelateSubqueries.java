@@ -1,5 +1,7 @@
 package io.nyala.optimizer.subquery;
 
+import io.nyala.function.expression.Expressions;
+import org.jspecify.annotations.Nullable;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 import static io.nyala.optimizer.tree.Plans.concatenate;
@@ -57,8 +59,8 @@ import java.util.function.UnaryOperator;
  * join on those conditions; any other goes to DomainPushdown. Inner subqueries come first, unless they are deferred.
  */
 public final class DecorrelateSubqueries implements OptimizerRule {
-    /** ANY reads its subquery twice, so nested ones would double the plan at each level. */
-    private static final int MAX_COPIED_NODE_COUNT = 100;
+    /** ANY reads its subquery twice, and a guard its outer query, so nested ones would double the plan at each level. */
+    static final int MAX_COPIED_NODE_COUNT = 100;
 
     private final PlanningContext context;
     private final ColumnAllocator allocator;
@@ -97,7 +99,7 @@ public final class DecorrelateSubqueries implements OptimizerRule {
         if (PlanProperties.findOuterReferences(join).isEmpty() || PlanProperties.readsWorkTable(join.right())) {
             return false;
         }
-        if (containsSubquery(join.left()) || containsSubquery(join.right())) {
+        if (containsSubquery(join.left()) || containsSubquery(join.right()) || findGuard(join) != null) {
             return true;
         }
         PlanNode matches = new Filter(join.right(), join.condition());
@@ -123,6 +125,10 @@ public final class DecorrelateSubqueries implements OptimizerRule {
 
     private PlanNode decorrelateJoin(DependentJoin join) {
         context.checkCancellation();
+        Column guard = findGuard(join);
+        if (guard != null && (join.kind() == JoinKind.MARK || isCorrelated(join.right(), join.left()))) {
+            return decorrelateGuarded(join, guard);
+        }
         PlanNode left = join.left();
         PlanNode right = simplifyFullJoins(join.right());
         if (join.kind() == JoinKind.MARK) {
@@ -137,6 +143,37 @@ public final class DecorrelateSubqueries implements OptimizerRule {
         }
         JoinKind kind = PlanProperties.isUniqueOn(right, Set.of()) ? JoinKind.LEFT : join.kind();
         return decorrelateOuter(Plans.createJoin(kind, left, right, conjuncts));
+    }
+
+    private static @Nullable Column findGuard(DependentJoin join) {
+        if (join.kind() == JoinKind.SINGLE || join.kind() == JoinKind.MARK) {
+            for (Expression conjunct : splitConjuncts(join.condition())) {
+                if (conjunct instanceof Column column && join.left().getOutputColumns().contains(column)) {
+                    return column;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Evaluates the subquery for the distinct outer values of the rows that guard admits, and joins the results back. */
+    private PlanNode decorrelateGuarded(DependentJoin join, Column guard) {
+        Expression condition = combineConjuncts(
+                Plans.filterList(splitConjuncts(join.condition()), conjunct -> !conjunct.equals(guard)));
+        if (!isCorrelated(join.right(), join.left())) {
+            return decorrelateJoin(new DependentJoin(join.kind(), join.left(), join.right(), condition, join.mark()));
+        }
+        DomainSource source = new DomainSource(join.left(), new Filter(join.right(), condition), sharedPlans, allocator);
+        PlanNode domain = source.createDomain(guard);
+        Map<Column, Column> bindings = Plans.zipColumns(source.getColumns(), domain.getOutputColumns());
+        UnaryOperator<Expression> binder = expression -> Expressions.replaceColumns(expression, bindings);
+        PlanNode subquery = PlanTraversal.rewriteBottomUp(
+                join.right(), node -> ExpressionRewrites.rewriteExpressions(node, binder));
+        PlanNode results = rewriteNested(
+                new DependentJoin(join.kind(), domain, subquery, binder.apply(condition), join.mark()));
+        List<Expression> conjuncts = new DomainPushdown.Bound(results, domain.getOutputColumns(), false)
+                .matchBindings(source.getColumns());
+        return Plans.createJoin(JoinKind.LEFT, source.getOuter(), results, conjuncts);
     }
 
     /** A correlated FULL join needs a cross product of the domain with each input, which a one-sided join avoids. */

@@ -1,5 +1,7 @@
 package io.nyala.optimizer.subquery;
 
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Cast;
 import io.nyala.function.expression.Expression.Column;
@@ -77,21 +79,31 @@ final class DomainSource {
 
     /** Returns a plan with new columns, which emits one column per entry of getColumns. */
     PlanNode createDomain() {
-        PlanNode source = findSource(outer);
-        PlanNode stableSource = shareNondeterministicPlans(source);
+        return createDomain(Literal.TRUE);
+    }
+
+    /** @param guard the condition of the outer rows whose values the domain has */
+    PlanNode createDomain(Expression guard) {
+        List<Column> columns = Plans.concatenate(valueColumns, Plans.filterList(List.copyOf(Expressions.getColumns(guard)), column -> !valueColumns.contains(column)));
+        PlanNode source = findSource(outer, columns);
+        PlanNode stableSource = !guard.equals(Literal.TRUE)
+                        && PlanTraversal.listNodes(source).size() > DecorrelateSubqueries.MAX_COPIED_NODE_COUNT
+                        && PlanProperties.isSelfContained(source)
+                ? sharedPlans.sharePlan(source)
+                : shareNondeterministicPlans(source);
         outer = PlanTraversal.rewriteBottomUp(outer, node -> node == source ? stableSource : node);
         PlanNode rows = Plans.appendColumns(
-                new DeterministicSuperset(allocator).buildPlan(stableSource, valueColumns), representationKeys);
+                Plans.addFilter(new DeterministicSuperset(allocator).buildPlan(stableSource, columns), Expressions.splitConjuncts(guard)), representationKeys);
         ColumnRenamer renamer = ColumnRenamer.createForCopy(rows, allocator);
         return Plans.createDistinct(renamer.renamePlan(rows), renamer.renameColumns(getColumns()));
     }
 
     /** Skips the joins of earlier subqueries, or the plan would double with each one. */
-    private PlanNode findSource(PlanNode node) {
+    private static PlanNode findSource(PlanNode node, List<Column> columns) {
         boolean keepsAllRows =
                 node instanceof Project || (node instanceof Join join && Plans.keepsEveryLeftRow(join.kind()));
-        return keepsAllRows && node.getInputs().getFirst().getOutputColumns().containsAll(valueColumns)
-                ? findSource(node.getInputs().getFirst())
+        return keepsAllRows && node.getInputs().getFirst().getOutputColumns().containsAll(columns)
+                ? findSource(node.getInputs().getFirst(), columns)
                 : node;
     }
 
