@@ -2,17 +2,18 @@
 
 **Found by** a model tester of answers: six forms failed on a row that their guard excludes.
 
-**Cause.** Only those expressions inside a subquery were guarded that could fail themselves. The left side of `IN`, the arguments
-of set-returning functions and shared volatile values were not, and `FILTER` took a subquery for infallible.
+**Cause.** A subquery becomes a join, which ran for every row. Only some expressions inside it were guarded.
 
-**Fix.** For an excluded row, every operand that depends on it and can fail is NULL, in the subquery and in its comparison, and so is
-every such argument of a set-returning function. A volatile `FILTER` is evaluated once, and guards too. The first version passed NULL
-for every outer reference, which caused answer-17.
+**Two failed attempts.** The first passed NULL for every outer reference of an excluded row, the second for every operand that can fail.
+The subquery still ran, and failed for the NULL where it had not for the value: answer-17.
 
-**Still open.** The subquery still runs for an excluded row, so an operator of it can fail: a nested scalar subquery with two rows, for
-example. The complete fix removes those rows from the domain in the decorrelation. A volatile `CASE` condition does not guard a subquery,
-and an uncorrelated subquery runs once in any case.
+**Fix.** If a correlated subquery has an operator that can fail, its guard becomes a conjunct of the dependent join. The decorrelation then
+runs the subquery on the distinct outer values of the admitted rows alone, and joins the results back. A large outer plan is shared, so that
+a chain of guarded subqueries does not double it each time. A volatile `CASE` or `FILTER` condition is evaluated once, and guards too. The left side
+of `IN` and the select list of an uncorrelated subquery are guarded as expressions. The rest of an uncorrelated subquery runs once in
+any case, as `docs/differences.md` says.
 
-**Tests.** `subquery/guards.slt`, which failed before the fix. `RepeatedEvaluationTest` has the open case.
+**Tests.** `subquery/guards.slt`, which also runs on PostgreSQL. Before the fix it did not end, at the recursive case. A model tester's 588
+generated queries all equal PostgreSQL 15's results; `6b86ebf` fails 67 of them.
 
-**Cost.** Not timed.
+**Cost.** Such a subquery reads its outer query once or twice more. Not timed.

@@ -57,7 +57,11 @@ public final class AggregationPlanner {
         this.inputColumns = scope.namespace().getColumns();
 
         ProjectionBuilder projection = new ProjectionBuilder(scope, input);
-        List<Column> keys = groupBy.getKeys().stream().map(projection::addKey).toList();
+        List<Column> keys = new ArrayList<>();
+        for (Expression key : groupBy.getKeys()) {
+            Column column = projection.addKey(key);
+            keys.add(key instanceof Literal && keys.contains(column) ? projection.addUnique(column.name(), Padding.removePadding(key)) : column);
+        }
         List<AggregateCall> calls = new ArrayList<>();
         scope.calls()
                 .getAggregates()
@@ -92,6 +96,7 @@ public final class AggregationPlanner {
                         List.of(new Literal(null, output.type())),
                         output,
                         output.type())));
+        groupBy.bindOutputs(keyValues);
     }
 
     public PlanNode getPlan() {
@@ -157,7 +162,7 @@ public final class AggregationPlanner {
         Map<Column, Expression> directValues = new HashMap<>();
         scope.calls()
                 .getDirectArguments()
-                .forEach((column, argument) -> directValues.put(column, rewriteNode(argument)));
+                .forEach((column, argument) -> directValues.put(column, rewriteExpression(argument)));
         groupedInputs.replaceAll((_, value) -> Expressions.replaceColumns(value, directValues));
         return ProjectionBuilder.appendColumns(
                 DeferredPlanner.planDeferred(scope, input, List.copyOf(groupedInputs.values())), groupedInputs);
@@ -182,11 +187,6 @@ public final class AggregationPlanner {
 
     /** Replaces keys by their columns. Throws if expression uses an input column outside of keys and aggregates. */
     public Expression rewriteExpression(Expression expression) {
-        int keyIndex = setIndexColumn != null && expression instanceof Literal ? groupBy.findKey(expression) : -1;
-        return keyIndex >= 0 ? keyValues.get(keyIndex) : rewriteNode(expression);
-    }
-
-    private Expression rewriteNode(Expression expression) {
         if (expression instanceof Literal) {
             return expression;
         }
@@ -198,7 +198,7 @@ public final class AggregationPlanner {
             return rewriteColumn(column);
         }
         return expression.withChildren(
-                expression.getChildren().stream().map(this::rewriteNode).toList());
+                expression.getChildren().stream().map(this::rewriteExpression).toList());
     }
 
     private Expression rewriteColumn(Column column) {
@@ -215,7 +215,7 @@ public final class AggregationPlanner {
         Placeholders placeholders = scope.state().getPlaceholders();
         DeferredExpression deferred = placeholders.findPending(column);
         if (deferred != null && rewrittenPlaceholders.addAll(deferred.outputs())) {
-            placeholders.addPending(deferred.rewriteExpressions(this::rewriteNode));
+            placeholders.addPending(deferred.rewriteExpressions(this::rewriteExpression));
         }
         return column;
     }

@@ -1,5 +1,9 @@
 package io.nyala.analyzer.clause;
 
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.registry.FunctionRegistry;
+import java.util.HashMap;
+import java.util.Map;
 import static io.nyala.analyzer.scope.Errors.createError;
 
 import io.nyala.analyzer.context.AnalyzerLimits;
@@ -32,6 +36,10 @@ public final class GroupByClause {
     private final SelectList selectList;
     private final List<Expression> keys = new ArrayList<>();
     private final List<Expression> canonicalKeys = new ArrayList<>();
+
+    /** For each select item that is a key of its own, the index of that key. */
+    private final Map<Integer, Integer> keyIndexesByOutput = new HashMap<>();
+
     private final List<BitSet> sets;
     private final boolean hasGroups;
 
@@ -59,7 +67,12 @@ public final class GroupByClause {
         return sets;
     }
 
-    /** Returns the index of the key that is written like expression, or -1. */
+    /** @param keyValues the value of each key in terms of the aggregation's outputs */
+    void bindOutputs(List<Expression> keyValues) {
+        keyIndexesByOutput.forEach((outputIndex, keyIndex) -> selectList.setKeyValue(outputIndex, keyValues.get(keyIndex)));
+    }
+
+    /** Returns the index of the first key that is written like expression, or -1. */
     int findKey(Expression expression) {
         return keys.isEmpty()
                 ? -1
@@ -74,8 +87,7 @@ public final class GroupByClause {
                 BitSet set = new BitSet();
                 selectList
                         .listUnaggregatedOutputs()
-                        .forEach(index -> set.set(addKey(
-                                Errors.runAtPosition(all.position(), () -> selectList.getKey(index)), all.position())));
+                        .forEach(index -> set.set(Errors.runAtPosition(all.position(), () -> addOutputKey(index, all.position()))));
                 result.add(set);
             }
             case Rollup rollup -> {
@@ -125,7 +137,7 @@ public final class GroupByClause {
     private BitSet bindList(GroupingList list) {
         BitSet set = new BitSet();
         for (SqlExpression syntax : list.expressions()) {
-            set.set(addKey(Errors.runAtPosition(syntax.position(), () -> bindKey(syntax)), syntax.position()));
+            set.set(Errors.runAtPosition(syntax.position(), () -> bindKey(syntax)));
         }
         return set;
     }
@@ -133,9 +145,24 @@ public final class GroupByClause {
     /** Returns the index of key, which is that of an equal earlier key if there is one. */
     private int addKey(Expression key, int position) {
         int index = findKey(key);
-        if (index >= 0) {
-            return index;
-        }
+        return index >= 0 ? index : appendKey(key, position);
+    }
+
+    private int addOutputKey(int outputIndex, int position) {
+        Expression key = selectList.getKey(outputIndex);
+        return isIdentifiedByOutput(key)
+                ? keyIndexesByOutput.computeIfAbsent(outputIndex, _ -> appendKey(key, position))
+                : addKey(key, position);
+    }
+
+    /** An equal literal elsewhere does not mean the key, and two volatile items or subqueries can differ. */
+    private boolean isIdentifiedByOutput(Expression key) {
+        return key instanceof Literal
+                || FunctionRegistry.isVolatile(key)
+                || !scope.state().getPlaceholders().listPending(List.of(key)).isEmpty();
+    }
+
+    private int appendKey(Expression key, int position) {
         if (keys.size() == AnalyzerLimits.MAX_RESULT_COLUMNS) {
             throw createError(
                     SqlState.TOO_MANY_COLUMNS,
@@ -147,8 +174,8 @@ public final class GroupByClause {
         return keys.size() - 1;
     }
 
-    /** A bare name means an input column if there is one, and otherwise an output column. */
-    private Expression bindKey(SqlExpression syntax) {
+    /** Returns the key's index. A bare name means an input column if there is one, and otherwise an output column. */
+    private int bindKey(SqlExpression syntax) {
         boolean isInputColumn = syntax instanceof ColumnReference reference
                 && reference.parts().size() == 1
                 && Namespace.findField(
@@ -156,7 +183,9 @@ public final class GroupByClause {
                         != null;
         int outputIndex = isInputColumn ? -1 : selectList.findOutput(syntax, "GROUP BY");
         if (outputIndex < 0) {
-            return CallBinder.bindKey(scope, syntax);
+            Expression key = CallBinder.bindKey(scope, syntax);
+            outputIndex = isIdentifiedByOutput(key) ? selectList.findValue(key) : -1;
+            return outputIndex < 0 ? addKey(key, syntax.position()) : addOutputKey(outputIndex, syntax.position());
         }
         Expression key = selectList.getKey(outputIndex);
         Set<Column> columns = scope.state().getPlaceholders().getReferencedColumns(List.of(key));
@@ -165,6 +194,6 @@ public final class GroupByClause {
         } else if (scope.calls().containsWindow(columns)) {
             Clause.GROUP_BY.checkWindowAllowed();
         }
-        return key;
+        return addOutputKey(outputIndex, syntax.position());
     }
 }

@@ -1,5 +1,8 @@
 package io.nyala.analyzer.clause;
 
+import static java.util.Objects.requireNonNullElseGet;
+import java.util.HashMap;
+import java.util.Map;
 import static io.nyala.analyzer.expression.ExpressionBinder.bindExpression;
 import static io.nyala.analyzer.scope.Errors.createError;
 import static java.util.Objects.requireNonNullElse;
@@ -44,6 +47,7 @@ public final class SelectList {
 
     private final Scope scope;
     private final List<Target> targets = new ArrayList<>();
+    private final Map<Integer, Expression> keyValues = new HashMap<>();
     private final int outputCount;
 
     public SelectList(Scope scope, List<SelectItem> items) {
@@ -179,13 +183,22 @@ public final class SelectList {
         return number.intValue() - 1;
     }
 
-    private int addHiddenValue(Expression value, int position) {
+    /** Returns the index of the first value that is written like value, or -1. */
+    int findValue(Expression value) {
         Placeholders placeholders = scope.state().getPlaceholders();
         Expression canonicalValue = placeholders.getCanonicalForm(value);
         for (int index = 0; index < targets.size(); index++) {
             if (placeholders.getCanonicalForm(targets.get(index).value()).equals(canonicalValue)) {
                 return index;
             }
+        }
+        return -1;
+    }
+
+    private int addHiddenValue(Expression value, int position) {
+        int index = findValue(value);
+        if (index >= 0) {
+            return index;
         }
         addField("sort_key", new Field("sort_key", value, null), position);
         return targets.size() - 1;
@@ -197,11 +210,20 @@ public final class SelectList {
 
     /** Returns all values, hidden ones included, after rewriter. An untyped one becomes text. */
     public List<Expression> rewriteValues(UnaryOperator<Expression> rewriter) {
-        return targets.stream()
-                .map(target -> target.value().type().kind() == TypeKind.UNKNOWN
-                        ? scope.state().getParameters().getTextOutput(target.value())
-                        : Errors.runAtPosition(target.position(), () -> rewriter.apply(target.value())))
+        return IntStream.range(0, targets.size())
+                .mapToObj(index -> requireNonNullElseGet(keyValues.get(index), () -> rewriteTarget(targets.get(index), rewriter)))
                 .toList();
+    }
+
+    private Expression rewriteTarget(Target target, UnaryOperator<Expression> rewriter) {
+        return target.value().type().kind() == TypeKind.UNKNOWN
+                ? scope.state().getParameters().getTextOutput(target.value())
+                : Errors.runAtPosition(target.position(), () -> rewriter.apply(target.value()));
+    }
+
+    /** Makes rewriteValues return value, which is in terms of the aggregation's outputs, at index. */
+    void setKeyValue(int index, Expression value) {
+        keyValues.put(index, value);
     }
 
     /** @param columns the column of each value */

@@ -229,7 +229,11 @@ final class PredicateBinder {
                 .collect(Collectors.partitioningBy(candidate -> usesLocalColumn(scope, candidate)));
         List<Expression> constants = requireNonNull(candidates.get(false));
         List<Expression> variables = requireNonNull(candidates.get(true));
-        Expression operand = variables.isEmpty() ? value : ExpressionBinder.shareOperand(scope, value);
+        // An InList repeats its operand for each candidate that is not a value.
+        boolean isRepeated = !variables.isEmpty()
+                || (FunctionRegistry.isVolatile(value)
+                        && !constants.stream().allMatch(constant -> constant instanceof Literal literal && literal.value() != null));
+        Expression operand = isRepeated ? ExpressionBinder.shareOperand(scope, value) : value;
         if (!constants.isEmpty()) {
             tests.add(TypeCoercion.buildInList(operand, constants));
         }

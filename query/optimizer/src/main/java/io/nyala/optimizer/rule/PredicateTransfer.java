@@ -27,6 +27,9 @@ public final class PredicateTransfer {
     private final Map<Column, Expression> inputValues;
     private final boolean isBarrier;
 
+    /** Whether the node treats rows with equal values of inputValues alike. */
+    private final boolean groupsRows;
+
     public PredicateTransfer(Unary node) {
         isBarrier = switch (node) {
             case Limit _, TopN _, TableWrite _ -> true;
@@ -34,6 +37,7 @@ public final class PredicateTransfer {
             case SecurityBarrier barrier -> barrier.hidesRows();
             default -> false;
         };
+        groupsRows = node instanceof Aggregate || node instanceof Window || node instanceof RankFilter;
         inputValues = switch (node) {
             case Project project -> Plans.getAssignments(project);
             case Aggregate aggregate -> Plans.createPassThrough(aggregate.keys());
@@ -46,7 +50,7 @@ public final class PredicateTransfer {
 
     /** Returns the equivalent of conjunct in terms of the input, or null if there is none. */
     public @Nullable Expression transferConjunct(Expression conjunct) {
-        if (isBarrier || !Predicates.usesOnly(conjunct, inputValues.keySet())) {
+        if (isBarrier || !Predicates.usesOnly(conjunct, inputValues.keySet()) || canSplitGroup(conjunct)) {
             return null;
         }
         Expression transferred = Expressions.replaceColumns(conjunct, inputValues);
@@ -56,5 +60,13 @@ public final class PredicateTransfer {
         boolean isTooLarge =
                 Expressions.countNodes(transferred) > Expressions.countNodes(conjunct) + MAX_ADDED_NODE_COUNT;
         return isTooLarge || FunctionRegistry.isVolatile(transferred) ? null : transferred;
+    }
+
+    /** Whether conjunct can differ for equal keys, such as 1 day and 24 hours. A bare column stands for a comparison. */
+    private boolean canSplitGroup(Expression conjunct) {
+        return groupsRows
+                && !(conjunct instanceof Column)
+                && Expressions.getColumns(conjunct).stream()
+                        .anyMatch(key -> !Predicates.hasExactEquality(key.type()) && Predicates.usesValue(conjunct, key));
     }
 }

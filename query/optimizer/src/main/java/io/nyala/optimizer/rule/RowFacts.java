@@ -122,7 +122,9 @@ final class RowFacts {
                 continue;
             }
             for (Column equivalent : equivalents) {
-                if (outputs.contains(equivalent)) {
+                // The types of casts and results fit only the values of the original column.
+                if (outputs.contains(equivalent)
+                        && (equivalent.type().equals(column.type()) || !Predicates.usesValue(predicate, column))) {
                     derived.add(Expressions.replaceColumns(predicate, Map.of(column, equivalent)));
                 }
             }

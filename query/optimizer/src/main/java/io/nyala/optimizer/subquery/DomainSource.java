@@ -52,19 +52,9 @@ final class DomainSource {
         }
     }
 
-    /** Whether subquery uses column other than as a direct operand of a comparison or a NULL test. */
     private static boolean exposesRepresentation(PlanNode subquery, Column column) {
         return PlanTraversal.containsNode(
-                subquery, node -> NodeExpressions.containsExpression(node, value -> usesValue(value, column)));
-    }
-
-    private static boolean usesValue(Expression expression, Column column) {
-        for (Expression child : expression.getChildren()) {
-            if (!(expression instanceof Expression.Condition && child instanceof Column) && usesValue(child, column)) {
-                return true;
-            }
-        }
-        return expression.equals(column);
+                subquery, node -> NodeExpressions.containsExpression(node, value -> Predicates.usesValue(value, column)));
     }
 
     /** Returns the outputs of getOuter that identify a domain value. */

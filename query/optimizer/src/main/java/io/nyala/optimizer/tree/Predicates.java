@@ -142,6 +142,16 @@ public final class Predicates {
         return !type.kind().isFloatingPoint() && !type.equals(DataType.NUMERIC) && !type.equals(DataType.INTERVAL);
     }
 
+    /** Whether expression uses column other than as a direct operand of a comparison or a NULL test. */
+    public static boolean usesValue(Expression expression, Column column) {
+        for (Expression child : expression.getChildren()) {
+            if (!(expression instanceof Expression.Condition && child instanceof Column) && usesValue(child, column)) {
+                return true;
+            }
+        }
+        return expression.equals(column);
+    }
+
     public static boolean isTrivial(Expression expression) {
         return expression instanceof Column || expression instanceof Literal;
     }
