@@ -1,11 +1,12 @@
-# security-9: guesses across user names are not delayed (open)
+# security-9: guesses across user names were not delayed
 
-**Found by** a model reviewer of the code.
+**Found by** a model reviewer of the code. One host could try three passwords for each of many users without a delay, and failures for 20,000 other names reset a delay.
 
-**Symptom.** One host can try three passwords for each of many users without a delay, and failures for 20,000 other names reset a delay.
+**Cause.** `LoginThrottle` counted by pair of user and host, and evicted the oldest pair.
 
-**Cause.** `LoginThrottle` counts by pair of user and host, and evicts the oldest pair.
+**Fix.** It keeps an entry per host, with at most 20 failing names. Further names share one delay, so they neither escape it nor evict anything. A user
+who has logged in from the host keeps an own count, or one guesser behind a connection pool would lock out everybody.
 
-**Not attempted.**
+**Test.** `LoginThrottleTest`, whose two new cases failed before the fix.
 
-**Test.** `OpenAccessBugsTest`, marked as intermittent since it measures time.
+**Cost.** While a host guesses, the first login of another user from that host is delayed or refused.

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.security;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +23,30 @@ class LoginThrottleTest {
             delays.add(delay.toMillis());
         }
         assertThat(delays).containsExactly(0L, 0L, 0L, 250L, 500L, 1000L, 2000L, 4000L, 4000L, 4000L, 0L);
+    }
+
+    @Test
+    void guessesForManyUsersShareOneDelayThatNoSuccessEnds() {
+        throttle.recordAttempt("kim", "host", true, 0);
+        for (int index = 0; index < LoginThrottle.MAX_FAILING_USER_COUNT + LoginThrottle.UNDELAYED_FAILURE_COUNT; index++) {
+            assertThat(throttle.recordAttempt("user" + index, "host", false, 0)).isZero();
+        }
+
+        assertThat(throttle.recordAttempt("lee", "host", true, 0)).hasMillis(250);
+        assertThat(throttle.recordAttempt("next", "host", false, 0)).hasMillis(250);
+        assertThat(throttle.recordAttempt("kim", "host", true, 0)).isZero();
+        assertThat(throttle.recordAttempt("next", "other host", false, 0)).isZero();
+    }
+
+    @Test
+    void failuresForOtherUsersEndNoDelay() {
+        IntStream.range(0, 3).forEach(_ -> throttle.recordAttempt("kim", "host", false, 0));
+        for (int index = 0; index < 30_000; index++) {
+            String userName = "user" + index;
+            catchThrowable(() -> throttle.recordAttempt(userName, "host", false, 0));
+        }
+
+        assertThat(throttle.recordAttempt("kim", "host", false, 0)).hasMillis(250);
     }
 
     @Test

@@ -1,5 +1,11 @@
 package io.nyala.daemon.web;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.nyala.common.Futures;
@@ -31,13 +37,19 @@ public final class WebBackend {
     private static final int MAX_CONCURRENT_REQUESTS = 8;
     private static final int MAX_CONCURRENT_LOGINS = 128;
 
+    /** A delayed guess holds its permit while it waits. */
+    private static final int MAX_CONCURRENT_LOGINS_PER_HOST = 32;
+
     private final RpcTransport transport;
     private final MembershipService membership;
     private final Coordinator coordinator;
     private final ClusterOverview overview;
     private final WebLogins logins;
     private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS);
-    private final Semaphore loginPermits = new Semaphore(MAX_CONCURRENT_LOGINS);
+
+    /** The client host of each running login. */
+    @GuardedBy("this")
+    private final List<String> loginHosts = new ArrayList<>();
 
     public WebBackend(
             RpcTransport transport,
@@ -53,24 +65,47 @@ public final class WebBackend {
     }
 
     public void registerHandlers() {
-        registerHandler(WebMessageTypes.LOGIN, LoginRequest.parser(), loginPermits, logins::logIn);
+        registerHandler(WebMessageTypes.LOGIN, LoginRequest.parser(), this::acquireLoginPermit, logins::logIn);
         transport.registerHandler(
                 WebMessageTypes.LOGOUT,
                 message -> message.respond(logins.logOut(message.parsePayload(WebUser.parser()))));
-        registerHandler(WebMessageTypes.PAGE, PageRequest.parser(), requestPermits, this::computePage);
+        registerHandler(WebMessageTypes.PAGE, PageRequest.parser(), _ -> acquirePermit(requestPermits), this::computePage);
     }
 
     private <T> void registerHandler(
-            int messageType, Parser<T> parser, Semaphore permits, Function<T, MessageLite> handler) {
+            int messageType, Parser<T> parser, Function<T, Runnable> permitAcquirer, Function<T, MessageLite> handler) {
         transport.registerHandler(messageType, message -> {
             T request = message.parsePayload(parser);
-            if (!permits.tryAcquire()) {
-                throw new NyalaException(SqlState.TOO_MANY_CONNECTIONS, "too many requests at once; try again");
-            }
+            Runnable releaser = permitAcquirer.apply(request);
             message.respondWhenComplete(
                     CompletableFuture.supplyAsync(() -> handler.apply(request), Thread::startVirtualThread)
-                            .whenComplete((_, _) -> permits.release()));
+                            .whenComplete((_, _) -> releaser.run()));
         });
+    }
+
+    /** Returns the action that releases the permit. */
+    private static Runnable acquirePermit(Semaphore permits) {
+        if (!permits.tryAcquire()) {
+            throw createOverloadError();
+        }
+        return permits::release;
+    }
+
+    private synchronized Runnable acquireLoginPermit(LoginRequest request) {
+        String host = request.getClientHost();
+        if (loginHosts.size() >= MAX_CONCURRENT_LOGINS || Collections.frequency(loginHosts, host) >= MAX_CONCURRENT_LOGINS_PER_HOST) {
+            throw createOverloadError();
+        }
+        loginHosts.add(host);
+        return () -> releaseLoginPermit(host);
+    }
+
+    private synchronized void releaseLoginPermit(String host) {
+        loginHosts.remove(host);
+    }
+
+    private static NyalaException createOverloadError() {
+        return new NyalaException(SqlState.TOO_MANY_CONNECTIONS, "too many requests at once; try again");
     }
 
     private PageContent computePage(PageRequest request) {

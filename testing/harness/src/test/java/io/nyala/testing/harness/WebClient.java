@@ -1,5 +1,6 @@
 package io.nyala.testing.harness;
 
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -11,8 +12,12 @@ final class WebClient {
     private final HttpClient client;
 
     WebClient(LocalCluster cluster) {
+        this(cluster, InetAddress.ofLiteral("127.0.0.1"));
+    }
+
+    WebClient(LocalCluster cluster, InetAddress localAddress) {
         this.cluster = cluster;
-        HttpClient.Builder builder = HttpClient.newBuilder();
+        HttpClient.Builder builder = HttpClient.newBuilder().localAddress(localAddress);
         cluster.getDirectory().findTlsFiles().ifPresent(tls -> builder.sslContext(tls.createJdkClientContext()));
         client = builder.build();
     }
