@@ -60,7 +60,10 @@ public final class AggregationPlanner {
         List<Column> keys = new ArrayList<>();
         for (Expression key : groupBy.getKeys()) {
             Column column = projection.addKey(key);
-            keys.add(key instanceof Literal && keys.contains(column) ? projection.addUnique(column.name(), Padding.removePadding(key)) : column);
+            keys.add(
+                    key instanceof Literal && keys.contains(column)
+                            ? projection.addUnique(column.name(), Padding.removePadding(key))
+                            : column);
         }
         List<AggregateCall> calls = new ArrayList<>();
         scope.calls()
@@ -201,6 +204,17 @@ public final class AggregationPlanner {
                 expression.getChildren().stream().map(this::rewriteExpression).toList());
     }
 
+    /** In a subquery, an expression without input columns, such as current_date, does not mean an equal key. */
+    private Expression rewriteOuterReferences(Expression expression) {
+        return expression instanceof Column
+                        || (groupBy.findKey(expression) >= 0
+                                && !Collections.disjoint(Expressions.getColumns(expression), inputColumns))
+                ? rewriteExpression(expression)
+                : expression.withChildren(expression.getChildren().stream()
+                        .map(this::rewriteOuterReferences)
+                        .toList());
+    }
+
     private Expression rewriteColumn(Column column) {
         if (inputColumns.contains(column)) {
             throw new NyalaException(
@@ -215,7 +229,7 @@ public final class AggregationPlanner {
         Placeholders placeholders = scope.state().getPlaceholders();
         DeferredExpression deferred = placeholders.findPending(column);
         if (deferred != null && rewrittenPlaceholders.addAll(deferred.outputs())) {
-            placeholders.addPending(deferred.rewriteExpressions(this::rewriteExpression));
+            placeholders.addPending(deferred.rewriteExpressions(this::rewriteExpression, this::rewriteOuterReferences));
         }
         return column;
     }

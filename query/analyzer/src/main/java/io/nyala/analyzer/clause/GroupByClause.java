@@ -1,9 +1,5 @@
 package io.nyala.analyzer.clause;
 
-import io.nyala.function.expression.Expression.Literal;
-import io.nyala.function.registry.FunctionRegistry;
-import java.util.HashMap;
-import java.util.Map;
 import static io.nyala.analyzer.scope.Errors.createError;
 
 import io.nyala.analyzer.context.AnalyzerLimits;
@@ -16,6 +12,8 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.parser.ast.Query.AllItems;
 import io.nyala.parser.ast.Query.Cube;
 import io.nyala.parser.ast.Query.GroupingElement;
@@ -27,7 +25,9 @@ import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.SqlExpression.ColumnReference;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** A bound GROUP BY: its distinct key expressions, and its grouping sets as sets of key indexes. */
@@ -69,7 +69,8 @@ public final class GroupByClause {
 
     /** @param keyValues the value of each key in terms of the aggregation's outputs */
     void bindOutputs(List<Expression> keyValues) {
-        keyIndexesByOutput.forEach((outputIndex, keyIndex) -> selectList.setKeyValue(outputIndex, keyValues.get(keyIndex)));
+        keyIndexesByOutput.forEach(
+                (outputIndex, keyIndex) -> selectList.setKeyValue(outputIndex, keyValues.get(keyIndex)));
     }
 
     /** Returns the index of the first key that is written like expression, or -1. */
@@ -87,7 +88,8 @@ public final class GroupByClause {
                 BitSet set = new BitSet();
                 selectList
                         .listUnaggregatedOutputs()
-                        .forEach(index -> set.set(Errors.runAtPosition(all.position(), () -> addOutputKey(index, all.position()))));
+                        .forEach(index -> set.set(
+                                Errors.runAtPosition(all.position(), () -> addOutputKey(index, all.position()))));
                 result.add(set);
             }
             case Rollup rollup -> {

@@ -1,11 +1,9 @@
 package io.nyala.analyzer.clause;
 
-import static java.util.Objects.requireNonNullElseGet;
-import java.util.HashMap;
-import java.util.Map;
 import static io.nyala.analyzer.expression.ExpressionBinder.bindExpression;
 import static io.nyala.analyzer.scope.Errors.createError;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.nyala.analyzer.context.AnalyzerLimits;
 import io.nyala.analyzer.expression.CallBinder;
@@ -21,6 +19,7 @@ import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.TypeResolver;
 import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Coalesce;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.registry.FunctionRegistry;
@@ -30,10 +29,14 @@ import io.nyala.parser.ast.SqlExpression.ColumnReference;
 import io.nyala.parser.ast.SqlExpression.Constant;
 import io.nyala.parser.ast.SqlExpression.FieldAccess;
 import io.nyala.parser.ast.SqlExpression.Star;
+import io.nyala.parser.ast.SqlExpression.TypeCast;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -48,6 +51,10 @@ public final class SelectList {
     private final Scope scope;
     private final List<Target> targets = new ArrayList<>();
     private final Map<Integer, Expression> keyValues = new HashMap<>();
+
+    /** The outputs, such as price::numeric, that bind to a column but must not pass on its modifiers to a new table. */
+    private final Set<Integer> computedIndexes = new HashSet<>();
+
     private final int outputCount;
 
     public SelectList(Scope scope, List<SelectItem> items) {
@@ -79,6 +86,15 @@ public final class SelectList {
             default -> {
                 Expression value = bindExpression(scope, syntax);
                 String name = item.alias() != null ? item.alias() : ColumnNames.deriveName(syntax, value);
+                if (value instanceof Column column
+                        && column.type().isFixedNumeric()
+                        && !scope.calls().containsAggregate(Set.of(column))
+                        && !scope.calls().containsWindow(Set.of(column))
+                        && !(syntax instanceof SqlExpression.ScalarSubquery)
+                        && !(syntax instanceof TypeCast cast
+                                && !cast.type().modifiers().isEmpty())) {
+                    computedIndexes.add(targets.size());
+                }
                 addField(name, new Field(name, value, null), position);
             }
         }
@@ -210,9 +226,14 @@ public final class SelectList {
 
     /** Returns all values, hidden ones included, after rewriter. An untyped one becomes text. */
     public List<Expression> rewriteValues(UnaryOperator<Expression> rewriter) {
-        return IntStream.range(0, targets.size())
-                .mapToObj(index -> requireNonNullElseGet(keyValues.get(index), () -> rewriteTarget(targets.get(index), rewriter)))
-                .toList();
+        List<Expression> values = new ArrayList<>();
+        for (Target target : targets) {
+            Expression value =
+                    requireNonNullElseGet(keyValues.get(values.size()), () -> rewriteTarget(target, rewriter));
+            // The optimizer removes a COALESCE of one operand.
+            values.add(computedIndexes.contains(values.size()) ? new Coalesce(List.of(value), value.type()) : value);
+        }
+        return values;
     }
 
     private Expression rewriteTarget(Target target, UnaryOperator<Expression> rewriter) {

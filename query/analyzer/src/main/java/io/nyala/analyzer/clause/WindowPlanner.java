@@ -1,7 +1,5 @@
 package io.nyala.analyzer.clause;
 
-import io.nyala.function.registry.FunctionRegistry;
-import java.util.HashMap;
 import io.nyala.analyzer.expression.ProjectionBuilder;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.SelectCalls.PendingFrame;
@@ -11,12 +9,14 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.IsNull;
 import io.nyala.function.expression.Expression.Not;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.SortKey;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +90,8 @@ public final class WindowPlanner {
         Column column = keyColumns.get(scope.state().getPlaceholders().getCanonicalForm(expression));
         return column != null
                 ? column
-                : expression.withChildren(expression.getChildren().stream().map(this::replaceKeys).toList());
+                : expression.withChildren(
+                        expression.getChildren().stream().map(this::replaceKeys).toList());
     }
 
     /** Returns input with the result of a ranking function, such as row_number, in output. */

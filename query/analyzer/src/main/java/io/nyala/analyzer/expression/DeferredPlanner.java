@@ -1,11 +1,10 @@
 package io.nyala.analyzer.expression;
 
-import io.nyala.analyzer.scope.PlanErrors;
-import io.nyala.plan.ExpressionRewrites;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.scope.DeferredExpression;
 import io.nyala.analyzer.scope.Placeholders;
+import io.nyala.analyzer.scope.PlanErrors;
 import io.nyala.analyzer.scope.PlanExpressions;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.function.expression.ComparisonOperator;
@@ -18,16 +17,14 @@ import io.nyala.function.expression.Expression.IsNull;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
 import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.DependentJoin;
 import io.nyala.plan.PlanNode.Filter;
-import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.SetCall;
 import io.nyala.plan.PlanNode.Unnest;
-import io.nyala.plan.PlanNode.Values;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -197,14 +194,20 @@ public final class DeferredPlanner {
             if (PlanExpressions.hasOuterReferences(right)) {
                 if (PlanErrors.canFailAnywhere(right)) {
                     condition = Expressions.combineConjuncts(
-                            condition.equals(Literal.TRUE) || !isMark ? List.of(isAdmitted) : List.of(isAdmitted, condition));
+                            condition.equals(Literal.TRUE) || !isMark
+                                    ? List.of(isAdmitted)
+                                    : List.of(isAdmitted, condition));
                 }
             } else if (!isMark) {
                 right = guardSelectList(right, isAdmitted);
             }
         }
         plan = new DependentJoin(
-                subquery.kind(), plan, right, condition, isMark ? subquery.outputs().getFirst() : null);
+                subquery.kind(),
+                plan,
+                right,
+                condition,
+                isMark ? subquery.outputs().getFirst() : null);
     }
 
     /** An uncorrelated subquery runs once in any case. Only its select list can be evaluated for the admitted rows alone. */

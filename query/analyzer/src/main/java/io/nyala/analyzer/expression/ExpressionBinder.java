@@ -232,7 +232,8 @@ public final class ExpressionBinder {
         if (conditions.stream().anyMatch(FunctionRegistry::isVolatile)
                 && !scope.state().getPlaceholders().listPending(results).isEmpty()) {
             // The conditions also guard the subqueries of the results, and must take the same branch there.
-            conditions.replaceAll(condition -> FunctionRegistry.isVolatile(condition) ? shareOperand(scope, condition) : condition);
+            conditions.replaceAll(
+                    condition -> FunctionRegistry.isVolatile(condition) ? shareOperand(scope, condition) : condition);
         }
         List<Expression> typedResults = TypeCoercion.coerceToCommonType("CASE", results);
         Expression defaultResult = typedResults.getFirst();

@@ -232,7 +232,8 @@ final class PredicateBinder {
         // An InList repeats its operand for each candidate that is not a value.
         boolean isRepeated = !variables.isEmpty()
                 || (FunctionRegistry.isVolatile(value)
-                        && !constants.stream().allMatch(constant -> constant instanceof Literal literal && literal.value() != null));
+                        && !constants.stream()
+                                .allMatch(constant -> constant instanceof Literal literal && literal.value() != null));
         Expression operand = isRepeated ? ExpressionBinder.shareOperand(scope, value) : value;
         if (!constants.isEmpty()) {
             tests.add(TypeCoercion.buildInList(operand, constants));

@@ -111,7 +111,8 @@ final class SelectAnalyzer {
             }
         }
         PlanNode plan = WindowPlanner.planWindows(
-                scope, DeferredPlanner.planDeferred(scope, input, valuesBelowWindows), rewriter).plan();
+                        scope, DeferredPlanner.planDeferred(scope, input, valuesBelowWindows), rewriter)
+                .plan();
         return DeferredPlanner.planFilter(
                 scope, DeferredPlanner.planDeferred(scope, plan, valuesAboveWindows), rewriter.apply(condition));
     }

@@ -1,18 +1,10 @@
 package io.nyala.analyzer.query;
 
 import io.nyala.analyzer.scope.PlanErrors;
-import io.nyala.analyzer.expression.DeferredPlanner;
-import io.nyala.function.expression.Expression;
-import io.nyala.function.expression.Expression.Literal;
-import io.nyala.function.expression.Expressions;
-import io.nyala.function.registry.FunctionRegistry;
-import io.nyala.plan.ExpressionRewrites;
-import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.SecurityBarrier.Pruning;
 import io.nyala.plan.PlanTraversal;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 

@@ -17,8 +17,8 @@ public sealed interface DeferredExpression {
     /** Returns the expressions that are evaluated on the input row. */
     List<Expression> getOperands();
 
-    /** Applies rewriter to every expression that can refer to the input row. */
-    DeferredExpression rewriteExpressions(UnaryOperator<Expression> rewriter);
+    /** Applies rewriter to the operands, and planRewriter to the expressions within a subquery. */
+    DeferredExpression rewriteExpressions(UnaryOperator<Expression> rewriter, UnaryOperator<Expression> planRewriter);
 
     /** @param kind SINGLE, whose outputs are columns of plan, or MARK, whose only output is the mark */
     record Subquery(JoinKind kind, PlanNode plan, Expression condition, List<Column> outputs)
@@ -29,9 +29,10 @@ public sealed interface DeferredExpression {
         }
 
         @Override
-        public DeferredExpression rewriteExpressions(UnaryOperator<Expression> rewriter) {
+        public DeferredExpression rewriteExpressions(
+                UnaryOperator<Expression> rewriter, UnaryOperator<Expression> planRewriter) {
             return new Subquery(
-                    kind, PlanExpressions.rewriteExpressions(plan, rewriter), rewriter.apply(condition), outputs);
+                    kind, PlanExpressions.rewriteExpressions(plan, planRewriter), rewriter.apply(condition), outputs);
         }
     }
 
@@ -44,7 +45,8 @@ public sealed interface DeferredExpression {
         }
 
         @Override
-        public DeferredExpression rewriteExpressions(UnaryOperator<Expression> rewriter) {
+        public DeferredExpression rewriteExpressions(
+                UnaryOperator<Expression> rewriter, UnaryOperator<Expression> planRewriter) {
             return new SetFunctionCall(name, arguments.stream().map(rewriter).toList(), outputs);
         }
     }
@@ -57,7 +59,8 @@ public sealed interface DeferredExpression {
         }
 
         @Override
-        public DeferredExpression rewriteExpressions(UnaryOperator<Expression> rewriter) {
+        public DeferredExpression rewriteExpressions(
+                UnaryOperator<Expression> rewriter, UnaryOperator<Expression> planRewriter) {
             return new SharedValue(rewriter.apply(value), outputs);
         }
     }

@@ -1,11 +1,5 @@
 package io.nyala.analyzer.scope;
 
-import io.nyala.plan.PlanNode.Filter;
-import io.nyala.plan.PlanNode.Project;
-import io.nyala.plan.PlanNode.Values;
-import io.nyala.plan.PlanNode.Limit;
-import io.nyala.plan.PlanNode.Aggregate;
-import java.util.Set;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
@@ -13,18 +7,35 @@ import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanNode.SecurityBarrier;
-import io.nyala.plan.PlanNode.SecurityBarrier.Pruning;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.Filter;
+import io.nyala.plan.PlanNode.Limit;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.Values;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 
 /** Which operators of the analyzer's plans can raise an error that depends on their rows. */
 public final class PlanErrors {
     /** The aggregate and window functions that accept every argument. */
-    private static final Set<String> SAFE_CALL_NAMES =
-            Set.of("count", "sum", "avg", "min", "max", "bool_and", "bool_or", "row_number", "rank", "dense_rank", "lag", "lead", "first_value", "last_value", "string_agg");
+    private static final Set<String> SAFE_CALL_NAMES = Set.of(
+            "count",
+            "sum",
+            "avg",
+            "min",
+            "max",
+            "bool_and",
+            "bool_or",
+            "row_number",
+            "rank",
+            "dense_rank",
+            "lag",
+            "lead",
+            "first_value",
+            "last_value",
+            "string_agg");
 
     private PlanErrors() {}
 
@@ -43,7 +54,10 @@ public final class PlanErrors {
             case Aggregate aggregate ->
                 aggregate.calls().stream().anyMatch(call -> !SAFE_CALL_NAMES.contains(call.name()));
             case PlanNode.Window window ->
-                window.calls().stream().anyMatch(call -> !SAFE_CALL_NAMES.contains(call.name()) || call.frame().start().value() != null || call.frame().end().value() != null);
+                window.calls().stream()
+                        .anyMatch(call -> !SAFE_CALL_NAMES.contains(call.name())
+                                || call.frame().start().value() != null
+                                || call.frame().end().value() != null);
             default -> {
                 List<Expression> expressions = new ArrayList<>();
                 ExpressionRewrites.rewriteExpressions(node, expression -> {

@@ -1,15 +1,15 @@
 package io.nyala.coordinator.security;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.Set;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * Limits the rate of password guesses for each pair of user name and client host, so that a guesser on one host cannot
@@ -36,7 +36,9 @@ final class LoginThrottle {
         Duration computeDelay(long nowNanos) {
             int doublingCount = Math.min(count - UNDELAYED_FAILURE_COUNT, MAX_DOUBLING_COUNT);
             return Duration.ofNanos(
-                    doublingCount < 0 ? 0 : Math.max(0, lastReplyNanos - nowNanos) + (MIN_INTERVAL_NANOS << doublingCount));
+                    doublingCount < 0
+                            ? 0
+                            : Math.max(0, lastReplyNanos - nowNanos) + (MIN_INTERVAL_NANOS << doublingCount));
         }
     }
 
@@ -48,7 +50,9 @@ final class LoginThrottle {
         final Map<String, Failures> failuresByKey = new HashMap<>();
 
         String chooseKey(String name) {
-            return failuresByKey.size() < MAX_FAILING_USER_COUNT || failuresByKey.containsKey(name) || loggedInNames.contains(name)
+            return failuresByKey.size() < MAX_FAILING_USER_COUNT
+                            || failuresByKey.containsKey(name)
+                            || loggedInNames.contains(name)
                     ? name
                     : OTHER_USERS;
         }
@@ -75,7 +79,8 @@ final class LoginThrottle {
         if (delay.toNanos() > MAX_DELAY_NANOS) {
             throw new NyalaException(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-                    "too many failed logins " + (key.equals(name) ? "for user \"" + userName + "\" " : "") + "from this host; try again later");
+                    "too many failed logins " + (key.equals(name) ? "for user \"" + userName + "\" " : "")
+                            + "from this host; try again later");
         }
         if (isValid) {
             host.failuresByKey.remove(name);

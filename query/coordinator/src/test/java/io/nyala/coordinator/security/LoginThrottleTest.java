@@ -1,8 +1,8 @@
 package io.nyala.coordinator.security;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +28,9 @@ class LoginThrottleTest {
     @Test
     void guessesForManyUsersShareOneDelayThatNoSuccessEnds() {
         throttle.recordAttempt("kim", "host", true, 0);
-        for (int index = 0; index < LoginThrottle.MAX_FAILING_USER_COUNT + LoginThrottle.UNDELAYED_FAILURE_COUNT; index++) {
+        for (int index = 0;
+                index < LoginThrottle.MAX_FAILING_USER_COUNT + LoginThrottle.UNDELAYED_FAILURE_COUNT;
+                index++) {
             assertThat(throttle.recordAttempt("user" + index, "host", false, 0)).isZero();
         }
 

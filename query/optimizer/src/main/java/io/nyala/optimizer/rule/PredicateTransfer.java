@@ -67,6 +67,7 @@ public final class PredicateTransfer {
         return groupsRows
                 && !(conjunct instanceof Column)
                 && Expressions.getColumns(conjunct).stream()
-                        .anyMatch(key -> !Predicates.hasExactEquality(key.type()) && Predicates.usesValue(conjunct, key));
+                        .anyMatch(
+                                key -> !Predicates.hasExactEquality(key.type()) && Predicates.usesValue(conjunct, key));
     }
 }

@@ -30,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -209,7 +210,16 @@ public final class SplitDistinctAggregates implements OptimizerRule {
         List<AggregateCall> lowerCalls = new ArrayList<>();
         List<AggregateCall> upperCalls = new ArrayList<>();
         Map<Column, Expression> results = Plans.createPassThrough(aggregate.getOutputColumns());
+        Map<List<?>, List<AggregateCall>> callsByBranch = new LinkedHashMap<>();
         for (List<AggregateCall> calls : callsByInputs.values()) {
+            // A column can be the argument of one call and the filter of another.
+            calls.forEach(call -> callsByBranch
+                    .computeIfAbsent(
+                            List.of(Set.copyOf(call.arguments()), Optional.ofNullable(call.filter())),
+                            _ -> new ArrayList<>())
+                    .add(call));
+        }
+        for (List<AggregateCall> calls : callsByBranch.values()) {
             Map<Column, Expression> branch = new LinkedHashMap<>();
             AggregateCall branchCall = copyInputs(calls.getFirst(), branch);
             Map<Column, Column> copies = Plans.zipColumns(calls.getFirst().arguments(), branchCall.arguments());

@@ -1,7 +1,5 @@
 package io.nyala.optimizer.subquery;
 
-import io.nyala.function.expression.Expressions;
-import org.jspecify.annotations.Nullable;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 import static io.nyala.optimizer.tree.Plans.concatenate;
@@ -16,6 +14,7 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Or;
+import io.nyala.function.expression.Expressions;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
@@ -53,6 +52,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces every DependentJoin by ordinary joins. A subquery whose correlated conditions can move to its top becomes a
@@ -148,7 +148,8 @@ public final class DecorrelateSubqueries implements OptimizerRule {
     private static @Nullable Column findGuard(DependentJoin join) {
         if (join.kind() == JoinKind.SINGLE || join.kind() == JoinKind.MARK) {
             for (Expression conjunct : splitConjuncts(join.condition())) {
-                if (conjunct instanceof Column column && join.left().getOutputColumns().contains(column)) {
+                if (conjunct instanceof Column column
+                        && join.left().getOutputColumns().contains(column)) {
                     return column;
                 }
             }
@@ -163,16 +164,17 @@ public final class DecorrelateSubqueries implements OptimizerRule {
         if (!isCorrelated(join.right(), join.left())) {
             return decorrelateJoin(new DependentJoin(join.kind(), join.left(), join.right(), condition, join.mark()));
         }
-        DomainSource source = new DomainSource(join.left(), new Filter(join.right(), condition), sharedPlans, allocator);
+        DomainSource source =
+                new DomainSource(join.left(), new Filter(join.right(), condition), sharedPlans, allocator);
         PlanNode domain = source.createDomain(guard);
         Map<Column, Column> bindings = Plans.zipColumns(source.getColumns(), domain.getOutputColumns());
         UnaryOperator<Expression> binder = expression -> Expressions.replaceColumns(expression, bindings);
         PlanNode subquery = PlanTraversal.rewriteBottomUp(
                 join.right(), node -> ExpressionRewrites.rewriteExpressions(node, binder));
-        PlanNode results = rewriteNested(
-                new DependentJoin(join.kind(), domain, subquery, binder.apply(condition), join.mark()));
-        List<Expression> conjuncts = new DomainPushdown.Bound(results, domain.getOutputColumns(), false)
-                .matchBindings(source.getColumns());
+        PlanNode results =
+                rewriteNested(new DependentJoin(join.kind(), domain, subquery, binder.apply(condition), join.mark()));
+        List<Expression> conjuncts =
+                new DomainPushdown.Bound(results, domain.getOutputColumns(), false).matchBindings(source.getColumns());
         return Plans.createJoin(JoinKind.LEFT, source.getOuter(), results, conjuncts);
     }
 

@@ -1,10 +1,10 @@
 package io.nyala.optimizer.subquery;
 
-import io.nyala.function.expression.Expression.Literal;
-import io.nyala.function.expression.Expressions;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Cast;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
 import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
@@ -54,7 +54,8 @@ final class DomainSource {
 
     private static boolean exposesRepresentation(PlanNode subquery, Column column) {
         return PlanTraversal.containsNode(
-                subquery, node -> NodeExpressions.containsExpression(node, value -> Predicates.usesValue(value, column)));
+                subquery,
+                node -> NodeExpressions.containsExpression(node, value -> Predicates.usesValue(value, column)));
     }
 
     /** Returns the outputs of getOuter that identify a domain value. */
@@ -74,7 +75,9 @@ final class DomainSource {
 
     /** @param guard the condition of the outer rows whose values the domain has */
     PlanNode createDomain(Expression guard) {
-        List<Column> columns = Plans.concatenate(valueColumns, Plans.filterList(List.copyOf(Expressions.getColumns(guard)), column -> !valueColumns.contains(column)));
+        List<Column> columns = Plans.concatenate(
+                valueColumns,
+                Plans.filterList(List.copyOf(Expressions.getColumns(guard)), column -> !valueColumns.contains(column)));
         PlanNode source = findSource(outer, columns);
         PlanNode stableSource = !guard.equals(Literal.TRUE)
                         && PlanTraversal.listNodes(source).size() > DecorrelateSubqueries.MAX_COPIED_NODE_COUNT
@@ -83,7 +86,10 @@ final class DomainSource {
                 : shareNondeterministicPlans(source);
         outer = PlanTraversal.rewriteBottomUp(outer, node -> node == source ? stableSource : node);
         PlanNode rows = Plans.appendColumns(
-                Plans.addFilter(new DeterministicSuperset(allocator).buildPlan(stableSource, columns), Expressions.splitConjuncts(guard)), representationKeys);
+                Plans.addFilter(
+                        new DeterministicSuperset(allocator).buildPlan(stableSource, columns),
+                        Expressions.splitConjuncts(guard)),
+                representationKeys);
         ColumnRenamer renamer = ColumnRenamer.createForCopy(rows, allocator);
         return Plans.createDistinct(renamer.renamePlan(rows), renamer.renameColumns(getColumns()));
     }

@@ -1,11 +1,6 @@
 package io.nyala.daemon.web;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.nyala.common.Futures;
@@ -27,6 +22,9 @@ import io.nyala.metadata.access.Role;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -69,7 +67,8 @@ public final class WebBackend {
         transport.registerHandler(
                 WebMessageTypes.LOGOUT,
                 message -> message.respond(logins.logOut(message.parsePayload(WebUser.parser()))));
-        registerHandler(WebMessageTypes.PAGE, PageRequest.parser(), _ -> acquirePermit(requestPermits), this::computePage);
+        registerHandler(
+                WebMessageTypes.PAGE, PageRequest.parser(), _ -> acquirePermit(requestPermits), this::computePage);
     }
 
     private <T> void registerHandler(
@@ -93,7 +92,8 @@ public final class WebBackend {
 
     private synchronized Runnable acquireLoginPermit(LoginRequest request) {
         String host = request.getClientHost();
-        if (loginHosts.size() >= MAX_CONCURRENT_LOGINS || Collections.frequency(loginHosts, host) >= MAX_CONCURRENT_LOGINS_PER_HOST) {
+        if (loginHosts.size() >= MAX_CONCURRENT_LOGINS
+                || Collections.frequency(loginHosts, host) >= MAX_CONCURRENT_LOGINS_PER_HOST) {
             throw createOverloadError();
         }
         loginHosts.add(host);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -25,7 +24,8 @@ class LoginGuessTest {
                 String form = "password=wrong&user=absent" + index % 60;
                 Future<?> _ = guessers.submit(() -> {
                     while (!isFinished.get()) {
-                        refusalCount.addAndGet(web.post("login", form, "other=1").statusCode() == 503 ? 1 : 0);
+                        refusalCount.addAndGet(
+                                web.post("login", form, "other=1").statusCode() == 503 ? 1 : 0);
                     }
                     return null;
                 });
@@ -33,7 +33,8 @@ class LoginGuessTest {
             try {
                 Await.waitUntil("the guesses are refused", () -> refusalCount.get() > 400);
 
-                assertThat(new WebClient(cluster, InetAddress.ofLiteral("127.0.0.2")).post("login", "user=admin&password=" + cluster.getAdminPassword(), "other=1")
+                assertThat(new WebClient(cluster, InetAddress.ofLiteral("127.0.0.2"))
+                                .post("login", "user=admin&password=" + cluster.getAdminPassword(), "other=1")
                                 .statusCode())
                         .as("the login beside the guesses")
                         .isEqualTo(200);

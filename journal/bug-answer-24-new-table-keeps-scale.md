@@ -1,0 +1,13 @@
+# answer-24: `CREATE TABLE AS` ignored a cast to `numeric` below its select list
+
+**Found by** a model tester of answers, who read the planner. `6b86ebf` has the defect too.
+
+**Symptom.** With `price::numeric` in a `WITH` query, a view or a union, the new column was `numeric(6,2)`, and stored 0.004 as 0.00.
+
+**Cause.** That cast, like a unary plus, binds to the column itself, which then counted as stored.
+
+**Fix.** Every select item that binds to a fixed-scale column without naming it stays an expression in the analyzer's plan. The optimizer removes it.
+
+**Test.** `select/equal_expressions.slt`, which also runs on PostgreSQL. Its case failed before the fix.
+
+**Cost.** Tables that were created so keep their types.
