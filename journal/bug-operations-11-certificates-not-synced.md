@@ -8,7 +8,8 @@
 
 **Fix.** Certificates are written with `DurableFiles.replaceFile`, and the parent of a new directory is fsynced.
 
-**Test.** Only the original script, which needs root and a loop device; the project's harness cannot drop unsynced writes.
+**Test.** `CertificateAuthorityTest.syncsEveryFileAndTheDirectoriesThatNameIt` records the fsync calls with the JDK's flight recorder. Only the original
+script, which needs root and a loop device, drops unsynced writes.
 
 **Original script.** `power_loss_empties_tls_certificates.py` passes.
 

@@ -10,6 +10,6 @@ commit. The backup then restored rows that its cluster never showed, and `--keep
 **Fix.** It copies the leader's latest stable state, which has every acknowledged commit. Below feature level 3 it copies the latest state as
 before, since the leader may be of 6b86ebf.
 
-**Test.** `LostWitnessesTest.witnessWithABlockedDiskStopsWritesButNoReads` checks the backup too.
+**Test.** `LostWitnessesTest.witnessWithABlockedDiskStopsWritesButNoReads` checks the backup too, and failed without the fix.
 
 **Cost.** One more request. A new leader that knows no stable version yet refuses a backup, as it refuses reads.

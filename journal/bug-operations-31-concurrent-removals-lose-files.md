@@ -18,6 +18,6 @@ verified the files for each other, and a file that was committed meanwhile was n
 Below feature level 4 the condition is checked on the coordinator's snapshot just before the commit, which leaves a window of one commit.
 
 **Tests.** `CommitGuardTest.drainingWorkersDoNotCountForEachOther`, `aRemovalFailsIfTheVerifyingMemberIsRemovedBeforeItsCommit` and
-`aRemovalFailsIfAFileThatItHasNotVerifiedKeepsFewerThanTwoHolders`.
+`aRemovalFailsIfAFileThatItHasNotVerifiedKeepsFewerThanTwoHolders`. All three failed without the fix.
 
 **Cost.** A new kind of change at feature level 4. `CALL system.set_worker_lifecycle(name, 'removed')` can fail with 40001.

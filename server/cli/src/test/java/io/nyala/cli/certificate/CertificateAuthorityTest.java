@@ -18,7 +18,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +70,26 @@ class CertificateAuthorityTest {
                 .hasMessageContaining("cannot be the name");
         assertThatThrownBy(() -> issueCertificate("tls", "next", "two words"))
                 .hasMessageContaining("neither a host name");
+    }
+
+    @Test
+    void syncsEveryFileAndTheDirectoriesThatNameIt() throws IOException {
+        Path recordingFile = directory.resolve("events.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            issueCertificate("tls", "node", "node.invalid");
+            recording.stop();
+            recording.dump(recordingFile);
+        }
+
+        assertThat(RecordingFile.readAllEvents(recordingFile).stream()
+                        .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+                        .map(event -> directory
+                                .relativize(Path.of(event.getString("path")).normalize())
+                                .toString()))
+                .containsSubsequence(
+                        "", "tls/authority.key", "tls/authority.pem.tmp", "tls/node.key", "tls/node.pem.tmp", "tls");
     }
 
     @Test

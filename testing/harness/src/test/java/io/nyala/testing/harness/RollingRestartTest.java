@@ -2,6 +2,9 @@ package io.nyala.testing.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.cli.cluster.Ports;
+import io.nyala.common.PortReservation;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,14 +33,43 @@ class RollingRestartTest {
     void failsNoStatementOnTheOtherCoordinators(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws Exception {
         try (LocalCluster cluster = LocalCluster.start(directory, WORKER_COUNT, 3, 256L << 20, Map.of())) {
-            cluster.executeSql(0, "CREATE TABLE events (id bigint, part bigint) PARTITIONED BY (part)");
-            for (int index = 0; index < WORKER_COUNT; index++) {
-                restartUnderLoad(cluster, cluster.getWorkerNames().get(index), (index + 1) % WORKER_COUNT);
-            }
-            restartUnderLoad(cluster, LocalCluster.HEALTH, 0);
-            for (String name : cluster.getCatalogNames()) {
-                restartUnderLoad(cluster, name, 0);
-            }
+            restartAllNodes(cluster);
+        }
+    }
+
+    /** The property names bin/nyala of the previous release. Each restart then upgrades one node. */
+    @Test
+    @EnabledIfSystemProperty(named = "nyala.earlierRelease", matches = ".+")
+    void upgradesFromAnEarlierRelease(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        PortReservation ports = Ports.reserveNodePorts(WORKER_COUNT + 4);
+        Process start = new ProcessBuilder(
+                        System.getProperty("nyala.earlierRelease"),
+                        "cluster",
+                        "start",
+                        "--dir=" + directory,
+                        "--workers=" + WORKER_COUNT,
+                        "--heap=256m",
+                        "--base-port=" + ports.getBasePort(),
+                        "--set=parent-pid=" + ProcessHandle.current().pid())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(start.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(start.waitFor()).as(output).isZero();
+        try (LocalCluster cluster = LocalCluster.start(directory, ports, WORKER_COUNT, 3, 256L << 20, Map.of())) {
+            restartAllNodes(cluster);
+            cluster.awaitFeatureLevel();
+            restartUnderLoad(cluster, "worker-1", 1);
+        }
+    }
+
+    private void restartAllNodes(LocalCluster cluster) throws SQLException, InterruptedException, ExecutionException {
+        cluster.executeSql(0, "CREATE TABLE events (id bigint, part bigint) PARTITIONED BY (part)");
+        for (int index = 0; index < WORKER_COUNT; index++) {
+            restartUnderLoad(cluster, cluster.getWorkerNames().get(index), (index + 1) % WORKER_COUNT);
+        }
+        restartUnderLoad(cluster, LocalCluster.HEALTH, 0);
+        for (String name : cluster.getCatalogNames()) {
+            restartUnderLoad(cluster, name, 0);
         }
     }
 

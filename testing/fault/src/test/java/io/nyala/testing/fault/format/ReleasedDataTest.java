@@ -14,6 +14,7 @@ import io.nyala.common.PortReservation;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.CommandRun;
 import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.vector.Batch;
@@ -132,6 +133,57 @@ class ReleasedDataTest {
                     .as("the log of a worker")
                     .doesNotContain("Replacing metadata version");
         }
+    }
+
+    static Stream<Arguments> listKilledCases() throws IOException {
+        try (Stream<Path> archives = Files.list(RELEASES.resolveSibling("killed"))) {
+            return archives.toList().stream()
+                    .flatMap(archive -> Stream.of(MetadataSource.ALL_NODES, MetadataSource.BACKUP)
+                            .map(source -> Arguments.of(archive, source)));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listKilledCases")
+    void keepsEveryAcknowledgedBatchAfterAKillUnderLoad(Path archive, MetadataSource source, @TempDir Path root)
+            throws IOException, SQLException {
+        extractArchive(archive, root);
+        deleteOtherMetadata(root, source);
+        try (LocalCluster cluster = startOnFreePorts(root)) {
+            checkBatches(cluster, root.resolve(source == MetadataSource.BACKUP ? "backed-up.txt" : "acknowledged.txt"));
+        }
+    }
+
+    /** The backups of earlier releases hold no data files. */
+    @Test
+    void aBackupUnderLoadRestoresIntoANewCluster(@TempDir Path source, @TempDir Path root)
+            throws IOException, SQLException {
+        extractArchive(RELEASES.resolveSibling("killed/6b86ebf.zip"), source);
+        Files.copy(source.resolve("admin-password"), root.resolve("admin-password"));
+        CommandRun.executeCommand(
+                        "backup",
+                        "restore",
+                        "--new-cluster",
+                        "--data-directory",
+                        root.resolve("data/catalog-1"),
+                        source.resolve("catalog.backup"))
+                .checkSuccess();
+        try (LocalCluster cluster = LocalCluster.start(root, 2, 1, HEAP_BYTES, Map.of())) {
+            Await.waitUntil(
+                    "all files are copied",
+                    () -> cluster.executeSql(0, "SELECT FROM system.files WHERE '(backup)' = ANY (replicas)")
+                            .isEmpty());
+            checkBatches(cluster, source.resolve("backed-up.txt"));
+        }
+    }
+
+    /** Every batch of killed/load.sql must be whole, and those in batchFile must exist. */
+    private static void checkBatches(LocalCluster cluster, Path batchFile) throws IOException, SQLException {
+        cluster.executeSql(1, "INSERT INTO events SELECT 0, id, id % 2 FROM generate_series(1, 6) AS id");
+        List<List<@Nullable String>> rows =
+                cluster.executeSql(0, "SELECT batch, count(*), sum(id) FROM events GROUP BY batch");
+        assertThat(rows).allSatisfy(row -> assertThat(row.subList(1, 3)).containsExactly("6", "21"));
+        assertThat(rows.stream().map(List::getFirst)).contains("0").containsAll(Files.readAllLines(batchFile));
     }
 
     @Test

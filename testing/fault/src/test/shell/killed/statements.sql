@@ -1,0 +1,1 @@
+CREATE TABLE events (batch integer, id integer, part integer) PARTITIONED BY (part);
