@@ -25,3 +25,7 @@ with `max_query_attempts = 1`, still get their permit at once, so only the pool'
 
 **The original script** passes, at a load average of about 55. With 512 MiB heaps, all of 300 sessions got their answer. Of 1,000
 sessions, 416 did with 512 MiB, 343 with 1 GiB and 289 with 4 GiB, and the others reached their timeout. No worker failed.
+
+A later variant with 1,000 sessions also checked every answer, the incarnations and the gauges. 272 statements answered on four heaps of 512 MiB,
+290 on four of 1 GiB, and 62 on two of 4 GiB, at load averages of 9 to 39. All others ended with their timeout of 20 s, within 0.3 s of it. No
+answer was wrong, no worker was declared dead, and all memory and permits returned.

@@ -28,8 +28,8 @@ a commit would then end them all, although applying a delta changes nothing unti
 So that brief faults do not cause such exits, a worker loads the time zones, the system call linker, LZ4 and Snappy at start. ZSTD
 is loaded outside its class initializer, and a failure is an I/O error of that node, so the query is retried elsewhere.
 
-**Tests.** `FatalErrorsTest` injects ten faults into processes of their own. It uses the new class, so it was not run before the fix.
-The loading of libraries has no test of its own.
+**Tests.** `FatalErrorsTest` injects ten faults into processes of their own. With `enableExit` made a no-op, all seven fatal
+cases failed.
 
 **Original scripts.** `full_disk_disables_zstd_until_restart.py` and `descriptor_shortage_disables_time_zones.py` exit with 0.
 `one_union_disables_worker.py` exits with 0 too, but with this fix alone only because the worker exits. With the fix of

@@ -11,8 +11,8 @@ waited 7 s for every 16 files.
 another target, and later files avoid that worker until its copy succeeds, it restarts, or 30 s after the failure. Progress on any copy counts, so a busy
 worker is not replaced. A stalled worker is still awaited if the file would otherwise have too few replicas.
 
-**Test.** `FileReplicatorTest.waitsForAStalledTargetOnlyOnce`.
+**Test.** `FileReplicatorTest.waitsForAStalledTargetOnlyOnce`. It failed when stalled targets were not remembered.
 
-**Original script.** `hung_worker_disk_blocks_other_coordinators.py` and `write_waits_for_frozen_worker_per_file.py` pass. The test uses the new class's clock, so it was not run before the fix.
+**Original script.** `hung_worker_disk_blocks_other_coordinators.py` and `write_waits_for_frozen_worker_per_file.py` pass.
 
 **Cost.** In a cluster of three, files get two replicas while one worker is stalled, and repair adds the third. A late copy on a replaced target stays until reclamation.

@@ -10,5 +10,6 @@ scans failed with XX000 on every coordinator.
 **Fix.** Those resources are loaded at start, or outside an initializer. Any other failed initializer ends the node.
 [runtime-2](bug-runtime-2-fatal-errors.md) has the details and the cost.
 
-**Test.** The case `CLASS_INITIALIZER` of `FatalErrorsTest` covers the exit, and was not run before the fix. The loading is checked
-only by `full_disk_disables_zstd_until_restart.py` and `descriptor_shortage_disables_time_zones.py`, which exit with 0.
+**Tests.** The case `CLASS_INITIALIZER` of `FatalErrorsTest` covers the exit, and `ZstdLoadingTest` a temporary directory that fails once. Each
+failed with its fix taken out. The loading of time zones is checked only by `descriptor_shortage_disables_time_zones.py`, which exits with 0, as
+`full_disk_disables_zstd_until_restart.py` does.

@@ -79,6 +79,9 @@ class FragmentSchedulerTest {
         assertThat(workers.subList(1, WORKER_COUNT))
                 .allSatisfy(worker ->
                         assertThat(countFiles(schedule, worker.name())).isBetween(75, 125));
+        assertThat(countFiles(schedule, "worker-0"))
+                .as("the coordinator's share")
+                .isLessThanOrEqualTo(125);
     }
 
     @Test

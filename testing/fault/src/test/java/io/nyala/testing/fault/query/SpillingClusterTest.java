@@ -55,7 +55,7 @@ class SpillingClusterTest {
                 FROM generate_series(0, %d) AS series (id)""".formatted(ROW_COUNT - 1));
         cluster.executeSql(0, "CREATE USER analyst PASSWORD 'secret'; GRANT SELECT ON facts TO analyst");
         cluster.executeSql(0, "ALTER ROLE analyst SET max_query_memory = '16MB'");
-        cluster.executeSql(0, "ALTER ROLE analyst SET node_opening_micros = 0; ALTER ROLE analyst SET hedging = off");
+        cluster.executeSql(0, "ALTER ROLE analyst SET node_opening_micros = 0");
     }
 
     @AfterAll
