@@ -6,8 +6,9 @@
 
 **Cause.** All expressions of a subquery were matched with the keys.
 
-**Fix.** Only those that use an input column of the grouped query are.
+**Fix.** Only those that use an input column of the grouped query are. A key `lower(x)` also matched the call into which `x ILIKE` is translated, and
+no longer does. A key `a = b` still matches the test of `CASE a WHEN b`.
 
-**Test.** `select/equal_expressions.slt`, which also runs on PostgreSQL. Its case failed before the fix.
+**Test.** `select/equal_expressions.slt`, which also runs on PostgreSQL. Its cases failed before the fix.
 
 **Cost.** None known.
