@@ -83,6 +83,34 @@ class WebOutageTest {
         }
     }
 
+    /** With the default hedging, other replicas scan the files of a frozen worker, whose figures never arrive. */
+    @Test
+    void showsExactRowCountsOrSaysThatFiguresAreMissing(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(directory, 4)) {
+            web = new WebClient(cluster);
+            cookie = web.logIn("admin", cluster.getAdminPassword());
+            cluster.executeSql(0, "ALTER ROLE admin SET node_opening_micros = 0");
+            cluster.executeSql(0, "CREATE TABLE t (id bigint, part bigint) PARTITIONED BY (part)");
+            cluster.executeSql(0, "INSERT INTO t SELECT id, id % 24 FROM generate_series(1, 300000) AS id");
+            for (int index = 0; index < 10; index++) {
+                if (index == 7) {
+                    cluster.freezeNodes("worker-4");
+                }
+                String prefix = "SELECT sum(id + %d)".formatted(index);
+                cluster.executeSql(0, prefix + " FROM t");
+                JsonNode content = new ObjectMapper()
+                        .readTree(fetchPage("query&argument=" + findQueryId(cluster, prefix)))
+                        .path("content");
+                if (content.path("unreported_node_count").asInt() == 0) {
+                    assertThat(content.path("plan").values())
+                            .filteredOn(step -> step.path("text").asString().contains("Scan"))
+                            .extracting(step -> step.path("row_count").asLong())
+                            .containsExactly(300_000L);
+                }
+            }
+        }
+    }
+
     /** Each bar must start before it ends, and be long enough for its work on all processors. */
     private void checkTimeline(String queryId, int minUnreportedCount) throws Exception {
         JsonNode content = new ObjectMapper()
