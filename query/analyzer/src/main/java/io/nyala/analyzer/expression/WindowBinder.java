@@ -19,6 +19,7 @@ import io.nyala.common.WindowFrames.FrameUnit;
 import io.nyala.function.CoercionContext;
 import io.nyala.function.FunctionKind;
 import io.nyala.function.cast.TypeCoercion;
+import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Literal;
@@ -163,8 +164,8 @@ public final class WindowBinder {
                 "RANGE",
                 List.of(
                         key,
-                        moveKey(scope, key, frame.start(), isDescending),
-                        moveKey(scope, key, frame.end(), isDescending)));
+                        moveKey(scope, key, frame.start(), isDescending, true),
+                        moveKey(scope, key, frame.end(), isDescending, false)));
         return new PendingFrame(
                 unit,
                 createBound(frame.start(), values.get(1)),
@@ -199,7 +200,8 @@ public final class WindowBinder {
     }
 
     /** Returns the key value at bound, or key itself if bound has no offset. */
-    private static Expression moveKey(Scope scope, Expression key, WindowDefinition.Bound bound, boolean isDescending) {
+    private static Expression moveKey(
+            Scope scope, Expression key, WindowDefinition.Bound bound, boolean isDescending, boolean isStart) {
         if (bound.offset() == null) {
             return key;
         }
@@ -208,8 +210,16 @@ public final class WindowBinder {
             default -> DataType.INTERVAL;
         };
         boolean isSubtracted = (bound.kind() == BoundKind.PRECEDING) != isDescending;
-        return FunctionRegistry.resolveOperator(
-                isSubtracted ? "-" : "+", List.of(key, evaluateOffset(scope, bound.offset(), offsetType)));
+        Literal offset = evaluateOffset(scope, bound.offset(), offsetType);
+        Expression movedKey = FunctionRegistry.resolveOperator(isSubtracted ? "-" : "+", List.of(key, offset));
+        if (!(offset.value() instanceof Double distance && distance.isInfinite())) {
+            return movedKey;
+        }
+        // The difference of two infinities is NaN. As in PostgreSQL, such a bound admits every number.
+        Expression isUndefined = TypeCoercion.buildComparison(
+                ComparisonOperator.EQUAL, key, new Literal(isSubtracted ? distance : -distance, DataType.DOUBLE));
+        Literal extreme = new Literal(isStart == isDescending ? distance : -distance, DataType.DOUBLE);
+        return new Expression.Case(List.of(isUndefined), List.of(extreme), movedKey, DataType.DOUBLE);
     }
 
     private static Literal evaluateOffset(Scope scope, SqlExpression syntax, DataType type) {

@@ -45,7 +45,7 @@ class LoginThrottleTest {
         IntStream.range(0, 3).forEach(_ -> throttle.recordAttempt("kim", "host", false, 0));
         for (int index = 0; index < 30_000; index++) {
             String userName = "user" + index;
-            catchThrowable(() -> throttle.recordAttempt(userName, "host", false, 0));
+            Throwable _ = catchThrowable(() -> throttle.recordAttempt(userName, "host", false, 0));
         }
 
         assertThat(throttle.recordAttempt("kim", "host", false, 0)).hasMillis(250);
