@@ -141,6 +141,12 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
     /** The condition on the replica sets under which the workers leavingNames may be removed. Needs FeatureLevel.PERMANENT_LABELS. */
     record VerifyReplicas(List<String> leavingNames, long baseVersion, List<String> keeperNames) implements Request {}
 
+    /**
+     * Creates the replica set with the next id and the same workers, and assigns it those of the files that are still in
+     * replicaSetId. Needs FeatureLevel.PERMANENT_LABELS.
+     */
+    record SplitReplicaSet(int replicaSetId, Map<Integer, List<Long>> fileIdsByTableId) implements Request {}
+
     /** Replaces the attributes of those of fileIds that are still in the table. */
     record SetFileAttributes(int tableId, List<Long> fileIds, List<FileAttributes> attributes) implements Request {}
 
