@@ -31,4 +31,4 @@ of an 8 MiB definition on real workers. `CatchUpHeapTest`, for cause 4, failed b
 **Original scripts.** `alter_table_history_exhausts_worker_heap.py` and `catch_up_batch_exhausts_worker_heap.py` exit with 0.
 
 **Cost.** `FOR SYSTEM_TIME` and `UNDROP` no longer reach beyond the grace period in a cluster that retires no files. The formats
-are unchanged. Nodes of both releases hold different undo blobs, which no decision and no hash depends on.
+are unchanged. The first fix applies from feature level 3; see [commit-35](bug-commit-35-adoption-lacks-undo-blob.md).

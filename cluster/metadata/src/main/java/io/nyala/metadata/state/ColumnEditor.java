@@ -7,6 +7,7 @@ import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.TypeWidening;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.Relation;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,9 @@ import java.util.Set;
 
 /** Validates and applies one change of a table's columns. No such change touches a manifest or a file. */
 final class ColumnEditor {
+    /** Bounds the heap that one commit's undo entries take below FeatureLevel.VERIFIED_COMMITS. */
+    private static final long MAX_WHOLE_UNDO_BYTES = 32 << 20;
+
     private static final int MAX_COLUMN_COUNT = 1600;
 
     private final MetadataState state;
@@ -138,13 +142,21 @@ final class ColumnEditor {
     }
 
     private void setColumns(List<Column> columns) {
-        // A read of an earlier version needs neither the comments nor the definitions within one commit.
-        if (!state.undoLog.hasEntry(state.version, UndoLog.Kind.COLUMNS_CHANGED, table.getId())) {
-            Blob previous = definition.withoutComments().encode();
-            state.undoLog = state.undoLog.addEntry(
-                    state.version, new UndoLog.Entry(UndoLog.Kind.COLUMNS_CHANGED, table.getId(), List.of(previous)));
+        if (state.featureLevel < FeatureLevel.VERIFIED_COMMITS
+                && state.undoLog.measureBlobs(state.version, UndoLog.Kind.COLUMNS_CHANGED) < MAX_WHOLE_UNDO_BYTES) {
+            // An adoption by an earlier release omits this blob, since that release's undo log has it.
+            addUndoEntry(table.definitionBlob);
+        } else if (!state.undoLog.hasEntry(state.version, UndoLog.Kind.COLUMNS_CHANGED, table.getId())) {
+            // A read of an earlier version needs neither the comments nor the definitions within one commit.
+            addUndoEntry(definition.withoutComments().encode());
         }
         state.putRelation(table.withDefinition(definition.withColumns(columns)));
+    }
+
+    private void addUndoEntry(Blob previousDefinition) {
+        state.undoLog = state.undoLog.addEntry(
+                state.version,
+                new UndoLog.Entry(UndoLog.Kind.COLUMNS_CHANGED, table.getId(), List.of(previousDefinition)));
     }
 
     private String describeColumn(Column column) {

@@ -32,7 +32,7 @@ record UndoLog(
         DROPPED,
         /** The blobs are manifests. */
         FILES_REMOVED,
-        /** The blob is the TableDefinition before the commit, without comments. */
+        /** The blob is the TableDefinition before the change. From FeatureLevel.VERIFIED_COMMITS on, it has no comments. */
         COLUMNS_CHANGED
     }
 
@@ -81,6 +81,15 @@ record UndoLog(
     boolean hasEntry(long version, Kind kind, int tableId) {
         return entriesByVersion.getOrDefault(version, List.of()).stream()
                 .anyMatch(entry -> entry.kind == kind && entry.tableId == tableId);
+    }
+
+    /** Returns the size of the blobs in the entries of one version and kind. */
+    long measureBlobs(long version, Kind kind) {
+        return entriesByVersion.getOrDefault(version, List.of()).stream()
+                .filter(entry -> entry.kind == kind)
+                .flatMap(entry -> entry.blobs.stream())
+                .mapToLong(Blob::getSizeBytes)
+                .sum();
     }
 
     UndoLog addEntry(long version, Entry entry) {

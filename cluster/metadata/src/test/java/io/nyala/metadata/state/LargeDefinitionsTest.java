@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.TestLog;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.ViewDefinition;
@@ -22,6 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class LargeDefinitionsTest {
     private static final int VIEW_COUNT = 30_000;
     private static final int COMMENT_BYTES = 60_000;
+    private static final Change UPGRADE = new Operation.RaiseFeatureLevel(FeatureLevel.VERIFIED_COMMITS);
 
     private final TestLog log = new TestLog();
 
@@ -50,6 +53,7 @@ class LargeDefinitionsTest {
 
     @Test
     void undoLogRetainsColumnsWithoutTheirComments() {
+        log.commit(UPGRADE);
         log.commit(new Change.SetExtension(TABLE_ID, -1, ByteString.copyFrom(new byte[COMMENT_BYTES]), null));
         long version = log.getState().getVersion();
 
@@ -68,6 +72,7 @@ class LargeDefinitionsTest {
 
     @Test
     void undoLogRetainsOneDefinitionPerTableAndCommit() {
+        log.commit(UPGRADE);
         long version = log.getState().getVersion();
 
         log.commit(IntStream.range(0, 100)
@@ -78,6 +83,20 @@ class LargeDefinitionsTest {
         assertThat(log.getState().getHistory().getTable(TABLE_ID, version).getColumns())
                 .extracting(Column::name)
                 .startsWith("weight");
+    }
+
+    @Test
+    void undoLogOfAnEarlierFeatureLevelRetainsWholeDefinitionsUpToALimit() {
+        log.commit(new Change.SetExtension(TABLE_ID, -1, ByteString.copyFrom(new byte[COMMENT_BYTES]), null));
+        MetadataState base = log.getState();
+
+        log.commit(IntStream.range(0, 1000)
+                .mapToObj(index -> new Change.RenameColumn(TABLE_ID, 1, "weight_" + index))
+                .toArray(Change[]::new));
+
+        assertThat(log.getState().indexBlobs()).containsKey(base.requireTable(TABLE_ID).definitionBlob.getId());
+        assertThat(log.getState().indexBlobs().values().stream().mapToLong(Blob::getSizeBytes).sum())
+                .isBetween(32L << 20, 33L << 20);
     }
 
     private static Change createView(int viewId, List<ViewDefinition.Dependency> dependencies) {

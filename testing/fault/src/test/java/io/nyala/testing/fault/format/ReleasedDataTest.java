@@ -42,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the cluster directories that earlier releases wrote under src/test/shell/create-release-fixture. */
 @Timeout(240)
@@ -119,6 +120,17 @@ class ReleasedDataTest {
             assertThat(cluster.readLog("catalog-1").contains("recovering from that worker"))
                     .as("whether the catalog needed the workers, as it would if its log had replayed differently")
                     .isEqualTo(source == MetadataSource.WORKERS);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"dbed90a", "6b86ebf"})
+    void aLogWithARecoveryFromAWorkerReplaysAsBefore(String release, @TempDir Path root) throws IOException, SQLException {
+        extractArchive(RELEASES.resolveSibling("adoption/" + release + ".zip"), root);
+        deleteOtherMetadata(root, MetadataSource.CATALOG);
+        try (LocalCluster cluster = startOnFreePorts(root);
+                Connection connection = cluster.openConnection(0)) {
+            checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
         }
     }
 

@@ -1,0 +1,1 @@
+SELECT day, count(*), sum(km) FROM trips GROUP BY day ORDER BY day
