@@ -18,7 +18,7 @@ record ConflictDetector(MetadataState state) {
     /** If every present row existed at the base version and their number is unchanged, no row has been removed either. */
     void verifyRows(Change.VerifyRows change) {
         TableState table = state.requireTable(change.tableId());
-        FileSelector selector = table.createSelector(change.selection());
+        FileSelector selector = table.createSelector(change.selection(), state.featureLevel);
         LongSet mergedFileIds = findMergesOfBaseRows(change);
         long rowCount = 0;
         for (Blob blob : table.manifestList.blobs()) {
@@ -63,7 +63,7 @@ record ConflictDetector(MetadataState state) {
 
     void verifyFingerprint(int tableId, PartitionSelection selection, long baseFingerprint) {
         TableState table = state.requireTable(tableId);
-        if (!FileFingerprints.matchesFingerprint(table.selectFiles(table.createSelector(selection)), baseFingerprint)) {
+        if (!FileFingerprints.matchesFingerprint(table.selectFiles(table.createSelector(selection, state.featureLevel)), baseFingerprint)) {
             throw createConflict(table);
         }
     }

@@ -95,7 +95,7 @@ record FileEditor(MetadataState state) {
         }
         replicaSetIds.stream().forEach(this::touchReplicaSet);
         if (operation.replacesPartitions()) {
-            removeFiles(operation.tableId(), FileSelector.ofPartitions(partitions));
+            removeFiles(operation.tableId(), state.requireTable(operation.tableId()).createSelector(new PartitionSelection.Listed(partitions), state.featureLevel));
         }
         TableState table = state.requireTable(operation.tableId());
         state.putRelation(
@@ -106,7 +106,7 @@ record FileEditor(MetadataState state) {
         removeFiles(
                 change.tableId(),
                 state.requireTable(change.tableId())
-                        .createSelector(new PartitionSelection.Matching(change.conditions())));
+                        .createSelector(new PartitionSelection.Matching(change.conditions()), state.featureLevel));
     }
 
     void removeFiles(int tableId, FileSelector selector) {

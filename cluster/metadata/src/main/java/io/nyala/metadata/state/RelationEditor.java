@@ -13,6 +13,8 @@ import io.nyala.metadata.relation.RelationHeader;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -117,7 +119,7 @@ record RelationEditor(MetadataState state) {
                     new RelationHeader(change.viewId(), change.schemaId(), change.name(), change.ownerId()),
                     definition));
         } else {
-            checkViewColumnsAreKept(existing.getColumns(), definition.columns());
+            checkViewColumnsAreKept(existing, definition.columns());
             state.putRelation(new ViewMetadata(existing.getHeader(), definition));
         }
     }
@@ -293,7 +295,8 @@ record RelationEditor(MetadataState state) {
         }
     }
 
-    private static void checkViewColumnsAreKept(List<Column> oldColumns, List<Column> newColumns) {
+    private void checkViewColumnsAreKept(ViewMetadata view, List<Column> newColumns) {
+        List<Column> oldColumns = view.getColumns();
         if (newColumns.size() < oldColumns.size()) {
             throw new NyalaException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
         }
@@ -306,11 +309,23 @@ record RelationEditor(MetadataState state) {
                         "cannot change name of view column \"%s\" to \"%s\""
                                 .formatted(oldColumn.name(), newColumn.name()));
             }
-            if (!oldColumn.type().equals(newColumn.type())) {
-                throw new NyalaException(
-                        SqlState.INVALID_TABLE_DEFINITION,
-                        "cannot change data type of view column \"%s\" from %s to %s"
-                                .formatted(oldColumn.name(), oldColumn.type(), newColumn.type()));
+            if (oldColumn.type().equals(newColumn.type())) {
+                continue;
+            }
+            NyalaException error = new NyalaException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "cannot change data type of view column \"%s\" from %s to %s"
+                            .formatted(oldColumn.name(), oldColumn.type(), newColumn.type()));
+            // The scale of a computed numeric follows from its expression. A dependent view would round to the old one.
+            if (state.featureLevel < FeatureLevel.PERMANENT_LABELS
+                    || oldColumn.type().kind() != TypeKind.NUMERIC
+                    || newColumn.type().kind() != TypeKind.NUMERIC) {
+                throw error;
+            }
+            List<ViewMetadata> dependents = findDependentViews(view, oldColumn.id());
+            if (!dependents.isEmpty()) {
+                throw error.withHint("The view \"%s\" uses the column. Drop it first, or cast the column to %s."
+                        .formatted(dependents.getFirst().getName(), oldColumn.type()));
             }
         }
     }

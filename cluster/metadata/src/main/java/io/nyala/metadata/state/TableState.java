@@ -12,6 +12,8 @@ import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.manifest.FileSelector;
 import io.nyala.metadata.manifest.ManifestList;
 import io.nyala.metadata.manifest.PackedManifest;
+import io.nyala.metadata.manifest.PaddedKeySelector;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.RelationHeader;
@@ -112,7 +114,7 @@ final class TableState implements TableMetadata {
     @Override
     public List<DataFile> findFiles(Map<Integer, Object> valuesByColumnId) {
         return selectFiles(
-                createSelector(new PartitionSelection.Matching(KeyCondition.ofEqualities(valuesByColumnId))));
+                createSelector(new PartitionSelection.Matching(KeyCondition.ofEqualities(valuesByColumnId)), FeatureLevel.SUPPORTED));
     }
 
     @Override
@@ -122,14 +124,14 @@ final class TableState implements TableMetadata {
 
     @Override
     public boolean hasFiles(PartitionSelection selection) {
-        FileSelector selector = createSelector(selection);
+        FileSelector selector = createSelector(selection, FeatureLevel.SUPPORTED);
         return manifestList.blobs().stream()
                 .anyMatch(blob -> selector.selectFiles(new PackedManifest(blob)).length > 0);
     }
 
     @Override
     public long countRows(PartitionSelection selection) {
-        FileSelector selector = createSelector(selection);
+        FileSelector selector = createSelector(selection, FeatureLevel.SUPPORTED);
         long rowCount = 0;
         for (Blob blob : manifestList.blobs()) {
             PackedManifest manifest = new PackedManifest(blob);
@@ -151,21 +153,26 @@ final class TableState implements TableMetadata {
         return files;
     }
 
-    FileSelector createSelector(PartitionSelection selection) {
+    /** @param featureLevel below FeatureLevel.PERMANENT_LABELS, the trailing spaces of a bpchar key count */
+    FileSelector createSelector(PartitionSelection selection, int featureLevel) {
+        TableDefinition definition = readDefinition();
+        if (selection instanceof PartitionSelection.Matching matching) {
+            for (KeyCondition condition : matching.conditions()) {
+                if (!definition.partitionColumnIds().contains(condition.columnId())) {
+                    throw new NyalaException(
+                            SqlState.INVALID_COLUMN_REFERENCE,
+                            "column %d is not a partition key of table \"%s\""
+                                    .formatted(condition.columnId(), getName()));
+                }
+            }
+        }
+        if (featureLevel >= FeatureLevel.PERMANENT_LABELS && PaddedKeySelector.isNeeded(definition.getPartitionKey())) {
+            return new PaddedKeySelector(definition.getPartitionKey(), selection);
+        }
         return switch (selection) {
             case PartitionSelection.Listed listed -> FileSelector.ofPartitions(listed.partitions());
-            case PartitionSelection.Matching matching -> {
-                List<Integer> keyColumnIds = readDefinition().partitionColumnIds();
-                for (KeyCondition condition : matching.conditions()) {
-                    if (!keyColumnIds.contains(condition.columnId())) {
-                        throw new NyalaException(
-                                SqlState.INVALID_COLUMN_REFERENCE,
-                                "column %d is not a partition key of table \"%s\""
-                                        .formatted(condition.columnId(), getName()));
-                    }
-                }
-                yield FileSelector.ofConditions(matching.conditions(), keyColumnIds);
-            }
+            case PartitionSelection.Matching matching ->
+                FileSelector.ofConditions(matching.conditions(), definition.partitionColumnIds());
         };
     }
 

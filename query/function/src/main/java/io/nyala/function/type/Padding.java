@@ -8,8 +8,7 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.ListVector;
 import io.nyala.vector.StructVector;
 import io.nyala.vector.type.DataType;
-import io.nyala.vector.type.TypeKind;
-import java.util.ArrayList;
+import io.nyala.vector.type.PaddedValues;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +23,7 @@ public final class Padding {
 
     /** Whether type, or an element or field of it, is bpchar without a length. */
     public static boolean holdsPadding(DataType type) {
-        boolean isFound = type.kind() == TypeKind.CHAR && type.precision() == 0;
-        for (DataType child : type.children()) {
-            isFound |= holdsPadding(child);
-        }
-        return isFound;
+        return PaddedValues.holdsPadding(type);
     }
 
     /** Returns an expression of the same type that is identical for all values that compare as equal. */
@@ -43,17 +38,7 @@ public final class Padding {
     }
 
     public static @Nullable Object removePadding(@Nullable Object value, DataType type) {
-        if (value == null || !holdsPadding(type)) {
-            return value;
-        }
-        if (value instanceof String text) {
-            return stripTrailingSpaces(text);
-        }
-        List<@Nullable Object> elements = new ArrayList<>();
-        for (Object element : (List<?>) value) {
-            elements.add(removePadding(element, type.getChildType(elements.size())));
-        }
-        return elements;
+        return PaddedValues.removePadding(value, type);
     }
 
     public static FlatVector removeVectorPadding(FlatVector values, DataType type) {
@@ -78,10 +63,6 @@ public final class Padding {
     }
 
     public static String stripTrailingSpaces(String text) {
-        int end = text.length();
-        while (end > 0 && text.charAt(end - 1) == ' ') {
-            end--;
-        }
-        return text.substring(0, end);
+        return PaddedValues.stripTrailingSpaces(text);
     }
 }

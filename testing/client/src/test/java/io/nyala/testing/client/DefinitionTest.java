@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 class DefinitionTest extends ClientTestBase {
     @Test
@@ -185,5 +187,36 @@ class DefinitionTest extends ClientTestBase {
         assertThat(query("SELECT * FROM derived ORDER BY 1"))
                 .containsExactly("0.12345|0.12|0.12345|{0.12345}|1|0.1", "1.50|1.50|3.00|{1.50}|1|1.5");
         assertThat(query("SELECT * FROM combined WHERE price < 1")).containsExactly("0.12|0.12345");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ALTER TABLE padded DROP PARTITION (code <> 'NO') | 1,2,4
+            ALTER TABLE padded DROP PARTITION (code = 'NO') | 3,4
+            ALTER TABLE padded DROP PARTITION (code > 'NO  ') | 1,2,4
+            ALTER TABLE padded DROP PARTITION (code IS NULL) | 1,2,3
+            INSERT OVERWRITE padded VALUES (5, 'NO') | 3,4,5
+            """)
+    void partitionKeyOfBpcharComparesWithoutItsPadding(String sql, String expectedIds) throws SQLException {
+        execute(
+                "CREATE TABLE padded (id int, code bpchar) PARTITIONED BY (code)",
+                "INSERT INTO padded VALUES (1, 'NO '), (2, 'NO  '), (3, 'SWE'), (4, NULL)",
+                "BEGIN",
+                sql,
+                "COMMIT");
+
+        assertThat(String.join(",", query("SELECT id FROM padded ORDER BY id")))
+                .isEqualTo(expectedIds);
+    }
+
+    @Test
+    void replacementChangesTheScaleOfAViewColumnThatNoViewUses() throws SQLException {
+        String replacement = "CREATE OR REPLACE VIEW gross AS SELECT 1 AS id, sum(price * %s) AS total FROM net";
+        execute("CREATE TABLE net (price numeric(6,2))", "INSERT INTO net VALUES (1.01)", replacement.formatted("1.2"));
+        execute("CREATE VIEW ids AS SELECT id FROM gross", replacement.formatted("1.195"));
+        assertThat(query("SELECT total FROM gross")).containsExactly("1.20695");
+
+        execute("CREATE VIEW report AS SELECT total FROM gross");
+        assertFails(replacement.formatted("1.1955"), "42P16").hasMessageContaining("\"report\" uses the column");
     }
 }
