@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.state.DefinitionVerifier;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +94,15 @@ final class RemovalChecks {
      */
     void addChecks(Change change, MetadataSnapshot committedSnapshot, MetadataSnapshot changedSnapshot) {
         int changeIndex = changeCount++;
+        if (change instanceof Change.AddFiles
+                || change instanceof Change.OverwritePartitions
+                || change instanceof Change.DeleteFiles
+                || (change instanceof Change.DropPartitions drop
+                        && !drop.conditions().isEmpty())) {
+            checkColumnsNotSwapped(committedSnapshot, ChangeTargets.getObjectId(change));
+        }
         switch (change) {
+            case Change.DeleteFiles delete -> checkNotReplaced(committedSnapshot, delete.tableId());
             case Change.OverwritePartitions overwrite ->
                 committedSnapshot
                         .findTable(overwrite.tableId())
@@ -233,13 +243,35 @@ final class RemovalChecks {
                     .filter(relation -> relation.getId() == readTableId)
                     .isPresent();
             if (hadSameName && readTableId != table.getId()) {
-                throw new NyalaException(
-                                SqlState.SERIALIZATION_FAILURE,
-                                "could not serialize access due to the concurrent replacement of table \""
-                                        + table.getName() + "\"")
-                        .withHint("The transaction might succeed if retried.");
+                throw createConflict("replacement of table \"" + table.getName() + "\"");
             }
         });
+    }
+
+    /** Throws if the transaction has read the table, and a concurrent commit has since given one column's name to another. */
+    private void checkColumnsNotSwapped(MetadataSnapshot committedSnapshot, int tableId) {
+        Relation table = committedSnapshot.findRelation(tableId).orElse(null);
+        Relation readTable = findBase(firstReadsByTableId, tableId)
+                .flatMap(base -> base.findRelation(tableId))
+                .orElse(null);
+        if (table == null || readTable == null || table.getColumns().equals(readTable.getColumns())) {
+            return;
+        }
+        Map<String, Integer> readIdsByName =
+                readTable.getColumns().stream().collect(Collectors.toMap(Column::name, Column::id));
+        for (Column column : table.getColumns()) {
+            if (readIdsByName.getOrDefault(column.name(), column.id()) != column.id()
+                    && readIdsByName.containsValue(column.id())) {
+                throw createConflict("renaming of another column of table \"%s\" to \"%s\""
+                        .formatted(table.getName(), column.name()));
+            }
+        }
+    }
+
+    private static NyalaException createConflict(String cause) {
+        return new NyalaException(
+                        SqlState.SERIALIZATION_FAILURE, "could not serialize access due to the concurrent " + cause)
+                .withHint("The transaction might succeed if retried.");
     }
 
     private static List<Integer> listRelationIds(MetadataSnapshot snapshot, int schemaId) {

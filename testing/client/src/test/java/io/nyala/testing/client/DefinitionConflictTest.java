@@ -44,6 +44,39 @@ class DefinitionConflictTest extends ClientTestBase {
         assertThat(query("SELECT id FROM staging")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE live; INSERT INTO live (id, w, day) SELECT id, w, day FROM copy",
+                "INSERT OVERWRITE live (id, w, day) SELECT id, w, day FROM copy",
+                "UPDATE live SET w = (SELECT w + 1 FROM copy)"
+            })
+    void rowsThatWereReadAreNotWrittenBackAfterASwapOfColumnNames(String sql) throws SQLException {
+        execute("BEGIN", "CREATE TEMP TABLE copy AS SELECT * FROM live");
+        query(other, "ALTER TABLE live RENAME id TO x; ALTER TABLE live RENAME w TO id; ALTER TABLE live RENAME x TO w");
+
+        assertFails(sql + "; COMMIT", "40001");
+        assertThat(query(other, "SELECT id, w FROM live")).containsExactly("10|1");
+    }
+
+    @Test
+    void rowsThatWereCopiedAreNotDeletedFromTheTableThatHasTakenTheirName() throws SQLException {
+        execute("BEGIN", "CREATE TABLE archive AS SELECT * FROM live");
+        query(other, "INSERT INTO staging VALUES (2, 20, 1); " + SWAP);
+
+        assertFails("DELETE FROM live; COMMIT", "40001");
+        assertThat(query(other, "SELECT id FROM live")).containsExactly("2");
+    }
+
+    @Test
+    void rowsThatWereReadAreWrittenBackAfterOtherChangesOfColumns() throws SQLException {
+        execute("BEGIN", "CREATE TEMP TABLE copy AS SELECT * FROM live");
+        query(other, "ALTER TABLE live RENAME w TO x; ALTER TABLE live ADD w int");
+
+        execute("INSERT INTO live (id, w, day) SELECT id + 1, w, day FROM copy", "COMMIT");
+        assertThat(query("SELECT id, w FROM live ORDER BY id")).containsExactly("1|null", "2|10");
+    }
+
     @Test
     void autocommitInsertIsExecutedAgainAfterASwap() throws IOException, SQLException {
         assertThat(commitAfter("INSERT INTO live VALUES (2, 20, 1)", SWAP)).containsExactly("C:INSERT 0 1", "Z:I");
