@@ -7,7 +7,7 @@
 **Fix.** From the commit of a write until the next statement, the session reports a lack of heap, a stack overflow and an unexpected exception
 as 40003 (`Session.qualifyError`). Such an error also ends the transaction.
 
-**Test.** `SessionVisibilityTest.lackOfMemoryDuringACommitLeavesItsOutcomeUnknown`, with an injected error. It uses the new
-method, so it was not run on the old code.
+**Test.** `SessionVisibilityTest.lackOfMemoryDuringACommitLeavesItsOutcomeUnknown`, with an injected error. It fails when
+`Session` no longer records that a commit is under way.
 
 **Cost.** Such an error just before the commit is sent is 40003 too.

@@ -14,9 +14,9 @@ Looking for other keys that change between executions showed two more. A repeate
 it had no table label and truncated again; it now fails with 42710. `CREATE TABLE IF NOT EXISTS ... FROM FILES` had a table label only
 the first time.
 
-**Tests.** New cases of `LoadLabelTest`, and `LoadLabelsTest`. They were written with the fix, and not run without it; the tester's
-scripts failed without it. `ALTER DEFAULT PRIVILEGES` and `FROM FILES` have no test of their own.
-The three scripts pass with it.
+**Tests.** New cases of `LoadLabelTest`, and `LoadLabelsTest`. With the fix taken out, two repetitions (commit-24), two other transactions
+(commit-25), the marker (commit-26) and the cases of `IMPORT NEW FILES` and `FROM FILES` fail. That of `ALTER DEFAULT PRIVILEGES` fails without the
+role in the key. The tester's three scripts failed without the fix, and pass with it.
 
 **Cost.** A repetition of a statement other than a load or a removal fails with 42710, and changes nothing, if its role, time zone or
 custom settings differ. A removal records up to three labels.

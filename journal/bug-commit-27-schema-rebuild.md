@@ -7,7 +7,7 @@ dropped the old schema and renamed the new one. A swap of that table before its 
 
 **Fix.** A transaction that drops or migrates a table that it has read also verifies the name that the table had at that read.
 
-**Test.** The kind `REBUILD_SCHEMA` of `TransactionPairTest`, which was not run without the fix; the tester's script failed without it.
-It passes with the fix.
+**Test.** The kind `REBUILD_SCHEMA` of `TransactionPairTest`. With the fix taken out, it matches no serial order beside a swap, a rename
+and a move of the table. The tester's script failed without the fix, and passes with it.
 
 **Cost.** Such a transaction also fails with 40001 after a plain rename of that table.

@@ -39,7 +39,7 @@ final class WriteLog {
     private final Map<Integer, TableName> namesByTableId = new HashMap<>();
 
     /** The sources of labelled statements that have no digests yet. */
-    private final Map<WriteStatement, SourceQuery> pendingSources = new IdentityHashMap<>();
+    private final IdentityHashMap<WriteStatement, SourceQuery> pendingSources = new IdentityHashMap<>();
 
     private @Nullable WriteStatement currentStatement;
 

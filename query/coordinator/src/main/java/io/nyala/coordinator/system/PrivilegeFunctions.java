@@ -3,6 +3,7 @@ package io.nyala.coordinator.system;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
 import java.util.Arrays;
@@ -60,16 +61,14 @@ record PrivilegeFunctions(CatalogView catalog) {
             if (name.endsWith(" WITH GRANT OPTION") || name.equals("REFERENCES") || name.equals("TRIGGER")) {
                 return catalog.getSnapshot().hasRole(roleId, ownerId);
             }
-            return catalog.getSnapshot()
-                    .hasPrivilege(
-                            roleId,
-                            objectId,
-                            Arrays.stream(Privilege.values())
-                                    .filter(privilege -> privilege.name().equals(name))
-                                    .findFirst()
-                                    .orElseThrow(() -> new NyalaException(
-                                            SqlState.INVALID_PARAMETER_VALUE,
-                                            "unrecognized privilege type: \"" + name + "\"")));
+            Privilege privilege = Arrays.stream(Privilege.values())
+                    .filter(candidate -> candidate.name().equals(name))
+                    .findFirst()
+                    .orElseThrow(() -> new NyalaException(
+                            SqlState.INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"" + name + "\""));
+            return roleId == Role.PUBLIC_ID
+                    ? catalog.getSnapshot().getGrants(objectId).contains(new Grant(roleId, privilege))
+                    : catalog.getSnapshot().hasPrivilege(roleId, objectId, privilege);
         });
     }
 }

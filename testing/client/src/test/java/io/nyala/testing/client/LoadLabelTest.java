@@ -151,6 +151,31 @@ class LoadLabelTest extends ClientTestBase {
     }
 
     @Test
+    void defaultPrivilegesOfAnotherRoleAreApplied() throws SQLException {
+        String roleNames = "%1$s_a, %1$s_b".formatted(schemaName);
+        for (String roleName : roleNames.split(", ", -1)) {
+            execute("CREATE ROLE " + roleName + " SUPERUSER");
+            query(labelled, "SET ROLE " + roleName);
+            query(labelled, "ALTER DEFAULT PRIVILEGES IN SCHEMA %s GRANT SELECT ON TABLES TO PUBLIC".formatted(schemaName));
+            query(labelled, "CREATE TABLE %s (n int)".formatted(roleName));
+
+            assertThat(query("SELECT has_table_privilege('public', '%s', 'SELECT')".formatted(roleName)))
+                    .containsExactly("t");
+        }
+    }
+
+    @Test
+    void repeatedTruncateBesideASkippedCreationFromFilesKeepsLaterRows() throws IOException, SQLException {
+        String sql = "CREATE TABLE IF NOT EXISTS v FROM FILES '" + schemaName + "'; TRUNCATE t";
+        writeSource(schemaName);
+        query(labelled, sql);
+        execute("INSERT INTO t VALUES (9, 3)");
+
+        assertFails(labelled, sql, "42710");
+        assertThat(query("SELECT n FROM t")).containsExactly("9");
+    }
+
+    @Test
     void recordOfOtherFilesIsAnError() throws IOException, SQLException {
         String sql = "ALTER TABLE v IMPORT FILES FROM '%s' (RECORD_ONLY)";
         execute("CREATE TABLE v (n int)");
