@@ -83,7 +83,8 @@ public final class ChangeReader {
                         in.readInt(), in.readPartitionSelection(), in.readLong(), in.readWriteHorizon(), in.readLong());
             case VERIFY_TABLES -> new Change.VerifyTables(in.readInt(), in.readInts());
             case VERIFY_REPLICAS -> new Change.VerifyReplicas(in.readStrings(), in.readLong(), in.readStrings());
-            case SPLIT_REPLICA_SET -> new Change.SplitReplicaSet(in.readInt(), in.readMap(in::readInt, () -> in.readList(in::readLong)));
+            case SPLIT_REPLICA_SET ->
+                new Change.SplitReplicaSet(in.readInt(), in.readMap(in::readInt, () -> in.readList(in::readLong)));
             case VERIFY_DEFINITION ->
                 new Change.VerifyDefinition(
                         new DefinitionKey(

@@ -143,7 +143,8 @@ public final class ChangeWriter {
             case Change.VerifyTables c -> List.of(ChangeTag.VERIFY_TABLES, c.schemaId(), c.tableIds());
             case Change.VerifyReplicas c ->
                 List.of(ChangeTag.VERIFY_REPLICAS, c.leavingNames(), c.baseVersion(), c.keeperNames());
-            case Change.SplitReplicaSet c -> List.of(ChangeTag.SPLIT_REPLICA_SET, c.replicaSetId(), c.fileIdsByTableId());
+            case Change.SplitReplicaSet c ->
+                List.of(ChangeTag.SPLIT_REPLICA_SET, c.replicaSetId(), c.fileIdsByTableId());
             case Change.VerifyDefinition(DefinitionKey key, long expectedValue) ->
                 List.of(
                         ChangeTag.VERIFY_DEFINITION,

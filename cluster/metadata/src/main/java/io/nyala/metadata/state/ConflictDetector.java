@@ -63,7 +63,8 @@ record ConflictDetector(MetadataState state) {
 
     void verifyFingerprint(int tableId, PartitionSelection selection, long baseFingerprint) {
         TableState table = state.requireTable(tableId);
-        if (!FileFingerprints.matchesFingerprint(table.selectFiles(table.createSelector(selection, state.featureLevel)), baseFingerprint)) {
+        if (!FileFingerprints.matchesFingerprint(
+                table.selectFiles(table.createSelector(selection, state.featureLevel)), baseFingerprint)) {
             throw createConflict(table);
         }
     }

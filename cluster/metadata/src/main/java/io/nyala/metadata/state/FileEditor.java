@@ -95,7 +95,10 @@ record FileEditor(MetadataState state) {
         }
         replicaSetIds.stream().forEach(this::touchReplicaSet);
         if (operation.replacesPartitions()) {
-            removeFiles(operation.tableId(), state.requireTable(operation.tableId()).createSelector(new PartitionSelection.Listed(partitions), state.featureLevel));
+            removeFiles(
+                    operation.tableId(),
+                    state.requireTable(operation.tableId())
+                            .createSelector(new PartitionSelection.Listed(partitions), state.featureLevel));
         }
         TableState table = state.requireTable(operation.tableId());
         state.putRelation(

@@ -183,7 +183,7 @@ public final class MetadataEditor {
                     Change.VerifyTables _,
                     Change.VerifyDefinition _,
                     Change.VerifyAppend _,
- Change.SplitReplicaSet _,
+                    Change.SplitReplicaSet _,
                     Change.VerifyReplicas _,
                     Change.FingerprintedRequest _,
                     Change.ReplaceFiles _ ->

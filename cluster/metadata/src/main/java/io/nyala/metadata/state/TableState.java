@@ -9,11 +9,11 @@ import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.manifest.FileSelector;
 import io.nyala.metadata.manifest.ManifestList;
 import io.nyala.metadata.manifest.PackedManifest;
 import io.nyala.metadata.manifest.PaddedKeySelector;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.RelationHeader;
@@ -113,8 +113,8 @@ final class TableState implements TableMetadata {
 
     @Override
     public List<DataFile> findFiles(Map<Integer, Object> valuesByColumnId) {
-        return selectFiles(
-                createSelector(new PartitionSelection.Matching(KeyCondition.ofEqualities(valuesByColumnId)), FeatureLevel.SUPPORTED));
+        return selectFiles(createSelector(
+                new PartitionSelection.Matching(KeyCondition.ofEqualities(valuesByColumnId)), FeatureLevel.SUPPORTED));
     }
 
     @Override

@@ -9,9 +9,9 @@ import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.TestLog;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.ViewDefinition;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -94,8 +94,11 @@ class LargeDefinitionsTest {
                 .mapToObj(index -> new Change.RenameColumn(TABLE_ID, 1, "weight_" + index))
                 .toArray(Change[]::new));
 
-        assertThat(log.getState().indexBlobs()).containsKey(base.requireTable(TABLE_ID).definitionBlob.getId());
-        assertThat(log.getState().indexBlobs().values().stream().mapToLong(Blob::getSizeBytes).sum())
+        assertThat(log.getState().indexBlobs())
+                .containsKey(base.requireTable(TABLE_ID).definitionBlob.getId());
+        assertThat(log.getState().indexBlobs().values().stream()
+                        .mapToLong(Blob::getSizeBytes)
+                        .sum())
                 .isBetween(32L << 20, 33L << 20);
     }
 

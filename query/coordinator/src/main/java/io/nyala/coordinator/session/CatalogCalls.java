@@ -61,8 +61,13 @@ public final class CatalogCalls {
 
     CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync) {
         Duration remaining = STATEMENT_TIMEOUT.minusNanos(Math.min(waitedNanos, MetadataService.TIMEOUT.toNanos()));
-        return metadata.commitChanges(
-                changes, writeIds, sync, cancellationCheck, findMinimum(remaining, MetadataService.TIMEOUT));
+        long startNanos = clock.getNanos();
+        try {
+            return metadata.commitChanges(
+                    changes, writeIds, sync, cancellationCheck, findMinimum(remaining, MetadataService.TIMEOUT));
+        } finally {
+            recordWait(clock.getNanos() - startNanos);
+        }
     }
 
     /** Turns a failure of this process after a commit was sent, which says nothing about that commit, into 40003. */

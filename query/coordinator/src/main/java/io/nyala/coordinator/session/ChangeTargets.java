@@ -52,7 +52,7 @@ final class ChangeTargets {
                     Change.VerifyTables _,
                     Change.VerifyDefinition _,
                     Change.VerifyAppend _,
- Change.SplitReplicaSet _,
+                    Change.SplitReplicaSet _,
                     Change.VerifyReplicas _,
                     Change.QueueLock _,
                     Change.AwaitLock _,

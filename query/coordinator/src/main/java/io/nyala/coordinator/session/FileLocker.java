@@ -91,7 +91,10 @@ public final class FileLocker {
     /** Returns false if one of fileIds has left the table. Later snapshots of the session include the lock. */
     private boolean lockFiles(int tableId, List<Long> fileIds) {
         Change.LockFiles lock = new Change.LockFiles(
-                context.getTransaction().getLockWriteId(session.getCatalogCalls()::beginWrite), tableId, fileIds);
+                context.getTransaction()
+                        .getLockWriteId(session.getCatalogCalls()::beginWrite, session.getCancellation()),
+                tableId,
+                fileIds);
         awaitedWriteId = 0;
         hasAnnouncedWait = false;
         boolean isLocked = false;
@@ -135,6 +138,8 @@ public final class FileLocker {
                 checkBlocker(snapshot, lock.writeId(), blocker.getAsLong(), isHeld);
             }
             checkTimeouts(startNanos);
+            // The requests of a long wait must not use up the statement's time for the catalog.
+            session.getCatalogCalls().beginStatement();
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
     }

@@ -76,6 +76,7 @@ public final class Transaction {
     private boolean hasSentNotice;
     private @Nullable MetadataSnapshot pinnedSnapshot;
     private @Nullable StatementPortal repeatablePortal;
+    private @Nullable IdleLockTimer lockTimer;
 
     /** The committed snapshot of the last statement that took one. */
     private @Nullable MetadataSnapshot statementSnapshot;
@@ -131,10 +132,14 @@ public final class Transaction {
     }
 
     /** Returns the write that owns this transaction's locks, and opens it with writeOpener if there is none. */
-    long getLockWriteId(LongSupplier writeOpener) {
+    long getLockWriteId(LongSupplier writeOpener, Cancellation cancellation) {
+        checkLocksNotExpired();
         if (!writeIds.contains(lockWriteId)) {
             lockWriteId = writeOpener.getAsLong();
             addWrite(lockWriteId);
+            lockTimer = new IdleLockTimer(
+                    metadata, cancellation, lockWriteId, settings.getMillis(Setting.IDLE_LOCK_TIMEOUT));
+            lockTimer.start();
         }
         return lockWriteId;
     }
@@ -412,6 +417,7 @@ public final class Transaction {
         Optional<CommitResult> result = Optional.empty();
         // A write that changes nothing may owe that to a commit which the witnesses lack, so it waits for them too.
         if (!request.isEmpty() || writeLog.hasPermanentWrite()) {
+            checkLocksNotExpired();
             channel.verifyAfterPause();
             // From here on the catalog decides about the writes, so a later rollback must not abort them.
             List<Long> committedWriteIds = List.copyOf(writeIds);
@@ -426,6 +432,12 @@ public final class Transaction {
     void rollback() {
         discardWork(0, 0);
         settings.restoreState(initialSettings);
+    }
+
+    private void checkLocksNotExpired() {
+        if (lockTimer != null && writeIds.contains(lockWriteId)) {
+            lockTimer.checkNotExpired();
+        }
     }
 
     private boolean isSingleStatement() {

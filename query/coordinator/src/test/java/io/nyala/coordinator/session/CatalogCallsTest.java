@@ -34,6 +34,13 @@ class CatalogCallsTest {
     }
 
     @Test
+    void commitOfALockCountsTowardsTheTimeoutOfItsStatement() {
+        calls.commitChanges(List.of(), List.of(), false);
+        calls.commitChanges(List.of(), List.of(), true);
+        assertThat(timeoutMillis).containsExactly(12_000L, 8500L);
+    }
+
+    @Test
     void commitKeepsTimeWhenTheEarlierCallsHaveUsedAllOfTheirs() {
         calls.recordWait(Duration.ofSeconds(13).toNanos());
         calls.commitChanges(List.of(), List.of(), true);

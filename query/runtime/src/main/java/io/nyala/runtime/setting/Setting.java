@@ -62,6 +62,11 @@ public enum Setting {
             "Labels writes. A transaction that repeats a table's label commits nothing and sends a notice."),
     STATEMENT_TIMEOUT("statement_timeout", "0", DURATION, "Cancels a statement that runs longer. 0 means no timeout."),
     LOCK_TIMEOUT("lock_timeout", "0", DURATION, "How long DELETE, UPDATE and MERGE wait for a lock; 0 is no limit."),
+    IDLE_LOCK_TIMEOUT(
+            "idle_lock_timeout",
+            "10min",
+            DURATION,
+            "A transaction that is idle for this long fails with 40001 once another waits for its locks; 0 is no limit. It is read at the transaction's first lock."),
     WORK_MEM("work_mem", "4MB", TEXT, "Has no effect. The worker's query-memory limits a query."),
     JIT("jit", "off", BOOLEAN, "Has no effect, because no code is generated."),
     ROW_SECURITY("row_security", "on", BOOLEAN, "Has no effect, because there are no row policies."),

@@ -164,6 +164,23 @@ class ConcurrentModificationTest extends ClientTestBase {
     }
 
     @Test
+    void anIdleTransactionLosesItsLocksOnlyToAWaiter() throws SQLException {
+        assertThat(query("SHOW idle_lock_timeout")).containsExactly("10min");
+        query(other, "SET idle_lock_timeout = '1ms'");
+        try (Connection unawaited = openConnection(2, Map.of())) {
+            query(unawaited, "SET idle_lock_timeout = '1ms'");
+            query(unawaited, "BEGIN; UPDATE t SET n = 3 WHERE id = 3");
+            query(other, "BEGIN; UPDATE t SET n = 1 WHERE id = 1");
+
+            execute("SET lock_timeout = '60s'", "UPDATE t SET n = n + 2 WHERE id = 1");
+
+            assertFails(other, "COMMIT", "40001").hasMessageContaining("idle_lock_timeout");
+            query(unawaited, "COMMIT");
+        }
+        assertThat(listRows()).containsExactly("1|2", "2|0", "3|3");
+    }
+
+    @Test
     void concurrentIncrementsAllSucceedAndAllCount() throws Exception {
         List<Callable<Void>> clients = IntStream.range(0, 4)
                 .<Callable<Void>>mapToObj(index -> () -> {

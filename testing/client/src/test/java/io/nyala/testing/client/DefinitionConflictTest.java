@@ -53,7 +53,9 @@ class DefinitionConflictTest extends ClientTestBase {
             })
     void rowsThatWereReadAreNotWrittenBackAfterASwapOfColumnNames(String sql) throws SQLException {
         execute("BEGIN", "CREATE TEMP TABLE copy AS SELECT * FROM live");
-        query(other, "ALTER TABLE live RENAME id TO x; ALTER TABLE live RENAME w TO id; ALTER TABLE live RENAME x TO w");
+        query(
+                other,
+                "ALTER TABLE live RENAME id TO x; ALTER TABLE live RENAME w TO id; ALTER TABLE live RENAME x TO w");
 
         assertFails(sql + "; COMMIT", "40001");
         assertThat(query(other, "SELECT id, w FROM live")).containsExactly("10|1");

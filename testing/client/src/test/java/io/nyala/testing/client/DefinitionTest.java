@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DefinitionTest extends ClientTestBase {
     @Test
@@ -205,8 +205,7 @@ class DefinitionTest extends ClientTestBase {
                 sql,
                 "COMMIT");
 
-        assertThat(String.join(",", query("SELECT id FROM padded ORDER BY id")))
-                .isEqualTo(expectedIds);
+        assertThat(String.join(",", query("SELECT id FROM padded ORDER BY id"))).isEqualTo(expectedIds);
     }
 
     @Test

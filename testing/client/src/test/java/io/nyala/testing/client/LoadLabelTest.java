@@ -156,7 +156,9 @@ class LoadLabelTest extends ClientTestBase {
         for (String roleName : roleNames.split(", ", -1)) {
             execute("CREATE ROLE " + roleName + " SUPERUSER");
             query(labelled, "SET ROLE " + roleName);
-            query(labelled, "ALTER DEFAULT PRIVILEGES IN SCHEMA %s GRANT SELECT ON TABLES TO PUBLIC".formatted(schemaName));
+            query(
+                    labelled,
+                    "ALTER DEFAULT PRIVILEGES IN SCHEMA %s GRANT SELECT ON TABLES TO PUBLIC".formatted(schemaName));
             query(labelled, "CREATE TABLE %s (n int)".formatted(roleName));
 
             assertThat(query("SELECT has_table_privilege('public', '%s', 'SELECT')".formatted(roleName)))

@@ -146,7 +146,7 @@ class TransactionPairTest {
                 Change.VerifyTables.class,
                 Change.VerifyDefinition.class,
                 Change.VerifyAppend.class,
- Change.SplitReplicaSet.class,
+                Change.SplitReplicaSet.class,
                 Change.VerifyReplicas.class,
                 Change.RecordTime.class,
                 Change.RecordLabel.class,

@@ -125,7 +125,8 @@ class ReleasedDataTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"dbed90a", "6b86ebf"})
-    void aLogWithARecoveryFromAWorkerReplaysAsBefore(String release, @TempDir Path root) throws IOException, SQLException {
+    void aLogWithARecoveryFromAWorkerReplaysAsBefore(String release, @TempDir Path root)
+            throws IOException, SQLException {
         extractArchive(RELEASES.resolveSibling("adoption/" + release + ".zip"), root);
         deleteOtherMetadata(root, MetadataSource.CATALOG);
         try (LocalCluster cluster = startOnFreePorts(root);
