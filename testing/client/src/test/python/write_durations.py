@@ -9,6 +9,13 @@ columns = {"id": pa.array([1, 2, 3])}
 for unit, factor in UNITS_PER_SECOND.items():
     columns[unit] = pa.array([90 * factor, -176_400 * factor, None], pa.duration(unit))
 leg = pa.struct([("stops", pa.int64()), ("waits", pa.list_(pa.duration("ms")))])
-columns["legs"] = pa.array([[("a", {"stops": 2, "waits": [1500, None]})], None, None], pa.map_(pa.string(), leg))
-pq.write_table(pa.table(columns), "pyarrow-durations.parquet", row_group_size=1, write_page_index=True)
-pq.write_table(pa.table({"age": pa.array([1_000_000_001], pa.duration("ns"))}), "pyarrow-nanosecond-duration.parquet")
+columns["legs"] = pa.array(
+    [[("a", {"stops": 2, "waits": [1500, None]})], None, None], pa.map_(pa.string(), leg)
+)
+pq.write_table(
+    pa.table(columns), "pyarrow-durations.parquet", row_group_size=1, write_page_index=True
+)
+pq.write_table(
+    pa.table({"age": pa.array([1_000_000_001], pa.duration("ns"))}),
+    "pyarrow-nanosecond-duration.parquet",
+)
