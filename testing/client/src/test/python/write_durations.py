@@ -1,4 +1,4 @@
-"""Writes pyarrow-durations.parquet and pyarrow-nanosecond-duration.parquet into the current directory."""
+"""Writes the two Parquet files with durations into the current directory."""
 
 import pyarrow as pa
 import pyarrow.parquet as pq
