@@ -8,7 +8,7 @@
 
 **Fix.** A worker that holds staged sources aborts their write when its coordinator is dead.
 
-**Test.** The second half of `MovedSourcesFaultTest`, which the unfixed code does not reach, since the first half fails. The
+**Test.** `MovedSourcesFaultTest.checkDeathOfCoordinator`. With only the abort taken out, the source does not return within 60 s. The
 original script failed before the fix and passes.
 
 **Cost.** A coordinator that is paused until it counts as dead loses its open `MOVE` transaction with 40001.

@@ -22,5 +22,7 @@ leaves its missing text unquoted. There is no original script.
 
 **Cost.** A file with a narrow header and aligned text needs `--trim`, and a fully quoted one with a missing text needs
 `--quoted-null`. Durations no longer load into an existing `bigint` column without `--allow-rounding`, and cannot be imported into
-one. Durations with nanoseconds need that option too, as timestamps do. During a rolling upgrade, a worker of the earlier release
-fails with 42804 on a duration that was imported as `interval`.
+one. Durations with nanoseconds need that option too, as timestamps do. `IMPORT FILES` refuses durations below feature level 4.
+
+**A regression of the first fix.** A model tester of upgrades imported durations in a mixed cluster, whose old workers then failed on the
+table with 42804. Hence the feature level, which `FileInspectorTest` checks.

@@ -10,7 +10,7 @@ replica, and the next `MOVE` stored it: 30 rows for 10.
 **Fix.** It is renamed to `kept-WRITE`, which is never read. A directory that an earlier release left behind still returns its
 sources once.
 
-**Test.** The last part of `MovedSourcesFaultTest`. Before the fix it failed earlier, at the step for load-24.
+**Test.** `MovedSourcesFaultTest.checkRestartWithDisplacedSource`. With only the renaming taken out, the table gains the displaced row.
 The original script passes.
 
 **Cost.** None.

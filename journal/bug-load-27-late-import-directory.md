@@ -8,7 +8,7 @@
 
 **Fix.** It looks every second and before each import.
 
-**Test.** The last part of `MovedSourcesFaultTest`, which was not run without the fix. The original script failed before the fix
-and passes.
+**Test.** `MovedSourcesFaultTest.checkLateImportDirectory`. If the worker looks only once, the source does not return within 60 s. The
+original script failed before the fix and passes.
 
 **Cost.** One directory listing per second and worker.

@@ -8,7 +8,7 @@
 
 **Fix.** The loader applies the same rule outside quotes, and accepts CR CR LF.
 
-**Test.** `LoadInputTest.refusesAStrayCarriageReturn`, which was not run without the fix. The original script failed before the
+**Test.** `LoadInputTest.refusesAStrayCarriageReturn`, which loads four rows for three with the check taken out. The original script failed before the
 fix and passes.
 
 **Cost.** A file that mixes lone CRs and LFs is refused.

@@ -28,11 +28,14 @@ involve volatile functions, undefined orders and run-time errors, which a genera
   position of equal rows, and floats are multiples of 0.25.
 - Tiny tables never get shuffles or cost-based rewrites. The second run of each query therefore disables a random set of
   rules, often including broadcasts and the optimizer's benefit checks.
-- A query that PostgreSQL refuses, or does not finish in 500 ms, is skipped and not counted.
+- A query that PostgreSQL refuses must fail with the same SQLSTATE. For the two refusals that Nyala accepts, its answers with and without
+  the optimizer's rules must agree. At most 1% may be skipped for a run-time error or a timeout of 10 s in PostgreSQL. At first every
+  refusal and everything over 500 ms was skipped. Of 2,461 queries that was 61, all refusals, and it hid one undocumented difference:
+  Nyala accepts an aggregate in the `FILTER` of a window call.
 
 ## Differences that were not our bugs
 
-The generator now avoids each of these. The final run used the same seeds as the runs that met them.
+The generator now avoids each of these. `PostgresDefectRun` covers the shapes that PostgreSQL gets wrong, against equivalent statements. The final run used the same seeds as the runs that met them.
 
 | Difference | Cause |
 |---|---|

@@ -6,6 +6,7 @@ import io.nyala.metadata.bounds.BoundsCollector;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.FileAttributes;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.statistics.StatisticsCollector;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.parquet.ParquetInput;
@@ -43,16 +44,18 @@ final class FileInspector {
 
     private final ParquetInput input;
     private final ParquetFooter footer;
+    private final int featureLevel;
     private final Map<Column, Object> keyValues = new HashMap<>();
 
-    private FileInspector(ParquetInput input) {
+    private FileInspector(ParquetInput input, int featureLevel) {
+        this.featureLevel = featureLevel;
         this.input = input;
         footer = FooterParser.readFooter(input);
     }
 
     /** @param excludedNames as in ColumnCoverage */
-    static Inspection inspectFile(ParquetInput input, WriteLayout layout, List<String> excludedNames) {
-        return new FileInspector(input).inspectColumns(layout, excludedNames);
+    static Inspection inspectFile(ParquetInput input, WriteLayout layout, List<String> excludedNames, int featureLevel) {
+        return new FileInspector(input, featureLevel).inspectColumns(layout, excludedNames);
     }
 
     private Inspection inspectColumns(WriteLayout layout, List<String> excludedNames) {
@@ -103,6 +106,14 @@ final class FileInspector {
             throw new NyalaException(
                             SqlState.DATATYPE_MISMATCH,
                             "column \"" + source.name() + "\" is marked as jsonb, but another program has rewritten it")
+                    .withHint(REWRITE_HINT);
+        }
+        if (featureLevel < FeatureLevel.PERMANENT_LABELS
+                && column.type().containsKind(kind -> kind == TypeKind.INTERVAL)
+                && source.listLeaves().stream().anyMatch(leaf -> leaf.scalar().durationUnit() != null)) {
+            throw new NyalaException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "the durations of column \"" + source.name() + "\" cannot be imported until every node is upgraded")
                     .withHint(REWRITE_HINT);
         }
         ColumnReader reader;

@@ -25,7 +25,7 @@ class NestedFilesTest extends LoadTestBase {
               CASE WHEN i % 7 > 0 THEN named_struct('mile', nullif(i, 5), 'note', md5(i::text)) END AS gps,
               map(ARRAY['k' || i % 3], ARRAY[to_jsonb(i)]) AS tags,
               array_fill(named_struct('code', i % 100, 'note', md5(i::text)), ARRAY[i % 3]) AS stops
-            FROM generate_series(1, 30000) AS i ORDER BY i""";
+            FROM generate_series(1, 100000) AS i ORDER BY i""";
 
     @Test
     void infersTheUnionOfTheFieldsOfAllFiles() throws Exception {
@@ -103,8 +103,8 @@ class NestedFilesTest extends LoadTestBase {
                 .isLessThan(countReadBytes("SELECT max(gps::text) FROM trips") / 8);
         assertThat(countReadBytes("SELECT sum(code) FROM trips, unnest(stops)"))
                 .isLessThan(countReadBytes("SELECT max(stops::text) FROM trips") / 8);
-        assertThat(String.join("\n", query("EXPLAIN ANALYZE SELECT id FROM trips WHERE gps.mile > 30000")))
-                .containsPattern("rows pruned by statistics\\D+30,?000");
+        assertThat(String.join("\n", query("EXPLAIN ANALYZE SELECT id FROM trips WHERE gps.mile > 100000")))
+                .containsPattern("rows pruned by statistics\\D+100,?000");
 
         Path tree = directory.resolve("export");
         assertThat(NyalaCommand.createCommandLine()
@@ -119,7 +119,7 @@ class NestedFilesTest extends LoadTestBase {
         assertLoadSucceeds(tree, "--create");
         assertThat(query("DESCRIBE t")).isEqualTo(query("DESCRIBE trips"));
         assertThat(query("SELECT count(*) FROM t JOIN trips USING (id, stops) WHERE t::text = trips::text"))
-                .containsExactly("30000");
+                .containsExactly("100000");
     }
 
     @Test

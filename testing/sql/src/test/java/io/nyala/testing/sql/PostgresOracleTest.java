@@ -6,6 +6,7 @@ import io.nyala.testing.harness.LocalCluster;
 import io.nyala.testing.sql.logic.SqliteSuiteRunner;
 import io.nyala.testing.sql.random.DifferentialRun;
 import io.nyala.testing.sql.random.ModificationRun;
+import io.nyala.testing.sql.random.PostgresDefectRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +100,7 @@ class PostgresOracleTest {
                 DifferentialRun.Report report =
                         new DifferentialRun(nyalaConnection, postgresConnection, seed).compareQueries(queryCount);
                 assertThat(report.outOfMemoryCount()).isLessThanOrEqualTo(queryCount / 200);
+                assertThat(report.skippedCount()).isLessThanOrEqualTo(queryCount / 100);
                 assertThat(report.nonEmptyCount()).isGreaterThan(report.comparedCount() / 4);
                 return report.differences();
             });
@@ -125,6 +127,14 @@ class PostgresOracleTest {
             });
         }
         runComparisons(cluster, comparisons);
+    }
+
+    @Test
+    void matchesOnTheShapesThatPostgresAnswersWrongly() throws Exception {
+        runComparisons(
+                cluster,
+                List.of((nyalaConnection, postgresConnection) -> new PostgresDefectRun(nyalaConnection, postgresConnection, FIRST_SEED)
+                        .compareStatements(QUERIES_PER_SCHEMA / 5)));
     }
 
     @Test

@@ -1,6 +1,8 @@
 package io.nyala.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import io.nyala.benchmark.suite.ExpectedAnswer;
@@ -12,7 +14,9 @@ import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -22,7 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Compares every query of a suite with DuckDB. Small tables need no exchanges, so each query also runs with every shuffle
- * and every cost-based rewrite forced. Every answer must have a value other than NULL and 0.
+ * and every cost-based rewrite forced. Every answer must have a value other than NULL and 0. Where that needs other
+ * parameters, the query also runs with the standard ones.
  * -Dtpc.dataDirectory keeps the generated files between runs.
  */
 public abstract class TpcSuiteTest {
@@ -67,9 +72,19 @@ public abstract class TpcSuiteTest {
         LocalCluster.executeSql(
                 sessions.getLast(),
                 "SET disabled_optimizer_rules = 'replicate_scans,broadcast_joins,gather_small_inputs,check_benefits'");
+        Map<String, String> standardQueries = suite.readQueries();
         return readQueries(suite).entrySet().stream()
-                .map(query -> dynamicTest(
-                        "query " + query.getKey(), () -> compareAnswers(query.getValue(), duckDb, sessions)))
+                .map(query -> dynamicTest("query " + query.getKey(), () -> {
+                    for (QueryAnswer answer : compareAnswers(query.getValue(), duckDb, sessions)) {
+                    assertThat(answer.rows().stream().flatMap(List::stream))
+                            .as("the answer of %s", query.getValue())
+                            .anyMatch(value -> value instanceof Number number ? number.doubleValue() != 0 : value != null);
+}
+                    String standardSql = Objects.requireNonNull(standardQueries.get(query.getKey()));
+                    if (!standardSql.equals(query.getValue())) {
+                        compareAnswersOrErrors(standardSql, duckDb, sessions);
+                    }
+                }))
                 .onClose(() -> closeAll(List.of(sessions.getFirst(), sessions.getLast(), duckDb, cluster)));
     }
 
@@ -92,17 +107,32 @@ public abstract class TpcSuiteTest {
         return queries;
     }
 
-    private static void compareAnswers(String sql, Connection duckDb, List<Connection> sessions) throws SQLException {
-        ExpectedAnswer expected = new ExpectedAnswer(duckDb, sql);
+    /** Below scale factor 1, a few ratios have an empty denominator. */
+    private static void compareAnswersOrErrors(String sql, Connection duckDb, List<Connection> sessions)
+            throws SQLException {
+        Throwable error = catchThrowable(() -> QueryAnswer.fetchAnswer(duckDb, sql));
+        if (error == null) {
+            compareAnswers(sql, duckDb, sessions);
+            return;
+        }
+        assertThat(error).hasMessageContaining("Division by zero");
         for (Connection session : sessions) {
-            QueryAnswer actual = QueryAnswer.fetchAnswer(session, sql);
-            assertThat(expected.findDifference(actual, 0))
+            assertThatThrownBy(() -> QueryAnswer.fetchAnswer(session, sql)).hasMessageContaining("division by zero");
+        }
+    }
+
+    /** Returns the answer of each session. */
+    private static List<QueryAnswer> compareAnswers(String sql, Connection duckDb, List<Connection> sessions)
+            throws SQLException {
+        ExpectedAnswer expected = new ExpectedAnswer(duckDb, sql);
+        List<QueryAnswer> answers = new ArrayList<>();
+        for (Connection session : sessions) {
+            answers.add(QueryAnswer.fetchAnswer(session, sql));
+            assertThat(expected.findDifference(answers.getLast(), 0))
                     .as("session %d: %s", sessions.indexOf(session), sql)
                     .isEmpty();
-            assertThat(actual.rows().stream().flatMap(List::stream))
-                    .as("the answer of %s", sql)
-                    .anyMatch(value -> value instanceof Number number ? number.doubleValue() != 0 : value != null);
         }
+        return answers;
     }
 
     private static void closeAll(List<AutoCloseable> resources) {

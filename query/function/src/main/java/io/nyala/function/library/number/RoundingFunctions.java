@@ -160,7 +160,8 @@ public final class RoundingFunctions {
                     ? scaled + Math.copySign(0.5, scaled)
                     : Math.rint(scaled);
             rounded = scales[row] >= 0 ? rounded / factor : rounded == 0 ? rounded : rounded * factor;
-            result[row] = Double.isFinite(rounded) ? rounded : values[row];
+            // From 2^52 on a double has no fraction to round, and scaling it back could change its last bit.
+            result[row] = Double.isFinite(rounded) && Math.abs(scaled) < 0x1p52 ? rounded : values[row];
         }
         return new DoubleVector(result, Vectors.mergeNulls(arguments, rowCount), rowCount);
     }

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -21,8 +22,16 @@ public final class DifferentialRun {
      * @param comparedCount the queries that PostgreSQL answered, each of which Nyala ran twice
      * @param nonEmptyCount those of them that returned rows
      * @param outOfMemoryCount those of them that exceeded the memory or spill limit on large tables with rules disabled
+     * @param skippedCount the other queries that met a timeout or a run-time error on PostgreSQL, which depends on its plan
      */
-    public record Report(int comparedCount, int nonEmptyCount, int outOfMemoryCount, List<String> differences) {}
+    public record Report(
+            int comparedCount, int nonEmptyCount, int outOfMemoryCount, int skippedCount, List<String> differences) {}
+
+    private static final Pattern PLAN_DEPENDENT_STATE = Pattern.compile("57014|2[12]...");
+
+    /** What docs/differences.md lists as accepted here and refused by PostgreSQL. */
+    private static final Pattern ACCEPTED_REFUSAL =
+            Pattern.compile("FULL JOIN is only supported with|aggregate functions are not allowed in FILTER");
 
     private static final Set<String> RESOURCE_LIMIT_STATES = Set.of("53100", "53200");
     private static final Set<OptionalRule> SHUFFLE_AVOIDING_RULES =
@@ -65,19 +74,32 @@ public final class DifferentialRun {
         int comparedCount = 0;
         int nonEmptyCount = 0;
         int outOfMemoryCount = 0;
+        int skippedCount = 0;
         for (long seed = schemaSeed << 32; comparedCount < queryCount && !nyala.isClosed(); seed++) {
             QueryGenerator.GeneratedQuery query = new QueryGenerator(schema, seed).generateStatement();
             Invocation invocation = chooseInvocation(new Choices(-seed), query);
             QueryOutcome expected = executeInvocation(postgres, invocation);
-            if (expected.isError()) {
-                // For example, PostgreSQL refuses a FULL JOIN without an equality, and times out on a huge join.
-                if (postgres.isClosed()) {
-                    throw new SQLException(expected.errorMessage(), expected.sqlState());
-                }
+            if (postgres.isClosed()) {
+                throw new SQLException(expected.errorMessage(), expected.sqlState());
+            } else if (!expected.isError()) {
+                comparedCount++;
+                nonEmptyCount += expected.rows().isEmpty() ? 0 : 1;
+            } else if (PLAN_DEPENDENT_STATE.matcher(expected.sqlState()).matches()) {
+                skippedCount++;
                 continue;
+            } else {
+                LocalCluster.executeSql(nyala, "SET disabled_optimizer_rules = ''");
+                QueryOutcome actual = executeInvocation(nyala, invocation);
+                if (actual.isError() || !ACCEPTED_REFUSAL.matcher(expected.errorMessage()).find()) {
+                    if (!Objects.equals(expected.sqlState(), actual.sqlState())) {
+                        differences.add("expected %s, received %s %s%n  SET search_path = random_%d; %s;"
+                                .formatted(expected.errorMessage(), actual.sqlState(), actual.errorMessage(), schemaSeed, invocation.sql()));
+                    }
+                    continue;
+                }
+                // Without an oracle, the answer must at least not depend on the optimizer's rules.
+                expected = actual;
             }
-            comparedCount++;
-            nonEmptyCount += expected.rows().isEmpty() ? 0 : 1;
             for (String disabledRules : List.of("", chooseDisabledRules(new Choices(~seed), query))) {
                 LocalCluster.executeSql(nyala, "SET disabled_optimizer_rules = '" + disabledRules + "'");
                 QueryOutcome actual = executeInvocation(nyala, invocation);
@@ -99,7 +121,7 @@ public final class DifferentialRun {
                 }
             }
         }
-        return new Report(comparedCount, nonEmptyCount, outOfMemoryCount, differences);
+        return new Report(comparedCount, nonEmptyCount, outOfMemoryCount, skippedCount, differences);
     }
 
     /** A view or a prepared statement is defined in one time zone, and runs in another. */
@@ -157,7 +179,7 @@ public final class DifferentialRun {
                     postgres,
                     "CREATE INDEX ON %1$s (id); CREATE INDEX ON %1$s (k); ANALYZE %1$s".formatted(table.name()));
         }
-        LocalCluster.executeSql(postgres, "SET statement_timeout = '500ms'");
+        LocalCluster.executeSql(postgres, "SET statement_timeout = '10s'");
     }
 
     /** Without CHECK_BENEFITS the optimizer applies its cost-based rewrites even to tiny tables. */

@@ -54,6 +54,7 @@ class FunctionDifferentialTest {
         postgres = PostgresServer.start();
         cluster = LocalCluster.start(directory, 1);
         postgresConnection = postgres.openConnection();
+        LocalCluster.executeSql(postgresConnection, ResultComparer.ROUND_FLOAT_DEFINITION);
         nyalaConnection = cluster.openConnection(0);
         for (Connection connection : List.of(postgresConnection, nyalaConnection)) {
             LocalCluster.executeSql(connection, "SET TIME ZONE 'America/New_York'");
@@ -215,6 +216,13 @@ class FunctionDifferentialTest {
                 "SELECT %s FROM (VALUES (timestamp '2024-01-02', timestamp '2024-01-01', 2.5)) AS sample (a, b, c) GROUP BY %s"
                         .formatted(SampleValues.split(callAndKey).toArray()),
                 false);
+        comparer.assertNoDifference();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1.0000000649543639e42, 2", "0.1234567890123456, 25", "-2.125, 2", "1250, -2"})
+    void roundingAFloatMatches(String arguments) {
+        comparer.compareQuery("SELECT round(" + arguments.replace(",", "::float8,") + ")", false);
         comparer.assertNoDifference();
     }
 

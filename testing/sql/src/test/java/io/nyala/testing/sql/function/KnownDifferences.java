@@ -1,19 +1,22 @@
 package io.nyala.testing.sql.function;
 
 import io.nyala.testing.sql.QueryOutcome;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The differences from PostgreSQL 15 that are kept on purpose. docs/differences.md lists them. */
 final class KnownDifferences {
-    private static final Map<String, String> EQUAL_VALUES = Map.of("-0", "0", "30 days", "1 mon");
+    private static final Map<String, String> EQUAL_VALUES = Map.of("-0", "0", "30 days", "1 mon", "24:00:00", "1 day");
+    private static final Pattern FIXED_SCALE_OVERFLOW = Pattern.compile("numeric\\(38,(\\d+)\\)");
+    private static final Pattern NUMBER_LITERAL = Pattern.compile("'(-?[\\d.]+(e-?\\d+)?)'");
 
     private KnownDifferences() {}
 
     static boolean isKnown(String sql, QueryOutcome expected, QueryOutcome actual) {
-        if (expected.errorMessage()
-                .matches("(?s).*function round\\((real|double precision), integer\\) does not exist.*")) {
-            return true; // Nyala has this overload.
-        }
         if (expected.isError() && actual.isError()) {
             // Of several errors in one call, either may be reported.
             return actual.sqlState().startsWith("22")
@@ -34,7 +37,7 @@ final class KnownDifferences {
                             || (sql.contains("::time)") && sql.contains("::interval")));
         }
         if (actual.isError()) {
-            return actual.errorMessage().contains("numeric(38,") // Fixed-scale arithmetic has 38 digits.
+            return exceedsFixedScaleType(expected, actual)
                     || (sql.contains("NULL")
                             && actual.sqlState().equals("22023")
                             && sql.matches(
@@ -50,7 +53,40 @@ final class KnownDifferences {
                         && unifyEqualValues(sql, expected).equals(unifyEqualValues(sql, actual)))
                 // In these two, PostgreSQL overflows, or rounds up into the next bucket.
                 || (sql.contains("\"right\"") && sql.contains("'-2147483648'"))
-                || (sql.contains("\"width_bucket\"") && sql.matches(".*(\\d{18}|\\de-?\\d\\d).*"));
+                || isExactBucket(sql, actual);
+    }
+
+    /** Fixed-scale arithmetic has 38 digits. Its error is right only if the exact result needs more. */
+    private static boolean exceedsFixedScaleType(QueryOutcome expected, QueryOutcome actual) {
+        Matcher overflow = FIXED_SCALE_OVERFLOW.matcher(actual.errorMessage());
+        if (!overflow.find() || !expected.typeNames().equals(List.of("numeric"))) {
+            return false;
+        }
+        BigDecimal limit = BigDecimal.TEN.pow(38 - Integer.parseInt(overflow.group(1)));
+        return expected.rows().stream()
+                .map(List::getFirst)
+                .anyMatch(value -> value != null && new BigDecimal(value).abs().compareTo(limit) >= 0);
+    }
+
+    /** Whether sql calls width_bucket on four constants, and actual is the bucket that exact arithmetic gives. */
+    private static boolean isExactBucket(String sql, QueryOutcome actual) {
+        List<BigDecimal> arguments = NUMBER_LITERAL
+                .matcher(sql)
+                .results()
+                .map(literal -> new BigDecimal(literal.group(1)))
+                .toList();
+        if (!sql.contains("\"width_bucket\"") || arguments.size() != 4) {
+            return false;
+        }
+        BigDecimal count = arguments.get(3);
+        BigDecimal bucket = arguments.get(0)
+                .subtract(arguments.get(1))
+                .multiply(count)
+                .divide(arguments.get(2).subtract(arguments.get(1)), 0, RoundingMode.FLOOR)
+                .min(count)
+                .add(BigDecimal.ONE)
+                .max(BigDecimal.ZERO);
+        return actual.rows().equals(List.of(List.of(bucket.toString())));
     }
 
     /** Returns the rows of outcome with one spelling for each pair of equal values of which sql has both. */

@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs queries on PostgreSQL and Nyala, and collects the differences in type, text and SQLSTATE. */
 final class ResultComparer {
+    /** Gives PostgreSQL Nyala's round(double precision, integer), under a name that leaves overload resolution as it is. */
+    static final String ROUND_FLOAT_DEFINITION = """
+            CREATE FUNCTION round_float(value float8, scale int) RETURNS float8 RETURN
+            CASE WHEN value <> 0 AND abs(value) < 1e17 THEN sign(value) * round(abs(value)::text::numeric, scale)::float8 ELSE value END""";
+
     private static final String REFUSAL_STATE = "0A000";
 
     private final Connection postgres;
@@ -33,6 +38,9 @@ final class ResultComparer {
      */
     boolean compareQuery(String sql, boolean allowsRounding) {
         QueryOutcome expected = QueryOutcome.executeStatement(postgres, sql);
+        if (expected.errorMessage().matches("(?s).*function round\\((real|double precision), integer\\) does not exist.*")) {
+            expected = QueryOutcome.executeStatement(postgres, sql.replace("round(", "round_float("));
+        }
         QueryOutcome actual = QueryOutcome.executeStatement(nyala, sql);
         queryCount++;
         if (areEqual(expected, actual, allowsRounding)) {
