@@ -54,7 +54,8 @@ final class FileInspector {
     }
 
     /** @param excludedNames as in ColumnCoverage */
-    static Inspection inspectFile(ParquetInput input, WriteLayout layout, List<String> excludedNames, int featureLevel) {
+    static Inspection inspectFile(
+            ParquetInput input, WriteLayout layout, List<String> excludedNames, int featureLevel) {
         return new FileInspector(input, featureLevel).inspectColumns(layout, excludedNames);
     }
 
@@ -113,7 +114,8 @@ final class FileInspector {
                 && source.listLeaves().stream().anyMatch(leaf -> leaf.scalar().durationUnit() != null)) {
             throw new NyalaException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "the durations of column \"" + source.name() + "\" cannot be imported until every node is upgraded")
+                            "the durations of column \"" + source.name()
+                                    + "\" cannot be imported until every node is upgraded")
                     .withHint(REWRITE_HINT);
         }
         ColumnReader reader;

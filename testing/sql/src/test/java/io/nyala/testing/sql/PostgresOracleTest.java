@@ -133,7 +133,8 @@ class PostgresOracleTest {
     void matchesOnTheShapesThatPostgresAnswersWrongly() throws Exception {
         runComparisons(
                 cluster,
-                List.of((nyalaConnection, postgresConnection) -> new PostgresDefectRun(nyalaConnection, postgresConnection, FIRST_SEED)
+                List.of((nyalaConnection, postgresConnection) -> new PostgresDefectRun(
+                                nyalaConnection, postgresConnection, FIRST_SEED)
                         .compareStatements(QUERIES_PER_SCHEMA / 5)));
     }
 

@@ -16,9 +16,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.Objects;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -76,10 +76,11 @@ public abstract class TpcSuiteTest {
         return readQueries(suite).entrySet().stream()
                 .map(query -> dynamicTest("query " + query.getKey(), () -> {
                     for (QueryAnswer answer : compareAnswers(query.getValue(), duckDb, sessions)) {
-                    assertThat(answer.rows().stream().flatMap(List::stream))
-                            .as("the answer of %s", query.getValue())
-                            .anyMatch(value -> value instanceof Number number ? number.doubleValue() != 0 : value != null);
-}
+                        assertThat(answer.rows().stream().flatMap(List::stream))
+                                .as("the answer of %s", query.getValue())
+                                .anyMatch(value ->
+                                        value instanceof Number number ? number.doubleValue() != 0 : value != null);
+                    }
                     String standardSql = Objects.requireNonNull(standardQueries.get(query.getKey()));
                     if (!standardSql.equals(query.getValue())) {
                         compareAnswersOrErrors(standardSql, duckDb, sessions);

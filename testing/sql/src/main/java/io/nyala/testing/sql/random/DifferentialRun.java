@@ -90,10 +90,16 @@ public final class DifferentialRun {
             } else {
                 LocalCluster.executeSql(nyala, "SET disabled_optimizer_rules = ''");
                 QueryOutcome actual = executeInvocation(nyala, invocation);
-                if (actual.isError() || !ACCEPTED_REFUSAL.matcher(expected.errorMessage()).find()) {
+                if (actual.isError()
+                        || !ACCEPTED_REFUSAL.matcher(expected.errorMessage()).find()) {
                     if (!Objects.equals(expected.sqlState(), actual.sqlState())) {
                         differences.add("expected %s, received %s %s%n  SET search_path = random_%d; %s;"
-                                .formatted(expected.errorMessage(), actual.sqlState(), actual.errorMessage(), schemaSeed, invocation.sql()));
+                                .formatted(
+                                        expected.errorMessage(),
+                                        actual.sqlState(),
+                                        actual.errorMessage(),
+                                        schemaSeed,
+                                        invocation.sql()));
                     }
                     continue;
                 }

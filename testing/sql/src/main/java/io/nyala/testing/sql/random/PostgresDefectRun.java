@@ -116,8 +116,10 @@ public final class PostgresDefectRun {
                 + " THEN UPDATE SET %s WHEN MATCHED THEN UPDATE SET %s";
         List<StatementPair> assignments = List.of(generateRowAssignment(), generateRowAssignment());
         return new StatementPair(
-                template.formatted(assignments.stream().map(StatementPair::nyalaSql).toArray()),
-                template.formatted(assignments.stream().map(StatementPair::postgresSql).toArray()));
+                template.formatted(
+                        assignments.stream().map(StatementPair::nyalaSql).toArray()),
+                template.formatted(
+                        assignments.stream().map(StatementPair::postgresSql).toArray()));
     }
 
     private StatementPair generateRowAssignment() {

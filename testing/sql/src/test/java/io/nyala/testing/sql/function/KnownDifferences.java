@@ -79,7 +79,8 @@ final class KnownDifferences {
             return false;
         }
         BigDecimal count = arguments.get(3);
-        BigDecimal bucket = arguments.get(0)
+        BigDecimal bucket = arguments
+                .get(0)
                 .subtract(arguments.get(1))
                 .multiply(count)
                 .divide(arguments.get(2).subtract(arguments.get(1)), 0, RoundingMode.FLOOR)

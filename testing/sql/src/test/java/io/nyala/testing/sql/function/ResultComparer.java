@@ -38,7 +38,8 @@ final class ResultComparer {
      */
     boolean compareQuery(String sql, boolean allowsRounding) {
         QueryOutcome expected = QueryOutcome.executeStatement(postgres, sql);
-        if (expected.errorMessage().matches("(?s).*function round\\((real|double precision), integer\\) does not exist.*")) {
+        if (expected.errorMessage()
+                .matches("(?s).*function round\\((real|double precision), integer\\) does not exist.*")) {
             expected = QueryOutcome.executeStatement(postgres, sql.replace("round(", "round_float("));
         }
         QueryOutcome actual = QueryOutcome.executeStatement(nyala, sql);

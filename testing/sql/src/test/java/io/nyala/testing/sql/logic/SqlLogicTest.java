@@ -42,7 +42,7 @@ class SqlLogicTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void matchesCluster(int workerCount, @TempDir Path directory) throws Exception {
-        try (LocalCluster cluster = LocalCluster.start(directory, workerCount)) {
+        try (LocalCluster cluster = LocalCluster.start(directory, workerCount).awaitFeatureLevel()) {
             checkFiles(() -> cluster.openConnection(0), LogicTestRunner.NYALA);
         }
     }
