@@ -6,10 +6,10 @@
 
 **Cause.** Statements that arrive together share a poll of the witnesses. They used to read the worker's current state after it. That state may now hold a commit that is not stable, so they got the poll's own snapshot instead.
 
-**Fix.** A poll is shared only while the worker has no later version.
+**Fix.** A poll is shared only while the worker has no later version. The tester then showed that a worker without a link to the catalog gets no such version, as in `6b86ebf8`. So a statement that runs a query or waits also ends the sharing.
 
-**Test.** `ScriptSnapshotTest`, which failed before the fix.
+**Test.** `ScriptSnapshotTest`, which failed before the fix, and `SessionVisibilityTest.statementThatHasWaitedEndsTheSharingOfAPoll`.
 
 **Original scripts.** `script_reuses_first_snapshot.py` and `restarted_update_reuses_snapshot.py` exit with 0.
 
-**Cost.** One more poll per request for each metadata version that arrives between its statements.
+**Cost.** One more poll per request for each query in it, and for each metadata version that arrives between its other statements.

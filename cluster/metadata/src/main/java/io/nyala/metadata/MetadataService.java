@@ -39,6 +39,14 @@ public interface MetadataService {
      */
     CompletableFuture<Void> waitUntilDurable(MetadataSnapshot snapshot);
 
+    /**
+     * Completes with a version that has every commit that has ended with STATEMENT_COMPLETION_UNKNOWN and that will take effect.
+     * It needs the catalog, and fails within TIMEOUT. The default suits a service whose commits never have that outcome.
+     */
+    default CompletableFuture<Long> waitForOverdueCommits() {
+        return CompletableFuture.completedFuture(getSnapshot().getVersion());
+    }
+
     /** Returns an id for a new schema, relation or role. */
     int allocateObjectId(Duration timeout);
 

@@ -52,6 +52,7 @@ final class ServingLeader {
     private final ReplicaClock clock;
     private final BulkCommitQueue bulkQueue = new BulkCommitQueue(MAX_PENDING_COMMIT_BYTES);
     private final DurablePrefix prefix;
+    private final PendingCommits pendingCommits;
     private CompletableFuture<?> runningWitnessChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> runningExpiry = CompletableFuture.completedFuture(null);
     private long pendingCommitBytes;
@@ -73,6 +74,7 @@ final class ServingLeader {
         this.stability = new StabilityMonitor(runtime, workers, announcer, syncTracker);
         this.expiryTracker = new ExpiryTracker(config, controlLoop);
         this.preparer = new CommitPreparer(runtime, workers, blobServer);
+        this.pendingCommits = new PendingCommits(clock, controlLoop);
         this.prefix = new DurablePrefix(this::appendEmptyCommit, controlLoop);
     }
 
@@ -84,7 +86,9 @@ final class ServingLeader {
     }
 
     CompletableFuture<CommitResponse> commit(CommitRequest request) {
-        if (request.hasDurablePosition()) {
+        if (request.getIsBarrier()) {
+            return runtime.log().awaitLinearizableRead().thenComposeAsync(_ -> passBarrier(), controlLoop);
+        } else if (request.hasDurablePosition()) {
             return makeDurable(request.getDurablePosition());
         } else if (hasOperation(request, Operation.BeginWrite.class)
                 && runtime.rules().contains(FenceRule.WRITE_ID_WAITS_FOR_DURABLE_EPOCH)) {
@@ -94,6 +98,7 @@ final class ServingLeader {
             return allocateObjectIds(request);
         }
         CompletableFuture<CommitResponse> response = appendCommit(request);
+        pendingCommits.addCommit(request, response);
         if (response.isDone()) {
             bulkQueue.finishCommit(request.getCommitId());
         }
@@ -105,6 +110,32 @@ final class ServingLeader {
                 .requestAdmission(request.getCommitId(), request.getSizeBytes())
                 .thenApply(admitted ->
                         AdmissionResponse.newBuilder().setQueued(!admitted).build());
+    }
+
+    /** The commits of earlier leaders are stable once the epoch is confirmed. */
+    private CompletableFuture<CommitResponse> passBarrier() {
+        if (stopped) {
+            return CompletableFuture.failedFuture(createStoppedError());
+        }
+        CompletableFuture<Void> decisions =
+                CompletableFuture.allOf(stability.waitUntilEpochIsConfirmed(), pendingCommits.waitForOverdueCommits());
+        List<String> blockingNames = listAwaitedWitnesses();
+        if (!decisions.isDone() && !blockingNames.isEmpty()) {
+            return CompletableFuture.completedFuture(createWitnessRefusal(blockingNames));
+        }
+        return decisions.thenApplyAsync(
+                _ -> CommitResponse.newBuilder()
+                        .setOutcome(CommitResponse.Outcome.OUTCOME_APPLIED)
+                        .setVersion(syncTracker.getVisibleVersion())
+                        .build(),
+                controlLoop);
+    }
+
+    private CommitResponse createWitnessRefusal(List<String> blockingNames) {
+        return createRefusal(RecoveryMessages.describeBlockedCommit(
+                runtime.store().getState().getWitnessNames(),
+                blockingNames,
+                findOverrideObstacle().isEmpty()));
     }
 
     private CompletableFuture<CommitResponse> makeDurable(LogPosition position) {
@@ -154,10 +185,7 @@ final class ServingLeader {
         }
         List<String> blockingNames = findBlockingWitnesses(request);
         if (!blockingNames.isEmpty() && !isUnsynchronizedLifecycleChange(request)) {
-            return CompletableFuture.completedFuture(createRefusal(RecoveryMessages.describeBlockedCommit(
-                    runtime.store().getState().getWitnessNames(),
-                    blockingNames,
-                    findOverrideObstacle().isEmpty())));
+            return CompletableFuture.completedFuture(createWitnessRefusal(blockingNames));
         }
         int sizeBytes = request.getChanges().size();
         if (sizeBytes > Delta.MAX_INLINE_MANIFEST_BYTES && pendingCommitBytes + sizeBytes > MAX_PENDING_COMMIT_BYTES) {

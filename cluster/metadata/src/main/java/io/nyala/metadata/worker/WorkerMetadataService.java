@@ -187,6 +187,12 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     }
 
     @Override
+    public CompletableFuture<Long> waitForOverdueCommits() {
+        return sendOperations(List.of(), CommitRequest.newBuilder().setIsBarrier(true), TIMEOUT)
+                .thenApply(CommitResponse::getVersion);
+    }
+
+    @Override
     public long beginWrite(boolean sync, Duration timeout) {
         return Futures.awaitResult(submitWriteStart(sync, timeout));
     }

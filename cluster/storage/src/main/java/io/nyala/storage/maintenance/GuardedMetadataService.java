@@ -50,6 +50,11 @@ public final class GuardedMetadataService implements MetadataService {
     }
 
     @Override
+    public CompletableFuture<Long> waitForOverdueCommits() {
+        return delegate.waitForOverdueCommits();
+    }
+
+    @Override
     public long beginWrite(boolean sync, Duration timeout) {
         MembershipView view = services.membership().getView();
         long writeId = delegate.beginWrite(sync, timeout);

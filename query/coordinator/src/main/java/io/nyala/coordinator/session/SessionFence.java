@@ -5,6 +5,7 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
+import java.lang.ref.WeakReference;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ final class SessionFence {
     private final SessionSettings settings;
     private final int roleId;
     private long highestVersion;
+    private WeakReference<Transaction> barrierTransaction = new WeakReference<>(null);
     private @Nullable Poll lastPoll;
 
     SessionFence(MetadataService metadata, SessionSettings settings, int roleId) {
@@ -27,7 +29,8 @@ final class SessionFence {
 
     /**
      * Returns a snapshot with every sync commit that was acknowledged before requestNanos. The statements of one
-     * pipeline or query message arrive together, and therefore share a poll until this worker has a later version.
+     * pipeline or query message arrive together, and therefore share a poll until this worker has a later version, or
+     * until discardPoll.
      */
     CompletableFuture<MetadataSnapshot> requestSnapshot(long requestNanos) {
         long minVersion = Math.max(highestVersion, settings.getInteger(Setting.MIN_METADATA_VERSION));
@@ -47,6 +50,21 @@ final class SessionFence {
                 : metadata.getFencedSnapshot(minVersion, false);
         lastPoll = new Poll(startNanos, allowsStale, result);
         return result;
+    }
+
+    /** Whether transaction has passed the WriteBarrier. */
+    boolean hasPassedBarrier(Transaction transaction) {
+        return barrierTransaction.refersTo(transaction);
+    }
+
+    void recordBarrier(Transaction transaction, long version) {
+        barrierTransaction = new WeakReference<>(transaction);
+        recordVersion(version);
+    }
+
+    /** Call before a step that may take long. A worker that is cut off from the catalog learns of later versions only by a poll. */
+    void discardPoll() {
+        lastPoll = null;
     }
 
     void recordVersion(long version) {

@@ -128,6 +128,7 @@ public final class StatementContext {
         if (scope != null) {
             return planner.apply(scope);
         }
+        WriteBarrier.passIfNeeded(session, isDescribing() ? null : prepared);
         CompletableFuture<MetadataSnapshot> fence = session.getCatalogCalls()
                 .limitFence(
                         session.getFence().requestSnapshot(session.getChannel().getRequestNanos()));
@@ -270,6 +271,7 @@ public final class StatementContext {
 
     private QueryResult runFragments(PlannedQuery fragments, Plan plan, RunOptions options) {
         TrackedQuery query = getTrackedQuery();
+        session.getFence().discardPoll();
         QueryRequest request = new QueryRequest(
                 fragments,
                 plan.scope().getSnapshot(),
@@ -305,6 +307,7 @@ public final class StatementContext {
 
     /** Waits for future, and cancels it if the statement is cancelled. */
     public <T> T awaitResult(CompletableFuture<T> future) {
+        session.getFence().discardPoll();
         CompletableFuture<T> copy = future.copy();
         getTrackedQuery().getCancellationFuture().thenAccept(copy::completeExceptionally);
         try {

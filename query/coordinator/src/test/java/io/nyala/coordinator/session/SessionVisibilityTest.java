@@ -56,6 +56,7 @@ class SessionVisibilityTest {
     private CompletableFuture<MetadataSnapshot> fenceResult = CompletableFuture.completedFuture(localSnapshot);
     private Supplier<CommitResult> commitOutcome = () -> new CommitResult(9, false);
     private long requestNanos;
+    private long overdueVersion;
     private final Session session = createSession();
 
     @AfterEach
@@ -94,6 +95,22 @@ class SessionVisibilityTest {
         runScript("SHOW TABLES");
 
         assertThat(requestedVersions).hasSize(2);
+    }
+
+    @Test
+    void statementThatHasWaitedEndsTheSharingOfAPoll() {
+        runScript("SHOW TABLES; SELECT pg_sleep(0.001); SHOW TABLES");
+
+        assertThat(requestedVersions).hasSize(2);
+    }
+
+    @Test
+    void onlyAWriteAsksForTheVersionOfOverdueCommits() {
+        overdueVersion = 7;
+        runScript("SHOW TABLES");
+        runScript("DROP TABLE IF EXISTS t");
+
+        assertThat(requestedVersions).containsExactly(0L, 7L);
     }
 
     @Test
@@ -202,6 +219,7 @@ class SessionVisibilityTest {
                         commits.add(arguments[0]);
                         yield commitOutcome.get();
                     }
+                    case "waitForOverdueCommits" -> CompletableFuture.completedFuture(overdueVersion);
                     case "announceChanges" -> null;
                     default -> throw new AssertionError("unexpected call of " + method);
                 });

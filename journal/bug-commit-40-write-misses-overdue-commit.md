@@ -1,0 +1,22 @@
+# commit-40: a write missed a commit that had ended with 40003 before it began
+
+**Found by** a model tester with a history checker. With a paused witness it was a regression from the fix of [catalog-4](bug-catalog-4-query-sees-lost-commit.md); with a paused catalog `6b86ebf8` has it too.
+
+**Symptom.** An `INSERT` ended with 40003. The client then sent `DELETE` and `INSERT` while the fault lasted. They were acknowledged when it ended, and the row was there twice. `MERGE`, `UPDATE` and `IF [NOT] EXISTS` missed the commit too.
+
+**Cause.** The deadline of a commit orders only the log. The later write took its snapshot through the fence, which omits a commit until it is stable, and then entered the log behind it.
+
+**Fix.** Before its snapshot, the first write of a transaction passes a `WriteBarrier`. The leader confirms its leadership, and answers once its epoch is confirmed and every commit past its deadline is decided and stable. The snapshot has at least the version of that answer.
+The barrier logs nothing, and does not wait for commits whose senders still wait. `COPY`, `CALL`, writes of temporary relations and a `REPEATABLE READ` transaction that has its snapshot skip it.
+
+| Option | Why not |
+|---|---|
+| Reject the write at its commit if its snapshot lacks an overdue commit | A new leader does not know the deadlines of earlier terms, so every transaction that spans a failover would fail |
+| Compare the commits' wall-clock times | A wrong clock would cause false conflicts |
+| Send an empty commit first | A second log entry, fsync and broadcast per transaction |
+
+**Test.** `UnknownOutcomeTest`, which failed before the fix, and `SessionVisibilityTest.onlyAWriteAsksForTheVersionOfOverdueCommits`.
+
+**Original script.** `unknown_commit_overtakes_later_write.py` exits with 0 for both variants.
+
+**Cost.** One round trip to the leader, and one from it to a follower, per writing transaction. During an outage the first write fails, where a transaction used to get as far as its `COMMIT`. One optional field; a leader of an earlier release logs an empty entry instead.

@@ -1,0 +1,61 @@
+package io.nyala.testing.fault.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Writes that begin after a commit has ended with 40003, while the fault lasts. */
+@Timeout(240)
+class UnknownOutcomeTest {
+    /** Exceeds the time in which a query gives up on the frozen witness, and reads the last stable version. */
+    private static final Duration SNAPSHOT_DELAY = Duration.ofSeconds(3);
+
+    @Test
+    void laterWritesSeeTheCommitThatPrecedesThemInTheLog(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(directory, 2, 1);
+                Connection connection = cluster.openConnection(0)) {
+            LocalCluster.executeSql(
+                    connection, "CREATE TABLE loads (id int); CREATE TEMP VIEW scratch AS SELECT 1 AS id");
+            LocalCluster.executeSql(connection, "BEGIN; INSERT INTO loads SELECT 1; CREATE TABLE staging (id int)");
+            cluster.freezeNodes("worker-2");
+            assertThatThrownBy(() -> LocalCluster.executeSql(connection, "COMMIT"))
+                    .hasFieldOrPropertyWithValue("SQLState", "40003");
+            LocalCluster.executeSql(connection, "DROP VIEW scratch");
+
+            List<FutureTask<?>> writes = List.of(
+                    startWrite(cluster, "DELETE FROM loads"), startWrite(cluster, "DROP TABLE IF EXISTS staging"));
+            Thread.sleep(SNAPSHOT_DELAY);
+            cluster.resumeNodes("worker-2");
+            for (FutureTask<?> write : writes) {
+                write.get();
+            }
+
+            assertThat(cluster.executeSql(0, "SELECT count(*), to_regclass('staging') IS NULL FROM loads"))
+                    .containsExactly(List.of("0", "t"));
+        }
+    }
+
+    /** Repeats sql until it is acknowledged. */
+    private static FutureTask<?> startWrite(LocalCluster cluster, String sql) {
+        FutureTask<?> write =
+                new FutureTask<>(() -> Await.waitUntil(sql + " succeeds", () -> tryWrite(cluster, sql)), null);
+        Thread.startVirtualThread(write);
+        return write;
+    }
+
+    private static boolean tryWrite(LocalCluster cluster, String sql) throws SQLException {
+        cluster.executeSql(0, sql);
+        return true;
+    }
+}
