@@ -20,4 +20,6 @@ Below feature level 4 the condition is checked on the coordinator's snapshot jus
 **Tests.** `CommitGuardTest.drainingWorkersDoNotCountForEachOther`, `aRemovalFailsIfTheVerifyingMemberIsRemovedBeforeItsCommit` and
 `aRemovalFailsIfAFileThatItHasNotVerifiedKeepsFewerThanTwoHolders`. All three failed without the fix.
 
+**Original script.** `concurrent_node_removals_lose_files.py` passes with `--variant commit --no-drain-first` and with `--variant undrop`, one run each.
+
 **Cost.** A new kind of change at feature level 4. `CALL system.set_worker_lifecycle(name, 'removed')` can fail with 40001.

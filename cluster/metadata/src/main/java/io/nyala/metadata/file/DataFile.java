@@ -17,4 +17,8 @@ public record DataFile(
         int checksum,
         int replicaSetId,
         int columnMappingId,
-        List<Object> partitionValues) {}
+        List<Object> partitionValues) {
+    public DataFile withReplicaSetId(int newSetId) {
+        return new DataFile(fileId, sizeBytes, rowCount, checksum, newSetId, columnMappingId, partitionValues);
+    }
+}

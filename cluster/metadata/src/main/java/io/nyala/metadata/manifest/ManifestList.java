@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * The manifests of one table with their totals. Small appends go to a tail manifest of about TAIL_FILE_COUNT entries,
@@ -53,20 +54,28 @@ public record ManifestList(List<Blob> blobs, long fileCount, long rowCount, long
         for (int index = 0; index < fileIds.size(); index++) {
             attributesByFileId.put(fileIds.get(index), attributes.get(index));
         }
+        return replaceEntries(
+                fileIds,
+                entry -> new ManifestEntry(
+                        entry.file(),
+                        attributesByFileId.getOrDefault(entry.file().fileId(), entry.attributes())));
+    }
+
+    /** Replaces the entry of each of fileIds, of which there is at least one. mapper must keep its id, size and partition. */
+    public ManifestList replaceEntries(List<Long> fileIds, UnaryOperator<ManifestEntry> mapper) {
         FileSelector selector = FileSelector.ofFileIds(fileIds);
         List<Blob> newBlobs = new ArrayList<>();
         for (Blob blob : blobs) {
             PackedManifest manifest = new PackedManifest(blob);
+            int[] indexes = selector.selectFiles(manifest);
+            List<ManifestEntry> entries = new ArrayList<>(indexes.length == 0 ? List.of() : manifest.getEntries());
+            for (int index : indexes) {
+                entries.set(index, mapper.apply(entries.get(index)));
+            }
             newBlobs.add(
-                    selector.selectFiles(manifest).length == 0
+                    entries.isEmpty()
                             ? blob
-                            : ManifestWriter.writeEntries(manifest.getEntries().stream()
-                                            .map(entry -> new ManifestEntry(
-                                                    entry.file(),
-                                                    attributesByFileId.getOrDefault(
-                                                            entry.file().fileId(), entry.attributes())))
-                                            .toList())
-                                    .getFirst());
+                            : ManifestWriter.writeEntries(entries).getFirst());
         }
         return new ManifestList(List.copyOf(newBlobs), fileCount, rowCount, sizeBytes);
     }

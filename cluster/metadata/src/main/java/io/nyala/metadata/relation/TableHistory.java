@@ -2,6 +2,7 @@ package io.nyala.metadata.relation;
 
 import io.nyala.metadata.blob.Blob;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** The earlier versions of tables that one snapshot can still read. They expire with the deletion of their files. */
@@ -21,6 +22,11 @@ public interface TableHistory {
 
     /** Returns the tables that Change.UndropTable can restore, the most recently dropped first. */
     List<DroppedTable> listDroppedTables();
+
+    /** Returns those of listDroppedTables that had name, in any schema. */
+    List<DroppedTable> listDroppedTables(String name);
+
+    Optional<DroppedTable> findDroppedTable(int tableId);
 
     /** Follows the rows of fileIds through the retained compactions after baseVersion. */
     CompactionTrace traceCompactions(int tableId, long baseVersion, Set<Long> fileIds);

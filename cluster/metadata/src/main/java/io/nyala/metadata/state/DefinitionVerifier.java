@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Creates and decides the changes that verify the definitions from which a transaction derived its other changes. */
 public final class DefinitionVerifier {
@@ -128,12 +129,12 @@ public final class DefinitionVerifier {
                 snapshot.findRole(objectId)
                         .map(role -> hashFields(role.extensions().getValue(Extension.ROLE_DEFAULT_PRIVILEGES)));
             case LAST_DROP ->
-                snapshot.getHistory().listDroppedTables().stream()
-                        .filter(table -> table.header().id() == objectId
-                                || (table.header().name().equals(key.name())
-                                        && isInSchema(snapshot, table, key.secondaryId())))
+                Stream.concat(
+                                snapshot.getHistory().findDroppedTable(objectId).stream(),
+                                snapshot.getHistory().listDroppedTables(key.name()).stream()
+                                        .filter(table -> isInSchema(snapshot, table, key.secondaryId())))
                         .map(DroppedTable::version)
-                        .findFirst();
+                        .max(Long::compare);
         };
         return value.map(Number::longValue).orElse(0L);
     }

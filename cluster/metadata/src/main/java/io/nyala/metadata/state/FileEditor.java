@@ -13,6 +13,7 @@ import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.manifest.FileSelector;
+import io.nyala.metadata.manifest.ManifestEntry;
 import io.nyala.metadata.manifest.ManifestList;
 import io.nyala.metadata.manifest.PackedManifest;
 import io.nyala.metadata.relation.PartitionSelection;
@@ -66,6 +67,24 @@ record FileEditor(MetadataState state) {
                         .filter(name -> !workerNames.contains(name))
                         .map(name -> new FileDeletion.ReleasedReplicas(existing.id(), name))
                         .toList());
+    }
+
+    /** New files of the same workers go on to join the original set. */
+    void splitReplicaSet(Change.SplitReplicaSet change) {
+        ReplicaSet original = state.getReplicaSet(change.replicaSetId());
+        int newSetId = state.replicaSets.size();
+        putReplicaSet(newSetId, original.workerNames());
+        touchReplicaSet(original.id());
+        change.fileIdsByTableId().forEach((tableId, fileIds) -> {
+            if (state.relations.get(tableId) instanceof TableState table) {
+                ManifestList manifests = table.manifestList.replaceEntries(
+                        fileIds,
+                        entry -> entry.file().replicaSetId() == original.id()
+                                ? new ManifestEntry(entry.file().withReplicaSetId(newSetId), entry.attributes())
+                                : entry);
+                state.putRelation(table.withFiles(table.mappingBlobs, manifests));
+            }
+        });
     }
 
     void registerColumnMapping(Operation.RegisterColumnMapping operation) {
@@ -138,7 +157,7 @@ record FileEditor(MetadataState state) {
     /** Cancels the deletion of manifests, which retiredVersion has retired. */
     void restoreManifests(long retiredVersion, List<Blob> manifests) {
         MetadataState.Retirement retirement = state.retirements.get(retiredVersion);
-        if (retirement != null) {
+        if (retirement != null && !manifests.isEmpty()) {
             Set<BlobId> restoredIds = Blob.indexBlobs(manifests).keySet();
             state.retirements = state.retirements.plus(
                     retiredVersion,

@@ -149,6 +149,7 @@ public final class MetadataEditor {
             case Change.DropNotNull drop -> new ColumnEditor(state, drop.tableId()).dropNotNull(drop);
             case Change.DropPartitions drop -> new FileEditor(state).dropPartitions(drop);
             case Change.SetFileAttributes set -> new FileEditor(state).setFileAttributes(set);
+            case Change.SplitReplicaSet split -> new FileEditor(state).splitReplicaSet(split);
             case Change.UpdateReplicaSet update -> new FileEditor(state).updateReplicaSet(update);
             case Change.CreateSchema create -> relations.createSchema(create);
             case Change.RenameSchema rename -> relations.renameSchema(rename);
@@ -183,7 +184,6 @@ public final class MetadataEditor {
                     Change.VerifyTables _,
                     Change.VerifyDefinition _,
                     Change.VerifyAppend _,
-                    Change.SplitReplicaSet _,
                     Change.VerifyReplicas _,
                     Change.FingerprintedRequest _,
                     Change.ReplaceFiles _ ->

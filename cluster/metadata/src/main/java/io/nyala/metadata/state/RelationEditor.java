@@ -78,7 +78,7 @@ record RelationEditor(MetadataState state) {
     }
 
     void undropTable(Change.UndropTable change) {
-        UndoReader.Drop drop = new UndoReader(state).findDrops().get(change.tableId());
+        DropIndex.Drop drop = new UndoReader(state).findDrop(change.tableId()).orElse(null);
         if (drop == null) {
             throw new NyalaException(
                     SqlState.UNDEFINED_TABLE,
@@ -95,7 +95,7 @@ record RelationEditor(MetadataState state) {
             state.grants = state.grants.plus(table.getId(), grants);
         }
         state.importedFiles = state.importedFiles.plus(table.getId(), retired.importedFiles());
-        new FileEditor(state).restoreManifests(drop.version(), table.manifestList.blobs());
+        new FileEditor(state).restoreManifests(drop.getVersion(), table.manifestList.blobs());
         recordCreation(table.getId());
     }
 

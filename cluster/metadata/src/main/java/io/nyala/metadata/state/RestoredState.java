@@ -5,7 +5,6 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.blob.Blob;
-import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.manifest.ManifestEntry;
@@ -89,25 +88,13 @@ public final class RestoredState {
             List<Blob> manifests = table.manifestList.blobs().stream()
                     .flatMap(blob -> ManifestWriter.writeEntries(new PackedManifest(blob)
                                     .getEntries().stream()
-                                            .map(entry -> assignSet(entry, setIds.nextInt()))
+                                            .map(entry -> new ManifestEntry(
+                                                    entry.file().withReplicaSetId(setIds.nextInt()),
+                                                    entry.attributes()))
                                             .toList())
                             .stream())
                     .toList();
             state.putRelation(table.withFiles(table.mappingBlobs, ManifestList.EMPTY.appendManifests(manifests)));
         }
-    }
-
-    private static ManifestEntry assignSet(ManifestEntry entry, int setId) {
-        DataFile file = entry.file();
-        return new ManifestEntry(
-                new DataFile(
-                        file.fileId(),
-                        file.sizeBytes(),
-                        file.rowCount(),
-                        file.checksum(),
-                        setId,
-                        file.columnMappingId(),
-                        file.partitionValues()),
-                entry.attributes());
     }
 }

@@ -21,7 +21,11 @@ import org.pcollections.TreePMap;
  * @param closedWrites the version that closed each write, by write id
  */
 record UndoLog(
-        long oldestVersion, KeyLog commitTimes, KeyLog closedWrites, TreePMap<Long, List<Entry>> entriesByVersion) {
+        long oldestVersion,
+        KeyLog commitTimes,
+        KeyLog closedWrites,
+        TreePMap<Long, List<Entry>> entriesByVersion,
+        DropIndex drops) {
     private static final KeyLog EMPTY_KEYS = new KeyLog(List.of(), 256, 4096);
 
     /** Stored formats use the ordinal, so only append. */
@@ -40,6 +44,11 @@ record UndoLog(
         Entry(Kind kind, int tableId, List<Blob> blobs) {
             this(kind, tableId, blobs, ByteString.EMPTY);
         }
+    }
+
+    private UndoLog(
+            long oldestVersion, KeyLog commitTimes, KeyLog closedWrites, TreePMap<Long, List<Entry>> entriesByVersion) {
+        this(oldestVersion, commitTimes, closedWrites, entriesByVersion, DropIndex.indexEntries(entriesByVersion));
     }
 
     static UndoLog startAt(long version) {
@@ -99,7 +108,11 @@ record UndoLog(
                 closedWrites,
                 entriesByVersion.plus(
                         version,
-                        MetadataState.concatenate(entriesByVersion.getOrDefault(version, List.of()), List.of(entry))));
+                        MetadataState.concatenate(entriesByVersion.getOrDefault(version, List.of()), List.of(entry))),
+                drops.addEntry(
+                        version,
+                        entriesByVersion.getOrDefault(version, List.of()).size(),
+                        entry));
     }
 
     UndoLog addCommitTime(long version, long timeMicros, int featureLevel) {
@@ -108,12 +121,12 @@ record UndoLog(
                         ? timeMicros
                         : Math.max(timeMicros, commitTimes.findLastKey().orElse(timeMicros)),
                 version);
-        return new UndoLog(oldestVersion, times, closedWrites, entriesByVersion).expireOverflow(times);
+        return new UndoLog(oldestVersion, times, closedWrites, entriesByVersion, drops).expireOverflow(times);
     }
 
     UndoLog addClosedWrite(long version, long writeId) {
         KeyLog writes = closedWrites.appendKey(writeId, version);
-        return new UndoLog(oldestVersion, commitTimes, writes, entriesByVersion).expireOverflow(writes);
+        return new UndoLog(oldestVersion, commitTimes, writes, entriesByVersion, drops).expireOverflow(writes);
     }
 
     UndoLog expireBefore(long version) {
@@ -123,7 +136,8 @@ record UndoLog(
                         version,
                         commitTimes.dropChunksBefore(version),
                         closedWrites.dropChunksBefore(version),
-                        entriesByVersion.tailMap(version, false));
+                        entriesByVersion.tailMap(version, false),
+                        drops.removeEntries(entriesByVersion.headMap(version, true)));
     }
 
     private UndoLog expireOverflow(KeyLog keys) {

@@ -10,17 +10,15 @@ import io.nyala.metadata.relation.TableHistory;
 import io.nyala.metadata.relation.TableMetadata;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reconstructs earlier versions of tables from the UndoLog of state. */
 record UndoReader(MetadataState state) implements TableHistory {
-    record Drop(long version, UndoLog.Entry entry) {}
-
     @Override
     public void checkRetained(long version) {
         if (version < state.undoLog.oldestVersion()) {
@@ -80,12 +78,17 @@ record UndoReader(MetadataState state) implements TableHistory {
 
     @Override
     public List<DroppedTable> listDroppedTables() {
-        return findDrops().reversed().values().stream()
-                .map(drop -> {
-                    RetiredTable retired = RetiredTable.decode(drop.entry);
-                    return new DroppedTable(retired.table().getHeader(), retired.schemaName(), drop.version);
-                })
-                .toList();
+        return listTables(state.undoLog.drops().dropsByTableId().values().stream());
+    }
+
+    @Override
+    public List<DroppedTable> listDroppedTables(String name) {
+        return listTables(state.undoLog.drops().streamDrops(name));
+    }
+
+    @Override
+    public Optional<DroppedTable> findDroppedTable(int tableId) {
+        return findDrop(tableId).map(DropIndex.Drop::table);
     }
 
     @Override
@@ -118,16 +121,21 @@ record UndoReader(MetadataState state) implements TableHistory {
                         .toList());
     }
 
-    /** Returns the last drop of each table that is still dropped, by table id and oldest first. */
-    SequencedMap<Integer, Drop> findDrops() {
-        SequencedMap<Integer, Drop> drops = new LinkedHashMap<>();
-        state.undoLog
-                .entriesByVersion()
-                .forEach((version, entries) -> entries.stream()
-                        .filter(entry ->
-                                entry.kind() == UndoLog.Kind.DROPPED && !state.relations.containsKey(entry.tableId()))
-                        .forEach(entry -> drops.putLast(entry.tableId(), new Drop(version, entry))));
-        return drops;
+    /** Returns the last drop of a table that is still dropped. */
+    Optional<DropIndex.Drop> findDrop(int tableId) {
+        return Optional.ofNullable(state.undoLog.drops().dropsByTableId().get(tableId))
+                .filter(this::isStillDropped);
+    }
+
+    private List<DroppedTable> listTables(Stream<DropIndex.Drop> drops) {
+        return drops.filter(this::isStillDropped)
+                .sorted(DropIndex.NEWEST_FIRST)
+                .map(DropIndex.Drop::table)
+                .toList();
+    }
+
+    private boolean isStillDropped(DropIndex.Drop drop) {
+        return !state.relations.containsKey(drop.entry().tableId());
     }
 
     /** Also selects the files of an open transaction. */

@@ -230,7 +230,10 @@ final class FileDeleter {
             MetadataSnapshot latest = services.metadata().getSnapshot();
             if (isSetRetained(latest, setId)) {
                 return true;
-            } else if (!pins.runUnlessPinned(latest.getReplicaSet(setId), () -> deleteFile(file.fileId()))) {
+            }
+            // A split may have given file to a new set, which this worker may join.
+            if (latest.getReplicaSets().size() != snapshot.getReplicaSets().size()
+                    || !pins.runUnlessPinned(latest.getReplicaSet(setId), () -> deleteFile(file.fileId()))) {
                 return false;
             }
         }

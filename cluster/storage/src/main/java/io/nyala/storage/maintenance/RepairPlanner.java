@@ -2,6 +2,7 @@ package io.nyala.storage.maintenance;
 
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.ReplicaSet;
@@ -27,8 +28,15 @@ final class RepairPlanner {
     /** Sets without a member are placed once no worker has appeared for this long, so that the first ones do not get them all. */
     private static final long SETTLE_NANOS = Duration.ofSeconds(3).toNanos();
 
-    /** @param workerNames the set's workers after the move */
-    record Move(ReplicaSet set, List<String> workerNames) {
+    /**
+     * @param workerNames the set's workers after the move
+     * @param split is present if the set is too large to move. It replaces the move, and the next plan moves the new set.
+     */
+    record Move(ReplicaSet set, List<String> workerNames, Optional<Change.SplitReplicaSet> split) {
+        Move(ReplicaSet set, List<String> workerNames) {
+            this(set, workerNames, Optional.empty());
+        }
+
         List<String> getAddedNames() {
             return workerNames.stream()
                     .filter(name -> !set.workerNames().contains(name))
@@ -193,6 +201,8 @@ final class RepairPlanner {
                 .orElseThrow();
         Move bestMove = null;
         double bestGain = 0;
+        Move oversizedMove = null;
+        long splitBytes = 0;
         for (ReplicaSet set :
                 target.getValue() < BALANCE_THRESHOLD * meanBytes ? snapshot.getReplicaSets() : List.<ReplicaSet>of()) {
             if (set.workerNames().contains(target.getKey())
@@ -202,19 +212,35 @@ final class RepairPlanner {
             for (String sourceName : set.workerNames()) {
                 long setBytes = bytesBySetId.get(set.id());
                 // Positive only if the two volumes end up clearly closer, so that no set moves back and forth.
-                double gain =
-                        setBytes * (bytesByWorker.getOrDefault(sourceName, 0L) - target.getValue() - 1.5 * setBytes);
+                long excessBytes = bytesByWorker.getOrDefault(sourceName, 0L) - target.getValue();
+                double gain = setBytes * (excessBytes - 1.5 * setBytes);
                 List<String> workerNames = set.workerNames().stream()
                         .map(name -> name.equals(sourceName) ? target.getKey() : name)
                         .sorted()
                         .toList();
-                if (gain > bestGain && countRacks(view, workerNames) >= countRacks(view, set.workerNames())) {
+                boolean isBetterMove = gain > bestGain;
+                // A third of the excess has the highest gain.
+                boolean isBetterSplit = gain <= 0 && setBytes > 0 && excessBytes / 3 > splitBytes;
+                if ((!isBetterMove && !isBetterSplit)
+                        || countRacks(view, workerNames) < countRacks(view, set.workerNames())) {
+                    continue;
+                }
+                if (isBetterMove) {
                     bestGain = gain;
                     bestMove = new Move(set, workerNames);
+                } else {
+                    splitBytes = excessBytes / 3;
+                    oversizedMove = new Move(set, workerNames);
                 }
             }
         }
-        return Optional.ofNullable(bestMove);
+        if (bestMove != null || oversizedMove == null) {
+            return Optional.ofNullable(bestMove);
+        }
+        ReplicaSet set = oversizedMove.set;
+        Optional<Change.SplitReplicaSet> split =
+                SplitPlanner.planSplit(snapshot, set.id(), (double) splitBytes / bytesBySetId.get(set.id()));
+        return split.isEmpty() ? Optional.empty() : Optional.of(new Move(set, oversizedMove.workerNames, split));
     }
 
     private static long countRacks(MembershipView view, List<String> workerNames) {

@@ -5,6 +5,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
@@ -35,6 +36,8 @@ final class ReplicaRestorer {
     /** How many workers outside its replica set are asked for a file at each retry. */
     private static final int SEARCHED_WORKER_COUNT = 4;
 
+    private record Failure(long fileId, NyalaException error) {}
+
     final LongAdder restoredCount = new LongAdder();
 
     private final ClusterServices services;
@@ -57,13 +60,13 @@ final class ReplicaRestorer {
         List<DataFile> files = FileLists.findFiles(
                 snapshot, FileLists.findSetIds(snapshot, services.getLocalName()), fileIds::contains);
         fileIds.removeAll(files.stream().map(DataFile::fileId).collect(Collectors.toSet()));
-        List<String> errors = restoreInBatches(files, snapshot);
+        List<Failure> errors = restoreInBatches(files, snapshot);
         if (!errors.isEmpty()) {
             LOG.error(
                     "Could not restore {} of {} replicas; will retry. First error: {}",
                     errors.size(),
                     files.size(),
-                    errors.getFirst());
+                    errors.getFirst().error.getMessage());
         } else if (!files.isEmpty()) {
             LOG.warn(
                     "Restored {} missing or damaged replicas, such as {}",
@@ -77,27 +80,30 @@ final class ReplicaRestorer {
 
     /**
      * Handles the suspect fileIds that no table has. The file of an earlier version or a dropped table is given up once all
-     * members of its set run and cannot supply it, so that dropping a lost file's partition ends the damage.
+     * members of its set run and answer that they lack it, so that dropping a lost file's partition ends the damage.
      */
     private void restoreRetiredFiles(Set<Long> fileIds, MetadataSnapshot snapshot) {
         List<DataFile> files = FileLists.findRetiredFiles(
                 snapshot, FileLists.findSetIds(snapshot, services.getLocalName()), fileIds::contains);
         MembershipView view = services.membership().getView();
-        List<String> errors = restoreInBatches(files, snapshot);
+        List<Failure> errors = restoreInBatches(files, snapshot);
         files.stream()
                 .filter(file -> !snapshot.getReplicaSet(file.replicaSetId()).workerNames().stream()
                         .allMatch(view::isAlive))
                 .forEach(file -> fileIds.remove(file.fileId()));
+        errors.stream()
+                .filter(failure -> !ReplicaCopier.isLostFileError(failure.error))
+                .forEach(failure -> fileIds.remove(failure.fileId));
         fileIds.forEach(suspects::removeFile);
         if (!errors.isEmpty()) {
             LOG.warn(
                     "Could not restore {} replicas of earlier versions. First error: {}",
                     errors.size(),
-                    errors.getFirst());
+                    errors.getFirst().error.getMessage());
         }
     }
 
-    private List<String> restoreInBatches(List<DataFile> files, MetadataSnapshot snapshot) {
+    private List<Failure> restoreInBatches(List<DataFile> files, MetadataSnapshot snapshot) {
         return files.stream().collect(Collectors.groupingBy(DataFile::replicaSetId)).values().stream()
                 .flatMap(setFiles -> setFiles.stream().gather(Gatherers.windowFixed(BATCH_FILE_COUNT)))
                 .gather(Gatherers.mapConcurrent(CONCURRENT_BATCH_COUNT, batch -> restoreFiles(batch, snapshot)))
@@ -105,15 +111,16 @@ final class ReplicaRestorer {
                 .toList();
     }
 
-    /** Returns an error message for each of files, all of one replica set, that could not be restored. */
-    private List<String> restoreFiles(List<DataFile> files, MetadataSnapshot snapshot) {
+    /** Returns a failure for each of files, all of one replica set, that could not be restored. */
+    private List<Failure> restoreFiles(List<DataFile> files, MetadataSnapshot snapshot) {
         int setId = files.getFirst().replicaSetId();
         List<String> sourceNames = Stream.concat(
                         snapshot.getReplicaSet(setId).workerNames().stream(),
-                        snapshot.listReleasedWorkers(setId).stream())
+                        snapshot.listReleasedWorkers(setId).stream()
+                                .filter(name -> snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED))
                 .distinct()
                 .toList();
-        List<String> errors = copyFiles(files, sourceNames);
+        List<Failure> errors = copyFiles(files, sourceNames);
         if (errors.isEmpty()) {
             return errors;
         } else if (files.size() > 1) {
@@ -134,8 +141,8 @@ final class ReplicaRestorer {
                 : errors;
     }
 
-    /** Returns the error message, if there is one. */
-    private List<String> copyFiles(List<DataFile> files, List<String> sourceNames) {
+    /** Returns a failure for each of files, or none. */
+    private List<Failure> copyFiles(List<DataFile> files, List<String> sourceNames) {
         try {
             Futures.awaitResult(copier.requestCopies(
                     services.getLocalName(),
@@ -146,7 +153,7 @@ final class ReplicaRestorer {
             restoredCount.add(files.size());
             return List.of();
         } catch (NyalaException e) {
-            return List.of(e.getMessage());
+            return files.stream().map(file -> new Failure(file.fileId(), e)).toList();
         }
     }
 }

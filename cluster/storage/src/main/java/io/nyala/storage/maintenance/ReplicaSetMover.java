@@ -79,7 +79,10 @@ final class ReplicaSetMover {
     /** Returns the id of the set if the move has failed. */
     private Optional<Integer> tryMove(Move move) {
         try {
-            runMove(move);
+            move.split()
+                    .ifPresentOrElse(
+                            split -> services.metadata().commitChanges(List.of(split), List.of(), true),
+                            () -> runMove(move));
             return Optional.empty();
         } catch (NyalaException e) {
             LOG.warn(

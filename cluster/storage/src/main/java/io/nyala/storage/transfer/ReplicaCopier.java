@@ -3,6 +3,7 @@ package io.nyala.storage.transfer;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.storage.config.StorageConfig;
@@ -25,6 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -180,13 +182,24 @@ public final class ReplicaCopier {
 
     /**
      * Call after installing an uncommitted file. If its write was closed first, the deletion record has already been
-     * applied, and would never remove the file.
+     * applied, and would never remove the file. A committed file stays, since repair may have made this worker its holder.
      */
     public void checkWriteIsOpen(long fileId) throws IOException {
-        if (services.metadata().getSnapshot().isWriteClosed(FileIds.getWriteId(fileId))) {
-            directory.deleteFile(fileId);
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        if (snapshot.isWriteClosed(FileIds.getWriteId(fileId))) {
+            if (!isCommitted(snapshot, fileId)) {
+                directory.deleteFile(fileId);
+            }
             throw new NyalaException(SqlState.QUERY_CANCELED, "the write was aborted");
         }
+    }
+
+    private static boolean isCommitted(MetadataSnapshot snapshot, long fileId) {
+        return snapshot.getTables()
+                        .anyMatch(table -> !table.findFilesById(List.of(fileId)).isEmpty())
+                || snapshot.getRetiredManifests().stream()
+                        .anyMatch(manifest -> IntStream.range(0, manifest.getFileCount())
+                                .anyMatch(index -> manifest.getFileId(index) == fileId));
     }
 
     private CompletableFuture<Acknowledgement> startCopy(CopyRequest request) {

@@ -7,11 +7,13 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.state.Snapshots;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.rpc.NodeAddress;
@@ -29,6 +31,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Placement, repair and balancing decisions, on clusters whose worker n is in rack n % 5. */
 class RepairPlannerTest {
@@ -111,6 +115,28 @@ class RepairPlannerTest {
         placeFiles(createView(20), 200);
 
         assertThat(balanceWorkers(createView(25))).isLessThan(100);
+        checkBalance(25);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5, 10})
+    void balancingSplitsTheOnlySetOfThreeWorkers(int workerCount) {
+        snapshot = snapshot.withUncommitted(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED)));
+        placeFiles(createView(3), 20_000);
+
+        assertThat(balanceWorkers(createView(workerCount))).isLessThan(100);
+        checkBalance(workerCount);
+    }
+
+    @Test
+    void balancingLeavesASingleFileAlone() {
+        snapshot = snapshot.withUncommitted(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED)));
+        placeFiles(createView(3), 1);
+
+        assertThat(balanceWorkers(createView(4))).isZero();
+    }
+
+    private void checkBalance(int workerCount) {
         Map<String, Long> bytesByWorker = new HashMap<>();
         FileLists.sumBytesBySetId(snapshot)
                 .forEach((setId, byteCount) -> snapshot.getReplicaSet(setId)
@@ -120,7 +146,7 @@ class RepairPlannerTest {
                 .mapToLong(Long::longValue)
                 .average()
                 .orElseThrow();
-        assertThat(bytesByWorker.values()).hasSize(25).allMatch(byteCount -> byteCount >= 0.7 * meanBytes);
+        assertThat(bytesByWorker.values()).hasSize(workerCount).allMatch(byteCount -> byteCount >= 0.7 * meanBytes);
     }
 
     @Test
@@ -145,8 +171,10 @@ class RepairPlannerTest {
             }
             ReplicaSet set = move.get().set();
             assertThreeRacks(view, move.get().workerNames());
-            snapshot = snapshot.withUncommitted(List.of(new Change.UpdateReplicaSet(
-                    set.id(), set.modifiedVersion(), move.get().workerNames())));
+            Change update = new Change.UpdateReplicaSet(
+                    set.id(), set.modifiedVersion(), move.get().workerNames());
+            snapshot = snapshot.withUncommitted(
+                    List.of(move.get().split().map(Change.class::cast).orElse(update)));
         }
         return moveCount;
     }

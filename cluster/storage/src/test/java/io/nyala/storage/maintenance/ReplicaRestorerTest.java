@@ -42,6 +42,31 @@ class ReplicaRestorerTest {
         }
     }
 
+    @Test
+    void givesUpARetiredFileOnlyIfNoMemberHasIt(@TempDir Path root) throws IOException, InterruptedException {
+        try (TestWorkers workers = new TestWorkers(root, "a", "b")) {
+            long fileId = workers.addFile("a", "b");
+            long lostId = workers.addFile("a", "b");
+            workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
+            workers.restartWithEmptyDisk("a");
+            workers.getWorker("b").directory().deleteFile(lostId);
+            TestWorkers.Worker worker = workers.getWorker("a");
+            ReplicaRestorer restorer = new ReplicaRestorer(worker.services(), worker.copier(), worker.suspects());
+            worker.suspects().addFile(fileId);
+            worker.suspects().addFile(lostId);
+
+            // b is unreachable, and still listed as alive.
+            workers.getWorker("b").transport().close();
+            restorer.restoreReplicas();
+            workers.startWorker("b");
+            assertThat(worker.suspects().copyFileIds()).containsExactlyInAnyOrder(fileId, lostId);
+            restorer.restoreReplicas();
+
+            assertThat(workers.findHolders(fileId)).containsExactly("a", "b");
+            assertThat(worker.suspects().copyFileIds()).isEmpty();
+        }
+    }
+
     private static void assertRestored(TestWorkers workers, long fileId) throws InterruptedException {
         List.of("a", "b").forEach(workers::restartWithEmptyDisk);
         TestWorkers.Worker worker = workers.getWorker("a");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
@@ -57,6 +58,19 @@ class FileReplicatorTest {
     void acceptsTwoReplicasIfNoThirdWorkerIsReachable() {
         List.of("b", "c").forEach(this::closeTransport);
         assertThat(replicateFile()).containsExactlyInAnyOrder("a", "d");
+    }
+
+    @Test
+    void aLateCopyIsDeletedUnlessItsFileIsCommitted() {
+        long committedId = workers.addFile("a", "b");
+        workers.commit(new Operation.CloseWrite(writeId));
+        ReplicaCopier copier = workers.getWorker("a").copier();
+
+        for (long fileId : List.of(committedId, file.fileId())) {
+            assertThatThrownBy(() -> copier.checkWriteIsOpen(fileId)).isInstanceOf(NyalaException.class);
+        }
+
+        assertThat(workers.getWorker("a").directory().copyFileIds()).containsExactly(committedId);
     }
 
     @Test

@@ -88,9 +88,9 @@ final class DefinitionChecks {
             }
             case Change.UndropTable undrop -> {
                 addObject(undrop.schemaId());
-                base.getHistory().listDroppedTables().stream()
-                        .filter(table -> table.header().id() == targetId)
-                        .forEach(table -> addKey(new DefinitionKey(
+                base.getHistory()
+                        .findDroppedTable(targetId)
+                        .ifPresent(table -> addKey(new DefinitionKey(
                                 Aspect.LAST_DROP,
                                 targetId,
                                 undrop.schemaId(),

@@ -21,9 +21,7 @@ public record UndropCommand(QualifiedName name) implements Command {
         context.checkWritable("UNDROP TABLE");
         CatalogView catalog = context.getScope().catalog();
         MetadataSnapshot snapshot = catalog.getSnapshot();
-        List<DroppedTable> tables = snapshot.getHistory().listDroppedTables().stream()
-                .filter(table -> table.header().name().equals(name.getName()))
-                .toList();
+        List<DroppedTable> tables = snapshot.getHistory().listDroppedTables(name.getName());
         for (Schema schema :
                 name.getQualifier() == null ? catalog.getSearchedSchemas() : List.of(catalog.getCreationSchema(name))) {
             for (DroppedTable table : tables) {
