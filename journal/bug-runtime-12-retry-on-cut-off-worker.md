@@ -18,6 +18,10 @@ together instead of in turn.
 **Tests.** `QueryFaultTest`, `FileDownloaderTest.silentSourcesTimeOutTogetherAndOnlyOnce` and
 `FileReplicatorTest.avoidsATargetThatTimedOutConnectingToTheSource`. The last two failed with their rules taken out.
 
+**Original script.** It exits with 0. Its three statements took 15.6, 7.6 and 7.5 s. The first probably met the worker a second time, as a target for its
+file: an attempt's exclusions do not reach the choice of those. With an `INSERT` of 600 partitions instead, `6b86ebf8` reached the timeout of 120 s, and the
+fix took 10.4, 1.4 and 1.1 s.
+
 **Cost.** A slow download sends one empty read request to each other source. If too few workers are left for a file's two replicas, as with
 blocked disks on two of three, the write still waits for them, up to 2 minutes or `statement_timeout`: failing sooner would refuse
 writes on disks that are only slow.
