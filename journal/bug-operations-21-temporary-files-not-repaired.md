@@ -12,7 +12,7 @@ coordinator for such files, and waits until none is left.
 
 **Limit.** The files of a transaction that is still open are not moved. It fails with 40001 if one of their holders is removed, as before.
 
-**Tests.** `TemporaryTableFaultTest.tableOutlivesTheRemovalOrLossOfAllItsHolders` and `aRemovalWaitsForTheFilesOfATemporaryTable`. The second was seen to fail without the fix. They replace a test
+**Tests.** `TemporaryTableFaultTest.tableOutlivesTheRemovalOrLossOfAllItsHolders` and `aRemovalKeepsATemporaryTableAndAnOpenSnapshotReadable`. The second was seen to fail without the fix. They replace a test
 that was marked as expected to fail.
 
 **Cost.** One request to each worker per attempt of a removal. Coordinators of earlier releases count as having no such file.

@@ -58,7 +58,7 @@ final class NodeCommand {
             System.out.println("Removed " + name + ".");
             if (!state.equals("alive")) {
                 System.out.println(
-                        "If half or more of the witnesses are lost, sync writes resume only after \"nyala recover --powered-off\".");
+                        "If half or more of the witnesses are lost, writes still wait for them; \"nyala recover\" shows what to do.");
             }
         }
     }

@@ -275,6 +275,7 @@ public final class StatementContext {
         QueryRequest request = new QueryRequest(
                 fragments,
                 plan.scope().getSnapshot(),
+                session.getServices().metadata()::getSnapshot,
                 session.getServices().fileStore()::isReplicaConfirmed,
                 plan.scope().evaluationContext(),
                 options,

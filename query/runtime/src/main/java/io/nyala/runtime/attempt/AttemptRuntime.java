@@ -62,10 +62,11 @@ public final class AttemptRuntime {
     }
 
     SchedulingInput createSchedulingInput(QueryRequest request, Exclusions exclusions, RandomGenerator random) {
+        MembershipView view = membership.getView();
         return new SchedulingInput(
-                membership.getView(),
+                view,
                 membership.getLocalWorker(),
-                replicaSetId -> request.snapshot().getReplicaSet(replicaSetId).workerNames(),
+                replicaSetId -> request.findHolders(replicaSetId, view),
                 request.replicaConfirmations(),
                 exclusions,
                 history,

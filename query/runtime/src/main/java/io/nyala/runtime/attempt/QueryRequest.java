@@ -1,27 +1,35 @@
 package io.nyala.runtime.attempt;
 
 import io.nyala.function.EvaluationContext;
+import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.runtime.cache.CachedAggregates;
 import io.nyala.worker.proto.ResourceRequest;
+import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * A planned statement with the snapshot that it was planned on, which all its attempts share.
  *
+ * @param latestSnapshot returns the worker's current metadata, which knows where repair has moved the files
  * @param replicaConfirmations whether a worker has confirmed its replica of a file since it started
  * @param writeOpener returns a new write id for each attempt of a write
  */
 public record QueryRequest(
         PlannedQuery query,
         MetadataSnapshot snapshot,
+        Supplier<MetadataSnapshot> latestSnapshot,
         BiPredicate<WorkerInfo, DataFile> replicaConfirmations,
         EvaluationContext context,
         RunOptions options,
@@ -32,6 +40,7 @@ public record QueryRequest(
     public QueryRequest(
             PlannedQuery query,
             MetadataSnapshot snapshot,
+            Supplier<MetadataSnapshot> latestSnapshot,
             BiPredicate<WorkerInfo, DataFile> replicaConfirmations,
             EvaluationContext context,
             RunOptions options,
@@ -39,6 +48,7 @@ public record QueryRequest(
         this(
                 query,
                 snapshot,
+                latestSnapshot,
                 replicaConfirmations,
                 context,
                 options,
@@ -49,12 +59,49 @@ public record QueryRequest(
 
     QueryRequest withResources(ResourceRequest newResources) {
         return new QueryRequest(
-                query, snapshot, replicaConfirmations, context, options, writeOpener, newResources, cachedAggregates);
+                query,
+                snapshot,
+                latestSnapshot,
+                replicaConfirmations,
+                context,
+                options,
+                writeOpener,
+                newResources,
+                cachedAggregates);
     }
 
     QueryRequest withCachedAggregates(CachedAggregates aggregates) {
         return new QueryRequest(
-                query, snapshot, replicaConfirmations, context, options, writeOpener, resources, aggregates);
+                query,
+                snapshot,
+                latestSnapshot,
+                replicaConfirmations,
+                context,
+                options,
+                writeOpener,
+                resources,
+                aggregates);
+    }
+
+    /**
+     * Returns the members of a replica set in snapshot, which keep its files for as long as snapshot is retained. If all
+     * of them are dead or removed, it returns the current members.
+     */
+    List<String> findHolders(int replicaSetId, MembershipView view) {
+        ReplicaSet set = snapshot.getReplicaSet(replicaSetId);
+        MetadataSnapshot latest = latestSnapshot.get();
+        for (String name : set.workerNames()) {
+            WorkerInfo worker = view.findWorker(name);
+            if (worker != null
+                    && worker.state() != WorkerState.DEAD
+                    && latest.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED) {
+                return set.workerNames();
+            }
+        }
+        // The sets of uncommitted and temporary files have ids that latest lacks, or uses for others.
+        boolean isCommitted = set.modifiedVersion() <= snapshot.getVersion()
+                && replicaSetId < latest.getReplicaSets().size();
+        return (isCommitted ? latest.getReplicaSet(replicaSetId) : set).workerNames();
     }
 
     /** Whether second attempts and backup scans may run beside the first attempt. */

@@ -16,7 +16,10 @@ import java.util.Set;
 public record FileHandover(Connection connection, String memberName) {
     private static final String IS_MEMBER = "? = ANY (replicas)";
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration BASE_PROGRESS_TIMEOUT = Duration.ofMinutes(10);
+
+    /** A tenth of the default repair-rate, which concurrent moves share. */
+    private static final long MIN_BYTES_PER_SECOND = 5 << 20;
 
     /** One step of a handover. */
     @FunctionalInterface
@@ -48,8 +51,9 @@ public record FileHandover(Connection connection, String memberName) {
         awaitNoFile(activity, IS_MEMBER + " AND replica_count = 1");
     }
 
-    /** Polls source until it returns empty, and prints each new line. Throws if the line stays the same for PROGRESS_TIMEOUT. */
+    /** Polls source until it returns empty, and prints each new line. Throws if the line stays the same for computeProgressTimeout. */
     public void awaitProgress(ProgressSource source) throws SQLException, InterruptedException {
+        Duration timeout = computeProgressTimeout();
         String previousLine = "";
         long progressNanos = System.nanoTime();
         for (Optional<String> line = source.describeRemainder(); line.isPresent(); line = source.describeRemainder()) {
@@ -57,15 +61,21 @@ public record FileHandover(Connection connection, String memberName) {
                 previousLine = line.get();
                 System.out.println(previousLine);
                 progressNanos = System.nanoTime();
-            } else if (System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
+            } else if (System.nanoTime() - progressNanos > timeout.toNanos()) {
                 throw new NyalaException(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                "%s has handed over no file for %d minutes"
-                                        .formatted(memberName, PROGRESS_TIMEOUT.toMinutes()))
-                        .withHint("The workers keep trying; check their logs.");
+                                "%s has handed over no file for %d minutes".formatted(memberName, timeout.toMinutes()))
+                        .withHint(
+                                "The workers keep trying. Check their logs, and nyala_replicas for the progress of a slow copy.");
             }
             Thread.sleep(POLL_INTERVAL);
         }
+    }
+
+    /** The metadata changes only when a whole replica set has moved, and that may hold all of the member's files. */
+    public Duration computeProgressTimeout() throws SQLException {
+        long byteCount = queryNumbers("coalesce(sum(size_bytes), 0)", IS_MEMBER).getFirst();
+        return BASE_PROGRESS_TIMEOUT.plusSeconds(byteCount / MIN_BYTES_PER_SECOND);
     }
 
     private void awaitNoFile(String activity, String condition) throws SQLException, InterruptedException {

@@ -85,6 +85,7 @@ record ModelQuery(Shape shape, List<DataFile> files, int workerCount) {
         return new QueryRequest(
                 new PlannedQuery(createPlan(), List.of(new ScanFiles(table, files)), new IdentityHashMap<>()),
                 snapshot,
+                () -> snapshot,
                 (_, _) -> true,
                 new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE),
                 options,

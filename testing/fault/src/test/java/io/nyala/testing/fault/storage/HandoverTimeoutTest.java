@@ -1,0 +1,28 @@
+package io.nyala.testing.fault.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.cli.cluster.FileHandover;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(240)
+class HandoverTimeoutTest {
+    @Test
+    void growsWithTheVolumeThatAWorkerHandsOver(@TempDir Path root) throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 1, Map.of());
+                Connection connection = cluster.nodes().openConnection(0)) {
+            FileHandover handover = new FileHandover(connection, "worker-1");
+            Duration emptyTimeout = handover.computeProgressTimeout();
+
+            cluster.query("CREATE TABLE notes AS SELECT md5(i::text) FROM generate_series(1, 500000) AS i");
+
+            assertThat(handover.computeProgressTimeout()).isGreaterThan(emptyTimeout);
+        }
+    }
+}
