@@ -46,6 +46,10 @@ public final class ExactText {
             "(?i)\\s*T?(\\d\\d?:\\d\\d?(:\\d\\d?(\\.\\d*)?)?|\\d{4}|\\d{6})\\s*([ap]m|z|utc|\\+00(:?00)?)?\\s*");
     private static final Pattern FULL_YEAR =
             Pattern.compile("(?<![\\d:+]|:\\d\\d[-.])(\\d{4,5}|\\d{8})(?!\\d)|^\\s*\\d{6,7}-");
+
+    /** A date can lie beyond the range of timestamps, with which the other notations are compared. */
+    private static final Pattern DISTANT_DATE = Pattern.compile("\\d{6,7}-\\d\\d-\\d\\d");
+
     private static final Pattern NUMERIC_YEAR_LAST =
             Pattern.compile("(?<![\\d:./-])\\d\\d?[-/. ]+\\d\\d?[-/., ]+\\d{4}");
 
@@ -103,7 +107,8 @@ public final class ExactText {
             case REAL, DOUBLE -> isExactFloat(type.kind(), text.trim(), (Double) value);
             case VARCHAR, NAME -> value.equals(text);
             case INTERNAL_CHAR -> InternalChars.formatValue((String) value).equals(text);
-            case DATE -> isExactTimestamp(text, (Long) value * Interval.MICROS_PER_DAY);
+            case DATE ->
+                DISTANT_DATE.matcher(text).matches() || isExactTimestamp(text, (Long) value * Interval.MICROS_PER_DAY);
             case TIMESTAMP, TIMESTAMPTZ -> isExactTimestamp(text, (Long) value);
             case TIME -> TIME_ONLY.matcher(text).matches() && hasExactSeconds(text);
             case INTERVAL ->

@@ -4,21 +4,19 @@ import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.EvaluationContext;
+import io.nyala.function.datetime.Timestamps;
 import io.nyala.function.text.TextFormat;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.InternalChars;
 import io.nyala.vector.type.Interval;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 
 /** PostgreSQL's binary input functions. */
 final class PgBinaryReader {
-    private static final long MIN_EPOCH_DAY = LocalDate.of(-4712, 1, 1).toEpochDay();
-    private static final long MAX_EPOCH_DAY = LocalDate.of(294_000, 1, 1).toEpochDay();
 
     private final EvaluationContext context;
 
@@ -57,8 +55,8 @@ final class PgBinaryReader {
             case DOUBLE -> input.getDouble();
             case NUMERIC -> parseText(type, BinaryNumeric.readNumeric(input).toPlainString());
             case BYTEA -> ByteString.copyFrom(input);
-            case DATE -> readEpochOffset(type, input.getInt(), 1);
-            case TIMESTAMP, TIMESTAMPTZ -> readEpochOffset(type, input.getLong(), Interval.MICROS_PER_DAY);
+            case DATE -> Timestamps.checkDate((long) input.getInt() + PgBinaryWriter.EPOCH_DAY);
+            case TIMESTAMP, TIMESTAMPTZ -> Timestamps.addMicros(input.getLong(), Timestamps.YEAR_2000_MICROS);
             case TIME -> checkRange(type, input.getLong(), 0, Interval.MICROS_PER_DAY);
             case INTERVAL -> {
                 long micros = input.getLong();
@@ -109,13 +107,6 @@ final class PgBinaryReader {
             input.position(input.position() + Math.max(length, 0));
         }
         return elements;
-    }
-
-    /** Converts a count of units since 2000-01-01 to a count since 1970-01-01. */
-    private static long readEpochOffset(DataType type, long offset, long unitsPerDay) {
-        long epoch = PgBinaryWriter.EPOCH_DAY * unitsPerDay;
-        return checkRange(type, offset, MIN_EPOCH_DAY * unitsPerDay - epoch, MAX_EPOCH_DAY * unitsPerDay - epoch)
-                + epoch;
     }
 
     private static long checkRange(DataType type, long value, long minimum, long maximum) {

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -41,7 +42,8 @@ import picocli.CommandLine.Spec;
         name = "export",
         description = "Writes a table as a tree of Parquet files, with a column=value directory per partition.")
 public final class ExportCommand implements Callable<Integer> {
-    private static final String FILE_NAME = "data.parquet";
+    /** The limit of Linux file systems. An escaped name is ASCII. */
+    private static final int MAX_DIRECTORY_NAME_LENGTH = 255;
 
     /** The columns of SHOW PARTITIONS after those of the key. */
     private static final int TOTAL_COLUMN_COUNT = 3;
@@ -101,17 +103,30 @@ public final class ExportCommand implements Callable<Integer> {
             }
             List<List<PartitionPath.Assignment>> partitions = listPartitions(statement, sqlName, keyNames, typeNames);
             long rowCount = 0;
-            for (List<PartitionPath.Assignment> partition : partitions) {
+            Set<String> longKeyNames = partitions.stream()
+                    .flatMap(List::stream)
+                    .filter(assignment ->
+                            PartitionPath.formatAssignment(assignment).length() > MAX_DIRECTORY_NAME_LENGTH)
+                    .map(PartitionPath.Assignment::name)
+                    .collect(Collectors.toSet());
+            for (int index = 0; index < partitions.size(); index++) {
+                List<PartitionPath.Assignment> partition = partitions.get(index);
+                List<String> storedNames = new ArrayList<>(columnNames);
                 Path directory = tree;
                 for (PartitionPath.Assignment assignment : partition) {
-                    directory = directory.resolve(PartitionPath.formatAssignment(assignment));
+                    if (!longKeyNames.contains(assignment.name())) {
+                        directory = directory.resolve(PartitionPath.formatAssignment(assignment));
+                        storedNames.remove(assignment.name());
+                    }
                 }
+                String fileName = longKeyNames.isEmpty() ? "data.parquet" : "data-" + index + ".parquet";
+                // A file omits the columns of its directories, unless the table has no others.
+                String sql =
+                        formatCopy(sqlName, storedNames.isEmpty() ? columnNames : storedNames, typeNames, partition);
                 try (OutputStream output = Files.newOutputStream(
-                        Files.createDirectories(directory).resolve(FILE_NAME), StandardOpenOption.CREATE_NEW)) {
-                    rowCount += connection
-                            .unwrap(PGConnection.class)
-                            .getCopyAPI()
-                            .copyOut(formatCopy(sqlName, columnNames, typeNames, partition), output);
+                        Files.createDirectories(directory).resolve(fileName), StandardOpenOption.CREATE_NEW)) {
+                    rowCount +=
+                            connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql, output);
                 }
             }
             return "Exported %d rows of %s to %d %s in %s"
@@ -167,16 +182,13 @@ public final class ExportCommand implements Callable<Integer> {
                 .formatted(SqlQuoting.quoteIdentifier(columnName));
     }
 
-    /** A file omits the key columns, unless the table has no others. */
     private static String formatCopy(
             String sqlName,
             List<String> columnNames,
             Map<String, String> typeNames,
             List<PartitionPath.Assignment> partition) {
-        List<String> storedNames = new ArrayList<>(columnNames);
         StringJoiner condition = new StringJoiner(" AND ").setEmptyValue("true");
         for (PartitionPath.Assignment assignment : partition) {
-            storedNames.remove(assignment.name());
             String text = assignment.text();
             String name = SqlQuoting.quoteIdentifier(assignment.name());
             String comparison = text == null ? " IS NULL" : " = " + SqlQuoting.quoteLiteral(text);
@@ -186,8 +198,7 @@ public final class ExportCommand implements Callable<Integer> {
                 condition.add(name + comparison);
             }
         }
-        String columns = (storedNames.isEmpty() ? columnNames : storedNames)
-                .stream().map(SqlQuoting::quoteIdentifier).collect(Collectors.joining(", "));
+        String columns = columnNames.stream().map(SqlQuoting::quoteIdentifier).collect(Collectors.joining(", "));
         return "COPY (SELECT %s FROM %s WHERE %s) TO STDOUT (FORMAT parquet)".formatted(columns, sqlName, condition);
     }
 }

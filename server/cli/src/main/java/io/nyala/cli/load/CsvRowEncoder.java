@@ -51,7 +51,7 @@ final class CsvRowEncoder {
             sources.add(new Source(
                     column,
                     indexes.getOrDefault(column, -1),
-                    kind.isCharacter() || kind == TypeKind.BYTEA,
+                    kind.isCharacter() || kind == TypeKind.BYTEA || kind == TypeKind.INTERNAL_CHAR,
                     directoryTexts.containsKey(column),
                     (String) directoryTexts.get(column)));
         }

@@ -45,6 +45,21 @@ class CopyTest extends ClientTestBase {
     }
 
     @Test
+    void binaryOutputOfTheFirstAndLastDatesLoadsBack() throws Exception {
+        execute(
+                "CREATE TABLE t (day date, at timestamp)",
+                "INSERT INTO t VALUES ('4714-11-24 BC', '4714-11-24 BC'), ('5874897-12-31', '294246-12-31 23:59:59.999999')");
+        byte[] data = copyOut("COPY t TO STDOUT (FORMAT binary)");
+
+        connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY t FROM STDIN (FORMAT binary)", new ByteArrayInputStream(data));
+
+        assertThat(query("SELECT count(*) FROM t GROUP BY day, at")).containsExactly("2", "2");
+    }
+
+    @Test
     void refusesAStrayCarriageReturn() throws Exception {
         execute("CREATE TABLE t (note text)");
         assertThatThrownBy(() -> copyIn("COPY t FROM STDIN", "a\nb\rc\n"))

@@ -72,6 +72,7 @@ class ExportTest extends ClientTestBase {
         "float8,0,-0",
         "json,[1],[ 1]",
         "numeric[],{1.0},{1.00}",
+        "date,5874897-12-31,4714-11-24 BC",
         "char(3),'a  ','ab '",
         "bpchar,a,'a '",
         "\"char\",a,''"
@@ -98,6 +99,21 @@ class ExportTest extends ClientTestBase {
                 .isZero();
         assertThat(query("SELECT flag, key, count(*) FROM t GROUP BY flag, key"))
                 .containsExactly("\\200|\\377|2");
+    }
+
+    @Test
+    void storesAKeyInTheFilesIfAValueIsTooLongForADirectoryName() throws Exception {
+        for (String name : List.of("t", "copy")) {
+            execute("CREATE TABLE " + name + " (id int, site text, day int) PARTITIONED BY (site, day)");
+        }
+        execute("INSERT INTO t VALUES (1, repeat('東京', 15), 1), (2, 'Oslo', 1), (3, NULL, 2)");
+        Path tree = directory.resolve("tree");
+
+        assertThat(runCommand("export", "t", tree)).isZero();
+
+        assertThat(tree.toFile().list()).containsExactlyInAnyOrder("day=1", "day=2");
+        assertThat(runCommand("load", "copy", tree)).isZero();
+        assertThat(query("TABLE copy ORDER BY id")).isEqualTo(query("TABLE t ORDER BY id"));
     }
 
     private int runCommand(String command, String tableName, Path path, String... options) {

@@ -211,6 +211,13 @@ class LoadInputTest extends LoadTestBase {
     }
 
     @Test
+    void keepsAnEmptyOrBlankChar() throws Exception {
+        execute("CREATE TABLE t (id int, flag \"char\")");
+        assertLoadSucceeds(writeText("a.csv", "id,flag\n1,\"\"\n2,\" \"\n3,\n"));
+        assertThat(query("TABLE t ORDER BY id")).containsExactly("1|", "2| ", "3|null");
+    }
+
+    @Test
     void refusesAStrayCarriageReturn() throws Exception {
         execute("CREATE TABLE t (note text)");
         assertLoadFails(
