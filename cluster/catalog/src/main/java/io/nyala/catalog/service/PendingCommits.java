@@ -1,14 +1,14 @@
 package io.nyala.catalog.service;
 
 import io.nyala.metadata.proto.CommitRequest;
-import java.util.LinkedHashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** The commits that a leader has accepted and not yet answered. Confined to the control loop. */
 final class PendingCommits {
-    private final Map<CompletableFuture<?>, CommitRequest> requestsByResponse = new LinkedHashMap<>();
+    private final IdentityHashMap<CompletableFuture<?>, CommitRequest> requestsByResponse = new IdentityHashMap<>();
     private final ReplicaClock clock;
     private final Executor controlLoop;
 
