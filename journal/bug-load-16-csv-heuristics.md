@@ -15,6 +15,9 @@ became an integer.
 - `ArrowDurations` reads the Arrow schema, with the library `arrow-format`, and marks durations at any depth. They are inferred as
   `interval`. A scan still reads one as a number if the table says so, because earlier releases imported such files. A load refuses
   that without `--allow-rounding`, since two files can have different units.
+- A search for the same mistake in files of pandas, pyarrow, Polars and fastparquet found the pandas period: January 2025 was stored
+  as 660. No SQL type holds one, so it is refused without `--allow-rounding` (`LoadInputTest.refusesAPandasPeriod`). fastparquet marks
+  durations as `TIME`, so they load as `time`, or are refused outside 0 to 24 hours.
 
 **Test.** In `LoadInputTest`: `refusesSpacesThatThePaddingOfTheHeaderDoesNotExplain`, `doesNotGuessThatAQuotedEmptyFieldIsNull` and three
 tests of durations. All failed before their fix. One case of `LoadCommandTest.readsCsvAsPeopleSaveIt` asserted the guess, and now

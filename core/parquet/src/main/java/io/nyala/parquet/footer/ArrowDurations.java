@@ -23,10 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Parquet has no duration type. pyarrow, pandas and Polars write a duration as a plain INT64, and state its unit only in
- * the Arrow schema that they add to the footer.
+ * the Arrow schema that they add to the footer. The same holds for a period of pandas, which is a count of periods since 1970.
  */
 final class ArrowDurations {
     private static final String SCHEMA_KEY = "ARROW:schema";
+
+    private static final ByteBuffer PERIOD_EXTENSION_NAME = StandardCharsets.UTF_8.encode("pandas.period");
+
+    /** Bounds the work on a damaged schema. A period has two entries. */
+    private static final int MAX_METADATA_COUNT = 64;
 
     /** Precedes the length of an IPC message, from Arrow 0.15 on. */
     private static final int CONTINUATION_MARKER = -1;
@@ -37,7 +42,7 @@ final class ArrowDurations {
 
     private ArrowDurations() {}
 
-    /** Returns columns with durationUnit set in each duration. A malformed Arrow schema marks nothing. */
+    /** Returns columns with durationUnit or isPandasPeriod set where they apply. A malformed Arrow schema marks nothing. */
     static List<FileColumn> markDurations(List<FileColumn> columns, Map<String, String> metadata) {
         String encodedSchema = metadata.get(SCHEMA_KEY);
         try {
@@ -69,17 +74,27 @@ final class ArrowDurations {
                 : column;
     }
 
+    private static @Nullable TimeUnit findDurationUnit(Field field) {
+        return field.typeType() == Type.Duration && field.type(new Duration()) instanceof Duration duration
+                ? UNITS.get(duration.unit())
+                : null;
+    }
+
+    private static boolean isPandasPeriod(Field field) {
+        return IntStream.range(0, Math.min(field.customMetadataLength(), MAX_METADATA_COUNT))
+                .anyMatch(index ->
+                        PERIOD_EXTENSION_NAME.equals(field.customMetadata(index).valueAsByteBuffer()));
+    }
+
     /** The recursion follows column, whose size is bounded, since the offsets of field could form a cycle. */
     private static Supported markField(Supported column, Field field) {
         return switch (column) {
             case Leaf leaf
-            when leaf.scalar().type().equals(DataType.BIGINT)
-                    && field.typeType() == Type.Duration
-                    && field.type(new Duration()) instanceof Duration duration ->
+            when leaf.scalar().type().equals(DataType.BIGINT) ->
                 new Leaf(
                         leaf.name(),
                         leaf.chunkIndex(),
-                        leaf.scalar().withDurationUnit(UNITS.get(duration.unit())),
+                        leaf.scalar().withArrowMeaning(findDurationUnit(field), isPandasPeriod(field)),
                         leaf.valueLevel(),
                         leaf.repetitionLevel());
             case Repeated list

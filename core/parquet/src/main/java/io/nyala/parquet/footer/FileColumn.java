@@ -127,17 +127,20 @@ public sealed interface FileColumn {
             DataType type,
             int decimalScale,
             @Nullable ZoneId hybridCalendarZone,
-            @Nullable TimeUnit durationUnit) {
+            @Nullable TimeUnit durationUnit,
+            boolean isPandasPeriod) {
         ScalarType(Type physicalType, int valueBytes, PhysicalFormat format, DataType type, int decimalScale) {
-            this(physicalType, valueBytes, format, type, decimalScale, null, null);
+            this(physicalType, valueBytes, format, type, decimalScale, null, null, false);
         }
 
         ScalarType withHybridCalendar(ZoneId zone) {
-            return new ScalarType(physicalType, valueBytes, format, type, decimalScale, zone, durationUnit);
+            return new ScalarType(
+                    physicalType, valueBytes, format, type, decimalScale, zone, durationUnit, isPandasPeriod);
         }
 
-        ScalarType withDurationUnit(TimeUnit unit) {
-            return new ScalarType(physicalType, valueBytes, format, type, decimalScale, hybridCalendarZone, unit);
+        ScalarType withArrowMeaning(@Nullable TimeUnit unit, boolean isPeriod) {
+            return new ScalarType(
+                    physicalType, valueBytes, format, type, decimalScale, hybridCalendarZone, unit, isPeriod);
         }
     }
 }

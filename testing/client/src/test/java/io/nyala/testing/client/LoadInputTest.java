@@ -199,6 +199,15 @@ class LoadInputTest extends LoadTestBase {
         assertThat(query("TABLE t")).containsExactly("1000000001");
     }
 
+    /** The file is DataFrame({"v": period_range("2025-01", periods=2, freq="M")}).to_parquet(). */
+    @Test
+    void refusesAPandasPeriod() throws Exception {
+        Path file = RESOURCES.resolve("pandas-period.parquet");
+        assertLoadFails(file, "column \"v\": a pandas period", "--create");
+        assertLoadSucceeds(file, "--create", "--allow-rounding");
+        assertThat(query("TABLE t ORDER BY 1")).containsExactly("660", "661");
+    }
+
     @Test
     void doesNotGuessThatAQuotedEmptyFieldIsNull() throws Exception {
         execute("CREATE TABLE t (id int, note text)");
