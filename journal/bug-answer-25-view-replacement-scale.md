@@ -8,6 +8,6 @@
 
 **What stays.** A dependent view stores its own types, and would round. The error then names that view; `docs/statements.md` states the limit.
 
-**Test.** `DefinitionTest.replacementChangesTheScaleOfAViewColumnThatNoViewUses`. The tester's script passes.
+**Test.** `DefinitionTest.replacementChangesTheScaleOfAViewColumnThatNoViewUses` fails without the fix. The tester's script passes.
 
 **Cost.** A declared scale may change too, which PostgreSQL refuses. As after any change of a type, other sessions lose their temporary views on that column.

@@ -9,6 +9,6 @@
 
 **What stays.** `SHOW PARTITIONS` lists each spelling of a key. Until level 4, an overwrite keeps the other spellings.
 
-**Test.** `DefinitionTest.partitionKeyOfBpcharComparesWithoutItsPadding`. The tester's script passes.
+**Test.** `DefinitionTest.partitionKeyOfBpcharComparesWithoutItsPadding`; three of its five cases fail without the fix. The tester's script passes.
 
 **Cost.** A removal on such a table tests every file.

@@ -39,5 +39,5 @@ sizes until they are refused, on heaps of 256 MiB, and then restarts all nodes, 
 format version 3, which 6b86ebf8 refuses; they occur only in an adoption of content above 24 MiB. A worker of that release reports no
 heap, and so does not lower the limit.
 
-**Not covered.** Drops and loads always pass, so the undo log alone could still take a root beyond 256 MiB until it expires.
+**Not covered.** Drops and loads always pass; [commit-38](bug-commit-38-undo-log-size.md) bounds the undo log.
 `nyala backup create` holds the metadata on its own heap.

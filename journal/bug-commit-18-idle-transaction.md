@@ -11,6 +11,6 @@ With that default, an idle transaction still blocked other updates of its files,
 another waits for them. It needs the lock queue of feature level 3. A client that stalls inside a `COPY` or a pipeline does not count as idle.
 
 **Tests.** `ConcurrentModificationTest.anIdleTransactionEndsAfterItsTimeout`, whose `SET` was refused before the fix, and
-`anIdleTransactionLosesItsLocksOnlyToAWaiter`.
+`anIdleTransactionLosesItsLocksOnlyToAWaiter`, whose waiter times out without the timer.
 
 **Cost.** Unlike in PostgreSQL, such a transaction fails with 40001. An `idle_in_transaction_session_timeout` below one second takes a second, for which a connection keeps its thread.

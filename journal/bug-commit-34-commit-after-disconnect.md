@@ -12,6 +12,6 @@ if the client has closed its socket. Refusing every such commit would fail clien
 **What no fix can cover.** A worker cannot tell a delayed request from a new one, or notice a close that a partition hides. A pause can also begin between
 the probe and the start of the deadline. The documents had advised waiting for the commit's timeout after a lost connection; they now advise a label.
 
-**Test.** `ModificationFaultTest.aPausedWorkerCommitsOnlyForClientsThatAreStillConnected`. The tester's script passes.
+**Test.** `ModificationFaultTest.aPausedWorkerCommitsOnlyForClientsThatAreStillConnected` fails without the probe. The tester's script passes.
 
 **Cost.** 0.5 s for one commit of each connection after a pause, and a timer that wakes once a second.

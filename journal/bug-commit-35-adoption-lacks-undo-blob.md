@@ -16,7 +16,7 @@ state can use the same blob as a table's current definition.
 that had the smaller form below level 3 wrote adoptions with the opposite omission, if they recovered within two hours of such an `ALTER`.
 
 **Tests.** `ReleasedDataTest.aLogWithARecoveryFromAWorkerReplaysAsBefore` opens such a log of dbed90a and of 6b86ebf8, and `LargeDefinitionsTest`
-has a case, which failed before the fix. So did a script with real processes of both releases, which now passes. The two earlier undo cases of
+has a case. That case and the log of 6b86ebf8 fail without the fix. So did a script with real processes of both releases, which now passes. The two earlier undo cases of
 `LargeDefinitionsTest` now raise the feature level first.
 
 **Cost.** Until every node is upgraded, the undo log is as large as in 6b86ebf8, though not on the heap.

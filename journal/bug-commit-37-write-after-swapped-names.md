@@ -10,6 +10,6 @@ first read.
 **Fix.** A change of rows fails with 40001 if a column has taken the name that another had at the first read. A new column that takes an old name
 does not count, so a loader that reads first is not affected by a migration. `DELETE`, `UPDATE` and `MERGE` now make the check for a replaced table too.
 
-**Tests.** Three tests of `DefinitionConflictTest`, one of them for the changes that must not conflict.
+**Tests.** Three tests of `DefinitionConflictTest`, one of them for the changes that must not conflict. The other two fail without the fix.
 
 **Cost.** Those transactions fail. In PostgreSQL the rename would have waited.

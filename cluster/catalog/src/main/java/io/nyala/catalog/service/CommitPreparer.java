@@ -69,7 +69,8 @@ final class CommitPreparer {
                 .whenComplete((_, _) -> reservation.run());
     }
 
-    private long findMinHeapBytes() {
+    /** Call on the control loop. */
+    long findMinHeapBytes() {
         MetadataState state = runtime.store().getState();
         return workers.listWorkers().stream()
                 .filter(worker -> state.getWorkerLifecycle(worker.getName()) != WorkerLifecycle.REMOVED)

@@ -11,12 +11,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /**
  * Finds the retired files whose grace period has passed and the writes that will never commit. It measures time on the
  * leader's monotonic clock from when it first sees each, so a failover or a clock step can only delay a deletion.
  */
 final class ExpiryTracker {
+    /** Each takes up to 64 bytes of a root, which may have 256 MiB. */
+    private static final long MAX_UNDO_BLOB_COUNT = 1 << 20;
+
+    /** A blob of the undo log takes about a quarter of this on the heap. */
+    private static final long HEAP_BYTES_PER_UNDO_BLOB = 1024;
+
     private final CatalogConfig config;
     private final MonotonicClock clock;
     private final Deque<Sample> retirementSamples = new ArrayDeque<>();
@@ -29,8 +36,11 @@ final class ExpiryTracker {
         this.clock = clock;
     }
 
-    /** Returns the highest version up to maxVersion whose files and undo entries may be deleted now, or empty if there is none. */
-    OptionalLong findPurgeVersion(MetadataState state, long maxVersion) {
+    /**
+     * Returns the highest version up to maxVersion whose files and undo entries may be deleted now, or empty if there is none.
+     * It ends the grace period early if the undo log would otherwise fill the smallest heap of any node, minHeapBytes.
+     */
+    OptionalLong findPurgeVersion(MetadataState state, long maxVersion, long minHeapBytes) {
         NavigableSet<Long> versions = state.getExpiringVersions();
         if (versions.isEmpty()) {
             return OptionalLong.empty();
@@ -39,10 +49,13 @@ final class ExpiryTracker {
         if (retirementSamples.isEmpty() || retirementSamples.getLast().version() < versions.last()) {
             retirementSamples.add(new Sample(clock.getNanos(), versions.last()));
         }
-        return retirementSamples.stream()
+        LongStream expiredVersions = retirementSamples.stream()
                 .takeWhile(sample -> clock.getNanos() - sample.nanos()
                         >= config.deletionGracePeriod().toNanos())
-                .mapToLong(Sample::version)
+                .mapToLong(Sample::version);
+        OptionalLong overflowVersion =
+                state.findUndoOverflow(Math.min(MAX_UNDO_BLOB_COUNT, minHeapBytes / HEAP_BYTES_PER_UNDO_BLOB));
+        return LongStream.concat(expiredVersions, overflowVersion.stream())
                 .filter(version -> version <= maxVersion)
                 .max();
     }

@@ -269,7 +269,8 @@ final class ServingLeader {
             raiseFeatureLevel(state);
             ForkHoldPlanner.planForReports(state, workers.listWorkers())
                     .ifPresent(change -> runningExpiry = runtime.log().appendOperations(List.of(change)));
-            OptionalLong purgeVersion = expiryTracker.findPurgeVersion(state, getPurgeLimit(state));
+            OptionalLong purgeVersion =
+                    expiryTracker.findPurgeVersion(state, getPurgeLimit(state), preparer.findMinHeapBytes());
             List<Long> writeIds = expiryTracker.findAbandonedWrites(state, workers);
             if (purgeVersion.isPresent()) {
                 runningExpiry =

@@ -213,6 +213,11 @@ public final class MetadataState implements MetadataSnapshot {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
+    /** Returns the version that a PurgeRetired must reach for the undo log to name at most maxBlobCount blobs. */
+    public OptionalLong findUndoOverflow(long maxBlobCount) {
+        return undoLog.findOverflowVersion(maxBlobCount);
+    }
+
     /** Returns the version above minVersion that applied commitId, or empty if there is none. */
     public OptionalLong findCommitVersion(long commitId, long minVersion) {
         return commitIds.findVersion(commitId, minVersion);

@@ -8,6 +8,7 @@ import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.format.FeatureLevel;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.pcollections.TreePMap;
@@ -99,6 +100,22 @@ record UndoLog(
                 .flatMap(entry -> entry.blobs.stream())
                 .mapToLong(Blob::getSizeBytes)
                 .sum();
+    }
+
+    /** Returns the last version that must expire for the later ones to name at most maxBlobCount blobs. It is never the newest. */
+    OptionalLong findOverflowVersion(long maxBlobCount) {
+        long blobCount = 0;
+        for (Map.Entry<Long, List<Entry>> version :
+                entriesByVersion.descendingMap().entrySet()) {
+            boolean isNewest = blobCount == 0;
+            for (Entry entry : version.getValue()) {
+                blobCount += Math.max(1, entry.blobs.size());
+            }
+            if (blobCount > maxBlobCount && !isNewest) {
+                return OptionalLong.of(version.getKey());
+            }
+        }
+        return OptionalLong.empty();
     }
 
     UndoLog addEntry(long version, Entry entry) {
