@@ -10,7 +10,7 @@
 | After an interrupted `node remove`, `cluster start` did not return | It expected the draining worker to be a witness | `/health` has `active_workers`. The command also omits removed workers from its output | `OperatorMistakeTest.theClusterStartsWhileAWorkerIsLeftDraining` |
 | A cluster that was filled with three workers never gives existing files to added ones | It has one replica set, and balancing moves whole sets | If no move helps, `SplitReplicaSet` assigns a part of a set's files to a new set of the same workers, which then moves as usual | `BalancingTest`, `RepairPlannerTest.balancingSplitsTheOnlySetOfThreeWorkers` |
 
-**Original script.** `small_operator_defects.py` passed four cases before the split existed. The tests failed without their fixes.
+**Original script.** `small_operator_defects.py` passes all five cases. The tests failed without their fixes.
 
 **Cost.** `SplitReplicaSet` is a new change at feature level 4. It sends up to 4,096 file ids to every worker. A worker that deletes released replicas starts over
 when a set is created meanwhile, since a split may have taken some of them. Rewriting the files under new ids was rejected: it copies three replicas instead of one,

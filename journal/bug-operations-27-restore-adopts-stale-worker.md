@@ -19,5 +19,6 @@ with later metadata. Taking single tables from the backup would mix two versions
 expected to fail, that asked for an automatic choice.
 
 **Original script.** `restore_adopts_stale_worker.py` makes no choice, so its `cluster start` now fails after two minutes, with the message that names worker-5 and the table.
+With `nyala recover --without worker-5` added, the backup's rows were served and that worker halted.
 
 **Cost.** A new request to workers; those of earlier releases count as having the files. Such a restore waits for the operator.

@@ -13,4 +13,6 @@ transaction succeeds.
 
 **Test.** `TemporaryTableFaultTest.aRemovalKeepsATemporaryTableAndAnOpenSnapshotReadable`.
 
+**Original script.** `long_sessions_across_replacement.py` passes. The test was not run without the fix.
+
 **Cost.** None.

@@ -303,6 +303,7 @@ public final class CatalogService implements AutoCloseable {
                 .setStatus(getRecoveryStatus())
                 .setServing(leader != null)
                 .setVersion(workers.getConnectedWorkers()
+                        .filter(_ -> leader == null && !getRecoveryStatus().getLaterFilesMissing())
                         .filter(worker ->
                                 !getRecoveryStatus().getForkedNamesList().contains(worker.getName()))
                         .mapToLong(worker -> worker.report().getApplied().getVersion())
