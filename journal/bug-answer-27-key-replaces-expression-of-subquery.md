@@ -6,8 +6,8 @@
 
 **Cause.** All expressions of a subquery were matched with the keys.
 
-**Fix.** Only those that use an input column of the grouped query are. A key `lower(x)` also matched the call into which `x ILIKE` is translated, and
-no longer does. A key `a = b` still matches the test of `CASE a WHEN b`.
+**Fix.** Inside a subquery, an expression is computed from its operands wherever those are keys. So is one that binding generates: a second model tester
+showed that keys also matched the `lower(s)` of `ILIKE`, the `k = 1` of `nullif` and `CASE`, and the `k IS NULL` of `IS NOT NULL`. `WrittenExpressions` records which are generated.
 
 **Test.** `select/equal_expressions.slt`, which also runs on PostgreSQL. Its cases failed before the fix.
 

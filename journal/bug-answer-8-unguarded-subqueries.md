@@ -13,6 +13,11 @@ a chain of guarded subqueries does not double it each time. A volatile `CASE` or
 of `IN` and the select list of an uncorrelated subquery are guarded as expressions. The rest of an uncorrelated subquery runs once in
 any case, as `docs/differences.md` says.
 
+**A second model tester** found two regressions of that fix. A condition of the subquery on outer columns alone moved down past the guard's join; a barrier
+above the domain now stops it. A volatile guard in a recursive term was refused, since those rows cannot be read twice; it now guards nothing there, as before.
+The same tester found that the guard was lost in the `ON` of an outer join, behind a volatile `COALESCE`, and for a `sum` that overflows. Those are fixed, except for a guard
+that uses both sides of a `FULL JOIN`.
+
 **Tests.** `subquery/guards.slt`, which also runs on PostgreSQL. Before the fix it did not end, at the recursive case. A model tester's 588
 generated queries all equal PostgreSQL 15's results; `6b86ebf` fails 67 of them.
 

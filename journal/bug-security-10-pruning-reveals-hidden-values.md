@@ -12,6 +12,8 @@ can fail on a row that it excludes, and otherwise partition keys. Each of those 
 barrier becomes a `Limit` that keeps all rows, which no runtime filter passes, so the protocol is unchanged. An error of a view's
 select list could quote a hidden column too, and now loses its message as well.
 
+A third model tester made a view fail through a setting of the reader. An operand without columns now counts as safe only if it folds, and a `sum` only if it cannot overflow.
+
 **Given up.** A statement that prunes by partition keys does less work if no partition matches. Run time, processor time, network bytes
 and started fragments all show that, whichever counter is hidden. The only way to make them equal is to scan every partition for each
 statement, which makes a view of a large table unusable; `6b86ebf` promises that pruning, and lists the run time as a limit. Likewise,

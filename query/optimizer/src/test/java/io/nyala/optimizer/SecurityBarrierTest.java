@@ -3,9 +3,9 @@ package io.nyala.optimizer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
-import io.nyala.analyzer.query.ViewBarriers;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanTraversal;
 import java.util.Set;
@@ -20,7 +20,10 @@ class SecurityBarrierTest {
                         + " WHERE day = date '2026-01-02' AND weight > 5 AND 1 / weight > 0",
                 allocator);
         PlanNode root = PlanTraversal.rewriteBottomUp(
-                query.root(), node -> node instanceof Sort sort ? ViewBarriers.createBarrier(sort.input(), "v") : node);
+                query.root(),
+                node -> node instanceof Sort sort
+                        ? new SecurityBarrier(sort.input(), "v", SecurityBarrier.Pruning.PARTITION_KEYS, false)
+                        : node);
 
         PlannedQuery planned = PlannerFixture.planRoot(root, query.getResultColumns(), allocator, 4, Set.of());
 

@@ -271,8 +271,8 @@ public sealed interface PlanNode {
 
     /**
      * Emits its input, the rows of a view whose reader cannot read the view's relations. No expression from above that
-     * can fail may be evaluated below this node, where it would see the rows that the view excludes. Fragmentation
-     * removes it.
+     * can fail may be evaluated below this node, where it would see the rows that the view excludes. Decorrelation
+     * protects the rows that a guard excludes in the same way. Fragmentation removes it.
      *
      * @param canFail whether an error of the view can quote a value of its tables
      */

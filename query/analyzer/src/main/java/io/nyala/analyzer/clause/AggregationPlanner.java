@@ -14,6 +14,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Case;
+import io.nyala.function.expression.Expression.Coalesce;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.IsNull;
 import io.nyala.function.expression.Expression.Literal;
@@ -193,7 +194,12 @@ public final class AggregationPlanner {
         if (expression instanceof Literal) {
             return expression;
         }
-        int keyIndex = groupBy.findKey(expression);
+        int keyIndex = scope.calls().getWrittenExpressions().isGenerated(expression) && usesOnlyKeyColumns(expression)
+                ? -1
+                : groupBy.findKey(expression);
+        if (keyIndex < 0 && expression instanceof Column) {
+            keyIndex = groupBy.findKey(new Coalesce(List.of(expression), expression.type()));
+        }
         if (keyIndex >= 0) {
             return keyValues.get(keyIndex);
         }
@@ -204,11 +210,16 @@ public final class AggregationPlanner {
                 expression.getChildren().stream().map(this::rewriteExpression).toList());
     }
 
-    /** In a subquery, an expression without input columns, such as current_date, does not mean an equal key. */
+    /** Whether expression is no column, and can be computed above the aggregation from its operands. */
+    private boolean usesOnlyKeyColumns(Expression expression) {
+        return !(expression instanceof Column)
+                && Expressions.getColumns(expression).stream()
+                        .allMatch(column -> !inputColumns.contains(column) || groupBy.findKey(column) >= 0);
+    }
+
+    /** In a subquery, an expression such as current_date or lower(key) does not mean an equal key. */
     private Expression rewriteOuterReferences(Expression expression) {
-        return expression instanceof Column
-                        || (groupBy.findKey(expression) >= 0
-                                && !Collections.disjoint(Expressions.getColumns(expression), inputColumns))
+        return expression instanceof Column || (groupBy.findKey(expression) >= 0 && !usesOnlyKeyColumns(expression))
                 ? rewriteExpression(expression)
                 : expression.withChildren(expression.getChildren().stream()
                         .map(this::rewriteOuterReferences)

@@ -19,7 +19,6 @@ import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.TypeResolver;
 import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression;
-import io.nyala.function.expression.Expression.Coalesce;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.registry.FunctionRegistry;
@@ -29,12 +28,10 @@ import io.nyala.parser.ast.SqlExpression.ColumnReference;
 import io.nyala.parser.ast.SqlExpression.Constant;
 import io.nyala.parser.ast.SqlExpression.FieldAccess;
 import io.nyala.parser.ast.SqlExpression.Star;
-import io.nyala.parser.ast.SqlExpression.TypeCast;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,10 +48,6 @@ public final class SelectList {
     private final Scope scope;
     private final List<Target> targets = new ArrayList<>();
     private final Map<Integer, Expression> keyValues = new HashMap<>();
-
-    /** The outputs, such as price::numeric, that bind to a column but must not pass on its modifiers to a new table. */
-    private final Set<Integer> computedIndexes = new HashSet<>();
-
     private final int outputCount;
 
     public SelectList(Scope scope, List<SelectItem> items) {
@@ -86,15 +79,6 @@ public final class SelectList {
             default -> {
                 Expression value = bindExpression(scope, syntax);
                 String name = item.alias() != null ? item.alias() : ColumnNames.deriveName(syntax, value);
-                if (value instanceof Column column
-                        && column.type().isFixedNumeric()
-                        && !scope.calls().containsAggregate(Set.of(column))
-                        && !scope.calls().containsWindow(Set.of(column))
-                        && !(syntax instanceof SqlExpression.ScalarSubquery)
-                        && !(syntax instanceof TypeCast cast
-                                && !cast.type().modifiers().isEmpty())) {
-                    computedIndexes.add(targets.size());
-                }
                 addField(name, new Field(name, value, null), position);
             }
         }
@@ -226,14 +210,10 @@ public final class SelectList {
 
     /** Returns all values, hidden ones included, after rewriter. An untyped one becomes text. */
     public List<Expression> rewriteValues(UnaryOperator<Expression> rewriter) {
-        List<Expression> values = new ArrayList<>();
-        for (Target target : targets) {
-            Expression value =
-                    requireNonNullElseGet(keyValues.get(values.size()), () -> rewriteTarget(target, rewriter));
-            // The optimizer removes a COALESCE of one operand.
-            values.add(computedIndexes.contains(values.size()) ? new Coalesce(List.of(value), value.type()) : value);
-        }
-        return values;
+        return IntStream.range(0, targets.size())
+                .mapToObj(index ->
+                        requireNonNullElseGet(keyValues.get(index), () -> rewriteTarget(targets.get(index), rewriter)))
+                .toList();
     }
 
     private Expression rewriteTarget(Target target, UnaryOperator<Expression> rewriter) {

@@ -88,10 +88,12 @@ public final class WindowPlanner {
             return expression;
         }
         Column column = keyColumns.get(scope.state().getPlaceholders().getCanonicalForm(expression));
-        return column != null
-                ? column
-                : expression.withChildren(
-                        expression.getChildren().stream().map(this::replaceKeys).toList());
+        if (column != null) {
+            return column;
+        }
+        List<Expression> children =
+                expression.getChildren().stream().map(this::replaceKeys).toList();
+        return children.equals(expression.getChildren()) ? expression : expression.withChildren(children);
     }
 
     /** Returns input with the result of a ranking function, such as row_number, in output. */

@@ -133,6 +133,7 @@ public final class CallBinder {
     private static Expression bindScalar(Scope scope, String name, List<Expression> arguments) {
         if (name.equals("coalesce") || name.equals("ifnull") || name.equals("if")) {
             ExpressionBinder.rejectSetFunctions(scope, arguments, name.toUpperCase(Locale.ROOT));
+            return FunctionRegistry.resolveCall(name, ExpressionBinder.shareGuards(scope, arguments, arguments));
         }
         // A function that is defined in terms of others, as nullif and OVERLAPS are, may repeat an argument.
         Expression call = FunctionRegistry.resolveCall(name, arguments);

@@ -192,7 +192,7 @@ public final class DeferredPlanner {
                 condition = guardOperands(condition, inputColumns, isAdmitted);
             }
             if (PlanExpressions.hasOuterReferences(right)) {
-                if (PlanErrors.canFailAnywhere(right)) {
+                if (new PlanErrors(scope).canFailAnywhere(right)) {
                     condition = Expressions.combineConjuncts(
                             condition.equals(Literal.TRUE) || !isMark
                                     ? List.of(isAdmitted)

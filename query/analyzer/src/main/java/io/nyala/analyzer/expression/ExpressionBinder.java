@@ -61,6 +61,7 @@ import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns syntax into typed expressions. Subqueries, aggregates and other non-scalar calls become placeholder columns. */
@@ -72,7 +73,9 @@ public final class ExpressionBinder {
 
     public static Expression bindExpression(Scope scope, SqlExpression syntax) {
         try {
-            Expression value = scope.state().getParameters().inferTypes(bindNode(scope, syntax));
+            Expression value =
+                    keepComputed(syntax, scope.state().getParameters().inferTypes(bindNode(scope, syntax)));
+            scope.calls().getWrittenExpressions().addExpression(value);
             SourceMap sourceMap = scope.findSourceMap();
             if (sourceMap != null) {
                 sourceMap.recordExpression(syntax, value);
@@ -81,6 +84,21 @@ public final class ExpressionBinder {
         } catch (NyalaException exception) {
             throw exception.withPosition(syntax.position());
         }
+    }
+
+    /**
+     * price::numeric and +price bind to the column itself, but are another grouping key, and pass no modifiers to a new
+     * table. They become a COALESCE of one operand, which the optimizer removes.
+     */
+    private static Expression keepComputed(SqlExpression syntax, Expression value) {
+        boolean isComputed = value instanceof Column
+                && switch (syntax) {
+                    case TypeCast cast ->
+                        value.type().isFixedNumeric() && cast.type().modifiers().isEmpty();
+                    case Operator _ -> value.type().kind() != TypeKind.BOOLEAN;
+                    default -> false;
+                };
+        return isComputed ? new Expression.Coalesce(List.of(value), value.type()) : value;
     }
 
     public static List<Expression> bindExpressions(Scope scope, List<SqlExpression> syntaxes) {
@@ -229,18 +247,28 @@ public final class ExpressionBinder {
         }
         // PostgreSQL gives the ELSE result priority when it chooses the type.
         results.addFirst(syntax.defaultResult() == null ? UNTYPED_NULL : bindExpression(scope, syntax.defaultResult()));
-        if (conditions.stream().anyMatch(FunctionRegistry::isVolatile)
-                && !scope.state().getPlaceholders().listPending(results).isEmpty()) {
-            // The conditions also guard the subqueries of the results, and must take the same branch there.
-            conditions.replaceAll(
-                    condition -> FunctionRegistry.isVolatile(condition) ? shareOperand(scope, condition) : condition);
-        }
         List<Expression> typedResults = TypeCoercion.coerceToCommonType("CASE", results);
         Expression defaultResult = typedResults.getFirst();
-        Expression node =
-                new Case(conditions, typedResults.subList(1, results.size()), defaultResult, defaultResult.type());
+        Expression node = new Case(
+                shareGuards(
+                        scope,
+                        conditions,
+                        Stream.concat(conditions.stream(), results.stream()).toList()),
+                typedResults.subList(1, results.size()),
+                defaultResult,
+                defaultResult.type());
         rejectSetFunctions(scope, List.of(node), "CASE");
         return node;
+    }
+
+    /** A guard is evaluated again for each subquery of operands, and must take the same branch there. */
+    static List<Expression> shareGuards(Scope scope, List<Expression> guards, List<Expression> operands) {
+        return guards.stream().noneMatch(FunctionRegistry::isVolatile)
+                        || scope.state().getPlaceholders().listPending(operands).isEmpty()
+                ? guards
+                : guards.stream()
+                        .map(guard -> FunctionRegistry.isVolatile(guard) ? shareOperand(scope, guard) : guard)
+                        .toList();
     }
 
     static void rejectSetFunctions(Scope scope, List<Expression> operands, String construct) {

@@ -42,6 +42,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Analyzes joins. */
@@ -222,12 +223,17 @@ public final class JoinAnalyzer {
         List<Expression> leftPlaceholders = new ArrayList<>();
         List<Expression> rightPlaceholders = new ArrayList<>();
         boolean spansBothSides = false;
-        for (Column placeholder : listPlaceholders(scope, condition)) {
+        Predicate<Expression> usesBothSides = expression -> {
+            Set<Column> columns = scope.state().getPlaceholders().getReferencedColumns(List.of(expression));
+            return !Collections.disjoint(columns, left.namespace().getColumns())
+                    && !Collections.disjoint(columns, right.namespace().getColumns());
+        };
+        for (Expression placeholder :
+                listGuardedPlaceholders(scope, condition, kind == JoinKind.FULL ? usesBothSides : _ -> false)) {
             Set<Column> columns = scope.state().getPlaceholders().getReferencedColumns(List.of(placeholder));
             boolean usesLeft = !Collections.disjoint(columns, left.namespace().getColumns());
             (usesLeft ? leftPlaceholders : rightPlaceholders).add(placeholder);
-            spansBothSides |=
-                    usesLeft && !Collections.disjoint(columns, right.namespace().getColumns());
+            spansBothSides |= usesBothSides.test(placeholder);
         }
         if (spansBothSides) {
             if (kind == JoinKind.FULL) {
@@ -245,6 +251,20 @@ public final class JoinAnalyzer {
         return isLateral
                 ? new DependentJoin(kind, leftPlan, rightPlan, condition, null)
                 : new Join(kind, leftPlan, rightPlan, List.of(), condition, null);
+    }
+
+    /** Returns the placeholders of expression, each within its outermost CASE or COALESCE that isUnsupported does not match. */
+    private static List<Expression> listGuardedPlaceholders(
+            Scope scope, Expression expression, Predicate<Expression> isUnsupported) {
+        if (listPlaceholders(scope, expression).isEmpty()) {
+            return List.of();
+        }
+        boolean isGuard = expression instanceof Expression.Case || expression instanceof Coalesce;
+        return expression instanceof Column || (isGuard && !isUnsupported.test(expression))
+                ? List.of(expression)
+                : expression.getChildren().stream()
+                        .flatMap(child -> listGuardedPlaceholders(scope, child, isUnsupported).stream())
+                        .toList();
     }
 
     private static List<Column> listPlaceholders(Scope scope, Expression condition) {

@@ -10,6 +10,7 @@ import io.nyala.analyzer.scope.Errors;
 import io.nyala.analyzer.scope.FromItem;
 import io.nyala.analyzer.scope.Namespace;
 import io.nyala.analyzer.scope.Namespace.Field;
+import io.nyala.analyzer.scope.PlanErrors;
 import io.nyala.analyzer.scope.QueryPlan;
 import io.nyala.analyzer.scope.RelationNames;
 import io.nyala.analyzer.scope.Scope;
@@ -213,7 +214,7 @@ public final class RelationResolver {
             case TableMetadata table -> planTable(table, table.getId());
             case ViewMetadata nestedView ->
                 needsBarrier(nestedView)
-                        ? ViewBarriers.createBarrier(planView(nestedView), nestedView.getName())
+                        ? ViewBarriers.createBarrier(planView(nestedView), nestedView.getName(), new PlanErrors(scope))
                         : planView(nestedView);
         };
         return nameColumns(plan, relation, schemaName, bound);

@@ -24,6 +24,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.parser.ast.Query;
+import io.nyala.parser.ast.Query.GroupingList;
 import io.nyala.parser.ast.Query.SelectBlock;
 import io.nyala.parser.ast.Query.SelectItem;
 import io.nyala.parser.ast.SqlExpression;
@@ -61,6 +62,9 @@ final class SelectAnalyzer {
 
     private static QueryPlan analyzeClauses(Scope outerScope, FromItem from, SelectBlock select, Query query) {
         Scope scope = outerScope.createChild(from.namespace(), Clause.SELECT);
+        if (!select.groupBy().stream().allMatch(GroupingList.class::isInstance)) {
+            scope.calls().getWrittenExpressions().startRecording();
+        }
         WindowBinder.declareWindows(scope, select.windows());
         SelectList selectList = new SelectList(scope, select.items());
         Expression where = bindOptionalCondition(scope.withClause(Clause.WHERE), select.where(), "WHERE");

@@ -9,16 +9,16 @@ import java.util.Collections;
 import java.util.List;
 
 /** Decides from the plan of a view what its security barrier must stop. */
-public final class ViewBarriers {
+final class ViewBarriers {
     private ViewBarriers() {}
 
-    public static SecurityBarrier createBarrier(PlanNode view, String viewName) {
+    static SecurityBarrier createBarrier(PlanNode view, String viewName, PlanErrors errors) {
         return new SecurityBarrier(
-                view, viewName, choosePruning(view), PlanTraversal.containsNode(view, PlanErrors::canFailOnRow));
+                view, viewName, choosePruning(view, errors), PlanTraversal.containsNode(view, errors::canFailOnRow));
     }
 
     /** The operators above the last one that excludes rows see only rows that contribute to the view's result. */
-    private static Pruning choosePruning(PlanNode node) {
+    private static Pruning choosePruning(PlanNode node, PlanErrors errors) {
         Pruning pruning;
         switch (node) {
             case PlanNode.TableScan _, PlanNode.Values _, PlanNode.Project _, PlanNode.UnionAll _, SecurityBarrier _ ->
@@ -26,13 +26,11 @@ public final class ViewBarriers {
             case PlanNode.Aggregate _, PlanNode.Expand _, PlanNode.Window _, PlanNode.Sort _ ->
                 pruning = Pruning.PARTITION_KEYS;
             default -> {
-                return PlanTraversal.containsNode(node, PlanErrors::canFailOnRow)
-                        ? Pruning.NONE
-                        : Pruning.PARTITION_KEYS;
+                return PlanTraversal.containsNode(node, errors::canFailOnRow) ? Pruning.NONE : Pruning.PARTITION_KEYS;
             }
         }
         for (PlanNode input : node.getInputs()) {
-            pruning = Collections.max(List.of(pruning, choosePruning(input)));
+            pruning = Collections.max(List.of(pruning, choosePruning(input, errors)));
         }
         return pruning;
     }

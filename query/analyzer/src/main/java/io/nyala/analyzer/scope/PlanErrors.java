@@ -1,8 +1,9 @@
 package io.nyala.analyzer.scope;
 
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.evaluator.ConstantFolder;
 import io.nyala.function.expression.Expression;
-import io.nyala.function.expression.Expression.Literal;
-import io.nyala.function.expression.Expressions;
+import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.JoinKind;
@@ -13,6 +14,7 @@ import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.Values;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -22,8 +24,6 @@ public final class PlanErrors {
     /** The aggregate and window functions that accept every argument. */
     private static final Set<String> SAFE_CALL_NAMES = Set.of(
             "count",
-            "sum",
-            "avg",
             "min",
             "max",
             "bool_and",
@@ -37,45 +37,56 @@ public final class PlanErrors {
             "last_value",
             "string_agg");
 
-    private PlanErrors() {}
+    /** A sum of such numbers would need more rows than any table has to overflow. */
+    private static final int MAX_SAFE_SUM_PRECISION = 24;
+
+    private final EvaluationContext context;
+
+    public PlanErrors(Scope scope) {
+        context = scope.state().getContext().evaluationContext();
+    }
 
     /** Whether any operator of root can fail, or never end. */
-    public static boolean canFailAnywhere(PlanNode root) {
+    public boolean canFailAnywhere(PlanNode root) {
         return PlanTraversal.containsNode(root, node -> node instanceof PlanNode.RecursiveUnion || canFailOnRow(node));
     }
 
     /** Whether node itself can fail, not counting its inputs. */
-    public static boolean canFailOnRow(PlanNode node) {
+    public boolean canFailOnRow(PlanNode node) {
         return switch (node) {
             case PlanNode.Unnest unnest
             when unnest.calls().stream().anyMatch(call -> !call.name().equals("unnest")) -> true;
             case PlanNode.DependentJoin join
             when join.kind() == JoinKind.SINGLE && !hasAtMostOneRow(join.right()) -> true;
             case Aggregate aggregate ->
-                aggregate.calls().stream().anyMatch(call -> !SAFE_CALL_NAMES.contains(call.name()));
+                aggregate.calls().stream().anyMatch(call -> !isSafeCall(call.name(), call.arguments()));
             case PlanNode.Window window ->
                 window.calls().stream()
-                        .anyMatch(call -> !SAFE_CALL_NAMES.contains(call.name())
+                        .anyMatch(call -> !isSafeCall(call.name(), call.arguments())
                                 || call.frame().start().value() != null
                                 || call.frame().end().value() != null);
             default -> {
                 List<Expression> expressions = new ArrayList<>();
                 ExpressionRewrites.rewriteExpressions(node, expression -> {
-                    expressions.add(removeConstants(expression));
+                    expressions.add(expression);
                     return expression;
                 });
-                yield expressions.stream().anyMatch(FunctionRegistry::canFail);
+                // A constant, such as current_date - 30, is safe only if it folds. Otherwise it fails once a row
+                // reaches it.
+                yield expressions.stream()
+                        .filter(FunctionRegistry::canFail)
+                        .anyMatch(expression ->
+                                FunctionRegistry.canFail(ConstantFolder.foldConstants(expression, context)));
             }
         };
     }
 
-    /** The error of an operand without columns, such as current_date - 30, depends on no row. */
-    private static Expression removeConstants(Expression expression) {
-        return Expressions.getColumns(expression).isEmpty()
-                ? new Literal(null, expression.type())
-                : expression.withChildren(expression.getChildren().stream()
-                        .map(PlanErrors::removeConstants)
-                        .toList());
+    private static boolean isSafeCall(String name, List<Column> arguments) {
+        if (!name.equals("sum") && !name.equals("avg")) {
+            return SAFE_CALL_NAMES.contains(name);
+        }
+        DataType type = arguments.getFirst().type();
+        return type.kind().isInteger() || (type.isFixedNumeric() && type.precision() <= MAX_SAFE_SUM_PRECISION);
     }
 
     public static boolean hasAtMostOneRow(PlanNode node) {

@@ -64,7 +64,12 @@ public final class SelectCalls {
     private final Map<Column, PendingWindow> windows = new LinkedHashMap<>();
     private final Map<String, WindowDefinition> namedWindows = new HashMap<>();
     private final Map<Expression, Expression> windowKeys = new LinkedHashMap<>();
+    private final WrittenExpressions writtenExpressions = new WrittenExpressions();
     private final Map<Object, List<Column>> outputsBySignature = new HashMap<>();
+
+    public WrittenExpressions getWrittenExpressions() {
+        return writtenExpressions;
+    }
 
     /** Returns the outputs of the first call with signature, which are outputs if this call is the first. */
     List<Column> getFirstOutputs(Object signature, List<Column> outputs) {

@@ -5,16 +5,14 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 
 /**
  * Limits the rate of password guesses for each pair of user name and client host, so that a guesser on one host cannot
- * lock the user out of another. Once a host has failed for many names, its further names share one rate, except those
- * that have logged in from it. Concurrent attempts get consecutive reply times. Thread-safe.
+ * lock the user out of another. Once a host has failed for many names, its further names share one rate, except for the
+ * right password of a user who has logged in from it. Concurrent attempts get consecutive reply times. Thread-safe.
  */
 final class LoginThrottle {
     static final int UNDELAYED_FAILURE_COUNT = 3;
@@ -33,29 +31,36 @@ final class LoginThrottle {
             return nowNanos - lastReplyNanos > RETENTION_NANOS;
         }
 
+        /** Throws if the delay would exceed MAX_DELAY_NANOS. */
         Duration computeDelay(long nowNanos) {
             int doublingCount = Math.min(count - UNDELAYED_FAILURE_COUNT, MAX_DOUBLING_COUNT);
-            return Duration.ofNanos(
-                    doublingCount < 0
-                            ? 0
-                            : Math.max(0, lastReplyNanos - nowNanos) + (MIN_INTERVAL_NANOS << doublingCount));
+            long delayNanos = doublingCount < 0 || isExpired(nowNanos)
+                    ? 0
+                    : Math.max(0, lastReplyNanos - nowNanos) + (MIN_INTERVAL_NANOS << doublingCount);
+            if (delayNanos > MAX_DELAY_NANOS) {
+                throw new NyalaException(
+                        SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                        "too many failed logins from this host; try again later");
+            }
+            return Duration.ofNanos(delayNanos);
+        }
+
+        Failures addFailure(long nowNanos) {
+            return new Failures(
+                    isExpired(nowNanos) ? 1 : count + 1,
+                    nowNanos + computeDelay(nowNanos).toNanos());
         }
     }
 
     private static final class HostLogins {
-        /** The key of the names beyond MAX_FAILING_USER_COUNT. No name of a role has a NUL. */
-        private static final String OTHER_USERS = "\0";
+        /** The first MAX_FAILING_USER_COUNT names. */
+        final Map<String, Failures> failuresByName = new HashMap<>();
 
-        final Set<String> loggedInNames = new HashSet<>();
-        final Map<String, Failures> failuresByKey = new HashMap<>();
+        /** Of all further names. */
+        Failures sharedFailures = Failures.NONE;
 
-        String chooseKey(String name) {
-            return failuresByKey.size() < MAX_FAILING_USER_COUNT
-                            || failuresByKey.containsKey(name)
-                            || loggedInNames.contains(name)
-                    ? name
-                    : OTHER_USERS;
-        }
+        /** For each name that has logged in, its part of sharedFailures. */
+        final Map<String, Failures> failuresByLoggedInName = new HashMap<>();
     }
 
     /** Least recently used first. */
@@ -71,22 +76,35 @@ final class LoginThrottle {
         if (loginsByHost.size() > MAX_HOST_COUNT) {
             loginsByHost.pollFirstEntry();
         }
-        host.failuresByKey.values().removeIf(failures -> failures.isExpired(nowNanos));
+        host.failuresByName.values().removeIf(failures -> failures.isExpired(nowNanos));
         String name = userName.substring(0, Math.min(userName.length(), MAX_KEY_LENGTH));
-        String key = host.chooseKey(name);
-        Failures failures = host.failuresByKey.getOrDefault(key, Failures.NONE);
-        Duration delay = failures.computeDelay(nowNanos);
-        if (delay.toNanos() > MAX_DELAY_NANOS) {
-            throw new NyalaException(
-                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-                    "too many failed logins " + (key.equals(name) ? "for user \"" + userName + "\" " : "")
-                            + "from this host; try again later");
+        Duration delay;
+        if (host.failuresByName.size() < MAX_FAILING_USER_COUNT || host.failuresByName.containsKey(name)) {
+            Failures failures = host.failuresByName.getOrDefault(name, Failures.NONE);
+            delay = failures.computeDelay(nowNanos);
+            host.failuresByName.put(name, failures.addFailure(nowNanos));
+        } else {
+            delay = recordSharedAttempt(host, name, isValid, nowNanos);
         }
         if (isValid) {
-            host.failuresByKey.remove(name);
-            host.loggedInNames.add(name);
-        } else {
-            host.failuresByKey.put(key, new Failures(failures.count() + 1, nowNanos + delay.toNanos()));
+            host.failuresByName.remove(name);
+            host.failuresByLoggedInName.put(name, Failures.NONE);
+        }
+        return delay;
+    }
+
+    /** Only its right password exempts a name that has logged in, or the delay would show which names exist. */
+    private static Duration recordSharedAttempt(HostLogins host, String name, boolean isValid, long nowNanos) {
+        Failures ownFailures = host.failuresByLoggedInName.get(name);
+        if (ownFailures != null) {
+            if (isValid) {
+                return ownFailures.computeDelay(nowNanos);
+            }
+            host.failuresByLoggedInName.put(name, ownFailures.addFailure(nowNanos));
+        }
+        Duration delay = host.sharedFailures.computeDelay(nowNanos);
+        if (!isValid) {
+            host.sharedFailures = host.sharedFailures.addFailure(nowNanos);
         }
         return delay;
     }

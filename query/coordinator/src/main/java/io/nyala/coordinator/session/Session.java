@@ -413,6 +413,10 @@ public final class Session implements ClientSession {
         return createCommittedView(getTransaction().applyChanges(committedSnapshot));
     }
 
+    void checkRoleExists() {
+        createCommittedView(getServices().metadata().getSnapshot());
+    }
+
     /** Unlike createCatalogView, adds neither the transaction's changes nor the temporary relations to snapshot. */
     CatalogView createCommittedView(MetadataSnapshot snapshot) {
         return new CatalogView(

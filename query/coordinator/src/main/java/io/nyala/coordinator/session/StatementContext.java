@@ -174,7 +174,7 @@ public final class StatementContext {
 
     /** For a statement that takes no snapshot. Throws if this worker knows that the session has lost its role. */
     public void checkRoleExists() {
-        session.createCommittedView(session.getServices().metadata().getSnapshot());
+        session.checkRoleExists();
     }
 
     /** Makes the next planFenced take a new snapshot. Throws under REPEATABLE READ, which has only one. */

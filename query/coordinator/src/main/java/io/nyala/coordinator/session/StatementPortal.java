@@ -78,7 +78,11 @@ public final class StatementPortal implements Portal {
         if (result != null && columns.isEmpty()) {
             throw createNotRunnableError();
         }
+        boolean isResumed = result != null;
         CommandResult currentResult = getResult();
+        if (isResumed) {
+            session.checkRoleExists();
+        }
         long rowCount = 0;
         try (SendReservation _ = new SendReservation(session, currentResult.rows())) {
             for (Batch batch : currentResult.rows().readRows(maxRowCount)) {

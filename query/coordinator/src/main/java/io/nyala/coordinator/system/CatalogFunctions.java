@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.format.PgTypes;
 import io.nyala.function.text.SqlQuoting;
+import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.LoadLabels;
 import io.nyala.parser.Keywords;
@@ -106,13 +107,13 @@ record CatalogFunctions(CatalogView catalog) {
     }
 
     private boolean hasLoadLabel(int tableId, String label) {
-        catalog.getSnapshot()
-                .findRelation(tableId)
-                .filter(relation -> !catalog.hasAnyPrivilege(relation))
-                .ifPresent(relation -> {
-                    throw new NyalaException(
-                            SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + relation.getName());
-                });
+        Relation relation = catalog.getSnapshot().findRelation(tableId).orElse(null);
+        if (relation == null) {
+            catalog.checkSuperuser("test a label of a dropped table");
+        } else if (!catalog.hasAnyPrivilege(relation)) {
+            throw new NyalaException(
+                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + relation.getName());
+        }
         return LoadLabels.hasLabelOrMarker(catalog.getSnapshot(), tableId, label);
     }
 

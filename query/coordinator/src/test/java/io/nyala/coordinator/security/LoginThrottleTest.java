@@ -38,6 +38,9 @@ class LoginThrottleTest {
         assertThat(throttle.recordAttempt("next", "host", false, 0)).hasMillis(250);
         assertThat(throttle.recordAttempt("kim", "host", true, 0)).isZero();
         assertThat(throttle.recordAttempt("next", "other host", false, 0)).isZero();
+        assertThat(throttle.recordAttempt("kim", "host", false, 0))
+                .as("a wrong password of a known user")
+                .hasMillis(750);
     }
 
     @Test

@@ -40,6 +40,7 @@ import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.Unnest;
@@ -146,7 +147,7 @@ public final class DecorrelateSubqueries implements OptimizerRule {
     }
 
     private static @Nullable Column findGuard(DependentJoin join) {
-        if (join.kind() == JoinKind.SINGLE || join.kind() == JoinKind.MARK) {
+        if (join.kind() == JoinKind.MARK || (join.kind() == JoinKind.SINGLE && canSelectRowsTwice(join.left()))) {
             for (Expression conjunct : splitConjuncts(join.condition())) {
                 if (conjunct instanceof Column column
                         && join.left().getOutputColumns().contains(column)) {
@@ -157,16 +158,23 @@ public final class DecorrelateSubqueries implements OptimizerRule {
         return null;
     }
 
+    /** The rows of a recursive term cannot be shared, so a volatile guard there would admit other rows in the domain. */
+    private static boolean canSelectRowsTwice(PlanNode outer) {
+        return !PlanProperties.readsWorkTable(outer) || !PlanProperties.isVolatile(outer);
+    }
+
     /** Evaluates the subquery for the distinct outer values of the rows that guard admits, and joins the results back. */
     private PlanNode decorrelateGuarded(DependentJoin join, Column guard) {
         Expression condition = combineConjuncts(
                 Plans.filterList(splitConjuncts(join.condition()), conjunct -> !conjunct.equals(guard)));
-        if (!isCorrelated(join.right(), join.left())) {
+        if (!isCorrelated(join.right(), join.left()) || !canSelectRowsTwice(join.left())) {
             return decorrelateJoin(new DependentJoin(join.kind(), join.left(), join.right(), condition, join.mark()));
         }
         DomainSource source =
                 new DomainSource(join.left(), new Filter(join.right(), condition), sharedPlans, allocator);
-        PlanNode domain = source.createDomain(guard);
+        // The subquery's own conditions must not move down to the rows that guard excludes.
+        PlanNode domain =
+                new SecurityBarrier(source.createDomain(guard), "guard", SecurityBarrier.Pruning.ALL_COLUMNS, false);
         Map<Column, Column> bindings = Plans.zipColumns(source.getColumns(), domain.getOutputColumns());
         UnaryOperator<Expression> binder = expression -> Expressions.replaceColumns(expression, bindings);
         PlanNode subquery = PlanTraversal.rewriteBottomUp(

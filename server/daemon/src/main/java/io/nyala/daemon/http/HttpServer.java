@@ -30,7 +30,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,11 +47,13 @@ public final class HttpServer implements AutoCloseable {
     private static final int MAX_CONNECTION_BYTES = 64 << 10;
     /** The connections share file descriptors and event loops with the node's peers, and need no login. */
     static final int MAX_CONNECTION_COUNT = 256;
+
+    static final int MAX_HOST_CONNECTION_COUNT = 192;
     /** From accept to close, however slowly the client sends. It exceeds the timeout of every handler. */
     private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(40);
 
     private final Map<String, Function<HttpRequest, HttpResponse>> handlers = new ConcurrentHashMap<>();
-    private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
+    private final HostPermits connectionPermits = new HostPermits(MAX_CONNECTION_COUNT, MAX_HOST_CONNECTION_COUNT);
     private @Nullable Channel serverChannel;
 
     /** A GET route also answers HEAD. */
@@ -65,7 +66,10 @@ public final class HttpServer implements AutoCloseable {
         ServerBootstrap bootstrap = new ServerBootstrap().group(group).childHandler(new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
-                if (!connectionPermits.tryAcquire()) {
+                String clientHost = ((InetSocketAddress) channel.remoteAddress())
+                        .getAddress()
+                        .getHostAddress();
+                if (!connectionPermits.tryAcquire(clientHost)) {
                     channel.close();
                     return;
                 }
@@ -73,7 +77,7 @@ public final class HttpServer implements AutoCloseable {
                         .schedule(() -> channel.close(), CONNECTION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
                 channel.closeFuture().addListener(_ -> {
                     timeout.cancel(false);
-                    connectionPermits.release();
+                    connectionPermits.release(clientHost);
                 });
                 channel.pipeline().addLast(new InputLimiter());
                 if (tls != null) {

@@ -1,6 +1,5 @@
 package io.nyala.daemon.web;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.nyala.common.Futures;
@@ -9,6 +8,7 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.Coordinator;
 import io.nyala.coordinator.security.Authenticator;
 import io.nyala.coordinator.security.VisibleQueries;
+import io.nyala.daemon.http.HostPermits;
 import io.nyala.daemon.http.Json;
 import io.nyala.daemon.proto.LoginRequest;
 import io.nyala.daemon.proto.PageContent;
@@ -22,9 +22,6 @@ import io.nyala.metadata.access.Role;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -44,10 +41,7 @@ public final class WebBackend {
     private final ClusterOverview overview;
     private final WebLogins logins;
     private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS);
-
-    /** The client host of each running login. */
-    @GuardedBy("this")
-    private final List<String> loginHosts = new ArrayList<>();
+    private final HostPermits loginPermits = new HostPermits(MAX_CONCURRENT_LOGINS, MAX_CONCURRENT_LOGINS_PER_HOST);
 
     public WebBackend(
             RpcTransport transport,
@@ -90,18 +84,12 @@ public final class WebBackend {
         return permits::release;
     }
 
-    private synchronized Runnable acquireLoginPermit(LoginRequest request) {
+    private Runnable acquireLoginPermit(LoginRequest request) {
         String host = request.getClientHost();
-        if (loginHosts.size() >= MAX_CONCURRENT_LOGINS
-                || Collections.frequency(loginHosts, host) >= MAX_CONCURRENT_LOGINS_PER_HOST) {
+        if (!loginPermits.tryAcquire(host)) {
             throw createOverloadError();
         }
-        loginHosts.add(host);
-        return () -> releaseLoginPermit(host);
-    }
-
-    private synchronized void releaseLoginPermit(String host) {
-        loginHosts.remove(host);
+        return () -> loginPermits.release(host);
     }
 
     private static NyalaException createOverloadError() {

@@ -62,11 +62,12 @@ class HttpServerTest {
     @Test
     void closesConnectionsBeyondTheLimitUntilOneEnds() throws IOException {
         for (int index = 0; index < HttpServer.MAX_CONNECTION_COUNT; index++) {
-            openSocket();
+            if (index == HttpServer.MAX_HOST_CONNECTION_COUNT) {
+                assertClosed(openSocket());
+            }
+            openSocket(index < HttpServer.MAX_HOST_CONNECTION_COUNT ? "127.0.0.1" : "127.0.0.2");
         }
-        Socket excessSocket = openSocket();
-        excessSocket.setSoTimeout(20_000);
-        assertThat(excessSocket.getInputStream().read()).isEqualTo(-1);
+        assertClosed(openSocket("127.0.0.3"));
         assertThat(sendRequest(sockets.getFirst(), "GET /echo HTTP/1.1")).contains("200 OK");
         assertThat(sendRequest(openSocket(), "GET /echo HTTP/1.1")).contains("200 OK");
     }
@@ -89,8 +90,17 @@ class HttpServerTest {
     }
 
     private Socket openSocket() throws IOException {
-        sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+        return openSocket("127.0.0.1");
+    }
+
+    private Socket openSocket(String clientHost) throws IOException {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), port, InetAddress.ofLiteral(clientHost), 0));
         return sockets.getLast();
+    }
+
+    private static void assertClosed(Socket socket) throws IOException {
+        socket.setSoTimeout(20_000);
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
 
     private static String sendRequest(Socket socket, String requestLine) throws IOException {

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,30 @@ class LoginTest extends ClientTestBase {
             execute("DROP ROLE " + schemaName);
             assertThatThrownBy(() -> query(user, "FETCH c")).isInstanceOf(SQLException.class);
         }
+    }
+
+    @Test
+    void droppedRoleCannotResumeItsPortal() throws SQLException {
+        execute("CREATE USER " + schemaName + " PASSWORD 'secret'");
+        try (Connection user = openConnection(0, Map.of("user", schemaName, "password", "secret"));
+                Statement statement = user.createStatement()) {
+            user.setAutoCommit(false);
+            statement.setFetchSize(1);
+            ResultSet rows = statement.executeQuery("SELECT generate_series(1, 3)");
+            assertThat(rows.next()).isTrue();
+            execute("DROP ROLE " + schemaName);
+            assertThatThrownBy(rows::next).isInstanceOf(SQLException.class);
+        }
+    }
+
+    @Test
+    void onlyASuperuserTestsALabelOfADroppedTable() throws SQLException {
+        execute("CREATE TABLE t (n int)", "CREATE ROLE " + schemaName);
+        String sql = "SELECT has_load_label(%s::oid, 'monday')"
+                .formatted(query("SELECT 't'::regclass::oid").getFirst());
+        execute("DROP TABLE t");
+        assertThat(query(sql)).containsExactly("f");
+        assertFails("SET ROLE " + schemaName + "; " + sql, "42501");
     }
 
     @Test

@@ -235,6 +235,16 @@ class ViewSecurityTest extends ClientTestBase {
     }
 
     @Test
+    void settingThatMakesTheViewFailRevealsNoPartition() throws SQLException {
+        execute(
+                "CREATE VIEW configured AS SELECT * FROM t WHERE tenant = 0 OR id = current_setting('application_name')::int",
+                "GRANT SELECT ON configured TO " + readerName);
+        query(reader, "SET application_name = 'no number'");
+
+        assertFails(reader, "SELECT * FROM configured WHERE part = 7", "22P02");
+    }
+
+    @Test
     void errorOfAColumnOfTheViewQuotesNoValue() throws SQLException {
         execute(
                 "CREATE VIEW masked AS SELECT code::int % 2 AS parity FROM t",

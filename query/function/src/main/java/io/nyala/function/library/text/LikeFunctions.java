@@ -71,9 +71,7 @@ public final class LikeFunctions {
     private static Expression buildCaseInsensitiveLike(List<Expression> arguments) {
         return FunctionCatalog.buildCall(
                 "~~",
-                // COALESCE, which the optimizer removes, keeps this call from matching a grouping key lower(text).
-                FunctionCatalog.buildCall(
-                        "lower", new Expression.Coalesce(List.of(restorePadding(arguments.get(0))), DataType.TEXT)),
+                FunctionCatalog.buildCall("lower", restorePadding(arguments.get(0))),
                 FunctionCatalog.buildCall("lower", arguments.get(1)));
     }
 

@@ -392,6 +392,7 @@ class QueryCacheTest extends CacheTestBase {
     @Order(Integer.MAX_VALUE) // The scheduler avoids that worker for a while afterwards.
     void frozenHolderOfStatesIsReplaced() throws SQLException {
         insertFacts(1, 600_000, "i % 12");
+        execute("SET hedging = on");
         String expected = execute(TOTALS + " WHERE id + 1 > 0");
         // The scheduler may leave out any one worker that it has measured as slow.
         List<String> holderNames = new ArrayList<>();
@@ -409,7 +410,6 @@ class QueryCacheTest extends CacheTestBase {
             });
             return !holderNames.isEmpty();
         });
-        execute("SET hedging = on");
         cluster.freezeNodes(holderNames.getFirst());
         try {
             assertThat(execute(TOTALS + " WHERE part < 12")).isEqualTo(expected);

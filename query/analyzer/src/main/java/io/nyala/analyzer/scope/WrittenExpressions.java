@@ -1,0 +1,37 @@
+package io.nyala.analyzer.scope;
+
+import io.nyala.function.expression.Expression;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+
+/**
+ * Tells the expressions that a query has in its text from those that binding generates, such as the lower(s) of ILIKE.
+ * Only grouping sets need that, in which a key can be NULL although its operands are not.
+ */
+public final class WrittenExpressions {
+    private final Set<Expression> written = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<Expression> generated = Collections.newSetFromMap(new IdentityHashMap<>());
+    private boolean isRecording;
+
+    public void startRecording() {
+        isRecording = true;
+    }
+
+    /** @param expression the value of a syntax node, whose operands have already been added */
+    public void addExpression(Expression expression) {
+        if (isRecording && written.add(expression)) {
+            expression.getChildren().forEach(this::addGenerated);
+        }
+    }
+
+    private void addGenerated(Expression expression) {
+        if (!written.contains(expression) && generated.add(expression)) {
+            expression.getChildren().forEach(this::addGenerated);
+        }
+    }
+
+    public boolean isGenerated(Expression expression) {
+        return generated.contains(expression);
+    }
+}
