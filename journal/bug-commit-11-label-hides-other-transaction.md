@@ -20,3 +20,5 @@ each earlier release labelled. `small_write_path_defects.py` passes.
 **Cost.** A write hashes values of those types twice; not timed. Until feature level 3, table labels keep the old digest and its gaps. A
 model tester of operations found that a worker of the earlier release otherwise refused a repetition with 42710, and advised a new label
 (`WriteLogTest`).
+A `MERGE` that only inserted under 6b86ebf8 has stored the digest of those rows, so its repetition after the upgrade fails with 42710 and changes nothing. A model
+tester of writes found that. Accepting it would mean accepting any row change under any earlier label, which is this bug.

@@ -8,6 +8,6 @@
 as 40003 (`Session.qualifyError`). Such an error also ends the transaction.
 
 **Test.** `SessionVisibilityTest.lackOfMemoryDuringACommitLeavesItsOutcomeUnknown`, with an injected error. It fails when
-`Session` no longer records that a commit is under way.
+`Session` no longer records that a commit is under way. `QueryProtocolTest` fails when the protocol no longer asks the session.
 
 **Cost.** Such an error just before the commit is sent is 40003 too.
