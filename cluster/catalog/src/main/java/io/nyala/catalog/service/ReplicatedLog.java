@@ -61,6 +61,7 @@ public interface ReplicatedLog {
         return appendEntry(
                 CatalogEntry.newBuilder()
                         .setFormatVersion(CatalogStore.ENTRY_FORMAT_VERSION)
+                        .setKeepsInitialHashes(true)
                         .setCommit(request.toByteString())
                         .build(),
                 precondition);

@@ -84,6 +84,7 @@ public final class Adoption {
                         step.hasJoinedBlob() || step.hasJoinedRoot()
                                 ? JOINING_FORMAT_VERSION
                                 : CatalogStore.ENTRY_FORMAT_VERSION)
+                .setKeepsInitialHashes(true)
                 .setAdoption(step)
                 .build();
     }

@@ -40,6 +40,12 @@ public final class CatalogStore implements TopicSource {
     private volatile CatalogImage image = CatalogImage.EMPTY;
     private volatile Consumer<List<Blob>> versionListener = _ -> {};
 
+    /**
+     * The entries of version 1 as release 6b86ebf replayed them, with another hash of arrays. The first later entry tells
+     * whether the cluster has continued from that state. See journal/bug-operations-22-replay-of-array-partition-keys.md.
+     */
+    private @Nullable CatalogStore rehashedStore;
+
     /** Returns the files that change adds. */
     public static List<NewFile> listNewFiles(Change change) {
         return switch (change) {
@@ -65,6 +71,9 @@ public final class CatalogStore implements TopicSource {
     public void forEachBlob(Consumer<Blob> action) {
         image.forEachBlob(action);
         adoptedBlobs.values().forEach(action);
+        if (rehashedStore != null) {
+            rehashedStore.forEachBlob(action);
+        }
     }
 
     /** Whether a read has found a file with blobs of the state or the sketches to be corrupt. */
@@ -72,12 +81,17 @@ public final class CatalogStore implements TopicSource {
         return Blob.hasBlobInCorruptFile(image::forEachBlob);
     }
 
-    /** Returns null in the middle of an adoption, whose blobs an image would lack. Call on the applying thread. */
+    /** Returns null while an image would lack the blobs of an adoption, or rehashedStore. Call on the applying thread. */
     public @Nullable CatalogImage findImage() {
-        return adoptedBlobs.isEmpty() ? image : null;
+        return adoptedBlobs.isEmpty() && rehashedStore == null ? image : null;
     }
 
     public void resetTo(CatalogImage newImage) {
+        rehashedStore = null;
+        replaceImage(newImage);
+    }
+
+    private void replaceImage(CatalogImage newImage) {
         adoptedBlobs.clear();
         synchronized (this) {
             image = newImage;
@@ -92,13 +106,34 @@ public final class CatalogStore implements TopicSource {
                     "a catalog log entry has format version " + entry.getFormatVersion()
                             + ", but this release reads versions 1 to " + Adoption.JOINING_FORMAT_VERSION);
         }
+        boolean isInitial = entry.getFormatVersion() == 1;
+        if (isInitial) {
+            if (rehashedStore == null) {
+                rehashedStore = new CatalogStore();
+                rehashedStore.resetTo(image);
+            }
+            rehashedStore.applyBody(entry, false);
+        } else if (rehashedStore != null && !entry.getKeepsInitialHashes()) {
+            resetTo(rehashedStore.image);
+        } else {
+            rehashedStore = null;
+        }
+        return applyBody(entry, isInitial);
+    }
+
+    private CommitResponse applyBody(CatalogEntry entry, boolean usesInitialHashes)
+            throws InvalidProtocolBufferException {
         if (entry.hasAdoption()) {
             applyAdoptionStep(entry.getAdoption());
             return CommitResponse.getDefaultInstance();
         }
         int featureLevel = entry.getFormatVersion() == 1 ? FeatureLevel.INITIAL : image.state.getFeatureLevel();
         CommitProcessor.Outcome outcome = new CommitProcessor(
-                        image.state, image.sketches, featureLevel, CommitRequest.parseFrom(entry.getCommit()))
+                        image.state,
+                        image.sketches,
+                        featureLevel,
+                        usesInitialHashes,
+                        CommitRequest.parseFrom(entry.getCommit()))
                 .processCommit();
         MetadataEditor.Result version = outcome.version();
         if (version != null) {
@@ -151,7 +186,7 @@ public final class CatalogStore implements TopicSource {
         if (!root.isEmpty()) {
             adoptedBlobs.putAll(image.state.indexBlobs());
             MetadataState state = StateCodec.decodeRoot(root, adoptedBlobs);
-            resetTo(new CatalogImage(state, image.sketches.retainTables(state)));
+            replaceImage(new CatalogImage(state, image.sketches.retainTables(state)));
         }
     }
 }

@@ -29,12 +29,20 @@ final class CommitProcessor {
     private final MetadataState base;
     private final SketchStore baseSketches;
     private final int featureLevel;
+    private final boolean usesInitialHashes;
     private final CommitRequest request;
 
     /** @param version null if the request changed nothing */
     record Outcome(CommitResponse response, MetadataEditor.@Nullable Result version, SketchStore sketches) {}
 
-    CommitProcessor(MetadataState base, SketchStore baseSketches, int featureLevel, CommitRequest request) {
+    /** @param usesInitialHashes as in SketchStore.recordChange */
+    CommitProcessor(
+            MetadataState base,
+            SketchStore baseSketches,
+            int featureLevel,
+            boolean usesInitialHashes,
+            CommitRequest request) {
+        this.usesInitialHashes = usesInitialHashes;
         this.featureLevel = featureLevel;
         this.base = base;
         this.baseSketches = baseSketches;
@@ -101,7 +109,7 @@ final class CommitProcessor {
         Set<Long> writeIds = new TreeSet<>(request.getWriteIdsList());
         for (Change change : changes) {
             editor.applyChange(change);
-            sketches = sketches.recordChange(change, editor);
+            sketches = sketches.recordChange(change, editor, usesInitialHashes);
             CatalogStore.listNewFiles(change).forEach(file -> writeIds.add(FileIds.getWriteId(file.fileId())));
         }
         writeIds.forEach(writeId -> editor.applyChange(new Operation.CloseWrite(writeId)));

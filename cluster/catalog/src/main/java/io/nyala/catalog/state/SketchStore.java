@@ -14,8 +14,10 @@ import io.nyala.metadata.statistics.ColumnSketch;
 import io.nyala.metadata.statistics.ColumnStatistics;
 import io.nyala.metadata.statistics.StatisticsCollector;
 import io.nyala.metadata.statistics.WriteStatistics;
+import io.nyala.vector.Values;
 import io.nyala.vector.VectorBuilder;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
@@ -37,13 +39,19 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
     private static final double MATERIAL_RATIO = 0.2;
     private static final double MATERIAL_NULL_FRACTION = 0.05;
 
-    /** Accounts for change, which editor has just applied, and adds any new summary to editor. */
-    SketchStore recordChange(Change change, MetadataEditor editor) {
+    /**
+     * Accounts for change, which editor has just applied, and adds any new summary to editor.
+     *
+     * @param usesInitialHashes whether to hash an array in the partition key as the releases of FeatureLevel.INITIAL did
+     */
+    SketchStore recordChange(Change change, MetadataEditor editor, boolean usesInitialHashes) {
         return switch (change) {
-            case Change.AddFiles add -> recordFiles(add.tableId(), add.files(), add.statistics(), editor);
+            case Change.AddFiles add ->
+                recordFiles(add.tableId(), add.files(), add.statistics(), editor, usesInitialHashes);
             case Change.OverwritePartitions overwrite ->
-                recordFiles(overwrite.tableId(), overwrite.files(), overwrite.statistics(), editor);
-            case Change.FingerprintedRequest.Overwrite request -> recordChange(request.overwrite(), editor);
+                recordFiles(overwrite.tableId(), overwrite.files(), overwrite.statistics(), editor, usesInitialHashes);
+            case Change.FingerprintedRequest.Overwrite request ->
+                recordChange(request.overwrite(), editor, usesInitialHashes);
             case Operation.PurgeRetired _ -> retainTables(editor.getState());
             default -> this;
         };
@@ -59,7 +67,12 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
                 .toList()));
     }
 
-    private SketchStore recordFiles(int tableId, List<NewFile> files, WriteStatistics written, MetadataEditor editor) {
+    private SketchStore recordFiles(
+            int tableId,
+            List<NewFile> files,
+            WriteStatistics written,
+            MetadataEditor editor,
+            boolean usesInitialHashes) {
         TableMetadata table = editor.getState().findTable(tableId).orElseThrow();
         Blob stored = sketchesByTableId.get(tableId);
         boolean replacesAllFiles = table.getStatistics().fileCount() == files.size();
@@ -68,6 +81,9 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
                 : FileCodec.decodeStatistics(stored.getBytes());
         Map<Integer, ColumnSketch> added = new HashMap<>(written.sketchesByColumnId());
         added.putAll(sketchPartitionKey(table.getPartitionKey(), files));
+        if (usesInitialHashes) {
+            added.putAll(sketchArraysWithInitialHashes(table.getPartitionKey(), files));
+        }
         Map<Integer, ColumnSketch> merged = new HashMap<>();
         Map<Integer, ColumnStatistics> changedSummaries = new HashMap<>();
         for (Column column : table.getColumns()) {
@@ -102,6 +118,32 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
             collector.addVector(keyIndex, values.build());
         }
         return collector.build().sketchesByColumnId();
+    }
+
+    private static Map<Integer, ColumnSketch> sketchArraysWithInitialHashes(
+            List<Column> partitionKey, List<NewFile> files) {
+        Map<Integer, ColumnSketch> sketches = new HashMap<>();
+        for (Column column : partitionKey) {
+            if (column.type().kind() == TypeKind.ARRAY) {
+                int keyIndex = partitionKey.indexOf(column);
+                VectorBuilder hashes = VectorBuilder.create(DataType.BIGINT, files.size());
+                for (NewFile file : files) {
+                    Object value = file.partitionValues().get(keyIndex);
+                    hashes.appendValue(value == null ? null : Values.hashValue(value));
+                }
+                StatisticsCollector collector = new StatisticsCollector(
+                        List.of(new Column(column.id(), column.name(), DataType.BIGINT, false)));
+                collector.addVector(0, hashes.build());
+                collector
+                        .build()
+                        .sketchesByColumnId()
+                        .forEach((columnId, sketch) -> sketches.put(
+                                columnId,
+                                new ColumnSketch(
+                                        sketch.rowCount(), sketch.nullCount(), null, null, sketch.distinctSketch())));
+            }
+        }
+        return sketches;
     }
 
     private static ColumnSketch normalizeBounds(ColumnSketch sketch, DataType type) {

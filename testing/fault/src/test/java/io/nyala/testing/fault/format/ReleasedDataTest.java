@@ -15,7 +15,6 @@ import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.CommandRun;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
@@ -135,10 +134,12 @@ class ReleasedDataTest {
         }
     }
 
-    @Test
-    @KnownBug(id = "operations-22", failure = "the log of a worker")
-    void theLogOfATableWithAnArrayPartitionKeyReplaysAsBefore(@TempDir Path root) throws IOException, SQLException {
-        extractArchive(RELEASES.resolveSibling("replay/dbed90a.zip"), root);
+    /** The archive of 6b86ebf is that of dbed90a, which that release has opened and written to. */
+    @ParameterizedTest
+    @ValueSource(strings = {"dbed90a", "6b86ebf"})
+    void theLogOfATableWithAnArrayPartitionKeyReplaysAsBefore(String release, @TempDir Path root)
+            throws IOException, SQLException {
+        extractArchive(RELEASES.resolveSibling("replay/" + release + ".zip"), root);
         try (LocalCluster cluster = startOnFreePorts(root);
                 Connection connection = cluster.openConnection(0)) {
             checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
