@@ -7,7 +7,7 @@
 **Cause.** That cast, like a unary plus, binds to the column itself, which then counted as stored.
 
 **Fix.** Both stay an expression in the analyzer's plan, which the optimizer removes. A first version did that only for select items, and a second
-model tester went through `VALUES`. A column of `JOIN ... USING` still has the declared type of its left input, where PostgreSQL drops the modifiers unless both agree.
+model tester went through `VALUES` and `JOIN ... USING`, whose column now counts as computed unless both inputs are table columns.
 
 **Test.** `select/equal_expressions.slt`, which also runs on PostgreSQL. Its case failed before the fix.
 
