@@ -7,7 +7,10 @@
 **Cause.** The deadline of a commit orders only the log. The later write took its snapshot through the fence, which omits a commit until it is stable, and then entered the log behind it.
 
 **Fix.** Before its snapshot, the first write of a transaction passes a `WriteBarrier`. The leader confirms its leadership, and answers once its epoch is confirmed and every commit past its deadline is decided and stable. The snapshot has at least the version of that answer.
-The barrier logs nothing, and does not wait for commits whose senders still wait. `COPY`, `CALL`, writes of temporary relations and a `REPEATABLE READ` transaction that has its snapshot skip it.
+The barrier logs nothing, and does not wait for commits whose senders still wait. `COPY`, `CALL` and writes of temporary relations skip it.
+
+The first version also skipped it once a `REPEATABLE READ` transaction had its snapshot, and a model tester of writes got duplicates there, after a `SELECT 1` or the description of a parameter. A description that takes the snapshot now passes the barrier.
+A read that takes it sends the request without waiting. The answer names the last overdue commit, and the first write fails with 40001 if the snapshot lacks that. Transactions from before the outage are not affected.
 
 | Option | Why not |
 |---|---|
@@ -17,6 +20,6 @@ The barrier logs nothing, and does not wait for commits whose senders still wait
 
 **Test.** `UnknownOutcomeTest`, which failed before the fix, and `SessionVisibilityTest.onlyAWriteAsksForTheVersionOfOverdueCommits`.
 
-**Original script.** `unknown_commit_overtakes_later_write.py` exits with 0 for both variants.
+**Original script.** `unknown_commit_overtakes_later_write.py` exits with 0 for both variants, and so does `write_skips_barrier.py`.
 
-**Cost.** One round trip to the leader, and one from it to a follower, per writing transaction. During an outage the first write fails, where a transaction used to get as far as its `COMMIT`. One optional field; a leader of an earlier release logs an empty entry instead.
+**Cost.** One round trip to the leader, and one from it to a follower, per writing transaction, and in the background per `REPEATABLE READ` transaction that is not read-only. During an outage the first write fails, where a transaction used to get as far as its `COMMIT`. Two optional fields; a leader of an earlier release logs an empty entry instead.

@@ -40,11 +40,12 @@ public interface MetadataService {
     CompletableFuture<Void> waitUntilDurable(MetadataSnapshot snapshot);
 
     /**
-     * Completes with a version that has every commit that has ended with STATEMENT_COMPLETION_UNKNOWN and that will take effect.
-     * It needs the catalog, and fails within TIMEOUT. The default suits a service whose commits never have that outcome.
+     * Completes once getFencedSnapshot shows every commit that has ended with STATEMENT_COMPLETION_UNKNOWN and that will take
+     * effect, with the version of the last one that it may have omitted after that error.
+     * It needs the catalog, and fails within timeout. The default suits a service whose commits never have that outcome.
      */
-    default CompletableFuture<Long> waitForOverdueCommits() {
-        return CompletableFuture.completedFuture(getSnapshot().getVersion());
+    default CompletableFuture<Long> waitForOverdueCommits(Duration timeout) {
+        return CompletableFuture.completedFuture(0L);
     }
 
     /** Returns an id for a new schema, relation or role. */

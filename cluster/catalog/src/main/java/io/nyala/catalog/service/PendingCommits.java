@@ -1,6 +1,7 @@
 package io.nyala.catalog.service;
 
 import io.nyala.metadata.proto.CommitRequest;
+import io.nyala.metadata.proto.CommitResponse;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,17 +12,29 @@ final class PendingCommits {
     private final IdentityHashMap<CompletableFuture<?>, CommitRequest> requestsByResponse = new IdentityHashMap<>();
     private final ReplicaClock clock;
     private final Executor controlLoop;
+    private long overdueVersion;
 
-    PendingCommits(ReplicaClock clock, Executor controlLoop) {
+    /** @param inheritedVersion the last commit of earlier leaders, whose deadlines are unknown */
+    PendingCommits(ReplicaClock clock, Executor controlLoop, long inheritedVersion) {
         this.clock = clock;
         this.controlLoop = controlLoop;
+        overdueVersion = inheritedVersion;
     }
 
-    void addCommit(CommitRequest request, CompletableFuture<?> response) {
-        if (request.getCommitId() != 0 && !response.isDone()) {
-            requestsByResponse.put(response, request);
-            response.whenCompleteAsync((_, _) -> requestsByResponse.remove(response), controlLoop);
+    void addCommit(CommitRequest request, CompletableFuture<CommitResponse> response) {
+        if (request.getCommitId() == 0 || response.isDone()) {
+            return;
         }
+        CompletableFuture<?> recordedResponse = response.thenAcceptAsync(
+                answer -> overdueVersion = Math.max(overdueVersion, clock.isExpired(request) ? answer.getVersion() : 0),
+                controlLoop);
+        requestsByResponse.put(recordedResponse, request);
+        recordedResponse.whenCompleteAsync((_, _) -> requestsByResponse.remove(recordedResponse), controlLoop);
+    }
+
+    /** Returns the version of the last commit that may have become stable after its deadline. */
+    long getOverdueVersion() {
+        return overdueVersion;
     }
 
     /** Completes once the commits whose senders may have reported an unknown outcome by now are answered. */

@@ -74,7 +74,10 @@ final class ServingLeader {
         this.stability = new StabilityMonitor(runtime, workers, announcer, syncTracker);
         this.expiryTracker = new ExpiryTracker(config, controlLoop);
         this.preparer = new CommitPreparer(runtime, workers, blobServer);
-        this.pendingCommits = new PendingCommits(clock, controlLoop);
+        this.pendingCommits = new PendingCommits(
+                clock,
+                controlLoop,
+                Histories.getLastCommitVersion(runtime.store().getState()));
         this.prefix = new DurablePrefix(this::appendEmptyCommit, controlLoop);
     }
 
@@ -126,7 +129,7 @@ final class ServingLeader {
         return decisions.thenApplyAsync(
                 _ -> CommitResponse.newBuilder()
                         .setOutcome(CommitResponse.Outcome.OUTCOME_APPLIED)
-                        .setVersion(syncTracker.getVisibleVersion())
+                        .setOverdueVersion(pendingCommits.getOverdueVersion())
                         .build(),
                 controlLoop);
     }

@@ -187,9 +187,10 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     }
 
     @Override
-    public CompletableFuture<Long> waitForOverdueCommits() {
-        return sendOperations(List.of(), CommitRequest.newBuilder().setIsBarrier(true), TIMEOUT)
-                .thenApply(CommitResponse::getVersion);
+    public CompletableFuture<Long> waitForOverdueCommits(Duration timeout) {
+        return sendOperations(
+                        List.of(), CommitRequest.newBuilder().setIsBarrier(true).setSync(true), timeout)
+                .thenApply(CommitResponse::getOverdueVersion);
     }
 
     @Override

@@ -50,8 +50,8 @@ public final class GuardedMetadataService implements MetadataService {
     }
 
     @Override
-    public CompletableFuture<Long> waitForOverdueCommits() {
-        return delegate.waitForOverdueCommits();
+    public CompletableFuture<Long> waitForOverdueCommits(Duration timeout) {
+        return delegate.waitForOverdueCommits(timeout);
     }
 
     @Override

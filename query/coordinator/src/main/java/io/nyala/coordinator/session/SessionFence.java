@@ -5,7 +5,6 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
-import java.lang.ref.WeakReference;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +16,8 @@ final class SessionFence {
     private final MetadataService metadata;
     private final SessionSettings settings;
     private final int roleId;
+    private final WriteBarrier writeBarrier = new WriteBarrier();
     private long highestVersion;
-    private WeakReference<Transaction> barrierTransaction = new WeakReference<>(null);
     private @Nullable Poll lastPoll;
 
     SessionFence(MetadataService metadata, SessionSettings settings, int roleId) {
@@ -52,14 +51,8 @@ final class SessionFence {
         return result;
     }
 
-    /** Whether transaction has passed the WriteBarrier. */
-    boolean hasPassedBarrier(Transaction transaction) {
-        return barrierTransaction.refersTo(transaction);
-    }
-
-    void recordBarrier(Transaction transaction, long version) {
-        barrierTransaction = new WeakReference<>(transaction);
-        recordVersion(version);
+    WriteBarrier getWriteBarrier() {
+        return writeBarrier;
     }
 
     /** Call before a step that may take long. A worker that is cut off from the catalog learns of later versions only by a poll. */

@@ -128,7 +128,7 @@ public final class StatementContext {
         if (scope != null) {
             return planner.apply(scope);
         }
-        WriteBarrier.passIfNeeded(session, isDescribing() ? null : prepared);
+        session.getFence().getWriteBarrier().passIfNeeded(session, prepared, isDescribing());
         CompletableFuture<MetadataSnapshot> fence = session.getCatalogCalls()
                 .limitFence(
                         session.getFence().requestSnapshot(session.getChannel().getRequestNanos()));

@@ -1,39 +1,79 @@
 package io.nyala.coordinator.session;
 
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.system.CatalogView;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
+import io.nyala.runtime.setting.SessionSettings;
+import io.nyala.runtime.setting.Setting;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the first write of a transaction read the outcome of every commit that ended with 40003 before. The fence omits such
  * a commit until it is stable, and the write would then follow it in the log without having seen it.
+ * A REPEATABLE READ transaction that begins with a read must not wait for the catalog. It asks in the background, and its first
+ * write fails if the snapshot lacks such a commit. Confined to the session's thread.
  */
 final class WriteBarrier {
-    private WriteBarrier() {}
+    /** Limits the retries that reads cause during an outage. After it, the first write asks again. */
+    private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(1);
+
+    private WeakReference<Transaction> lastTransaction = new WeakReference<>(null);
+    private @Nullable CompletableFuture<Long> overdueVersion;
+    private boolean isPassed;
 
     /** Call before the statement requests its snapshot. */
-    static void passIfNeeded(Session session, @Nullable PreparedStatement prepared) {
-        ParsedStatement parsed = prepared == null ? null : prepared.getParsedStatement();
+    void passIfNeeded(Session session, @Nullable PreparedStatement prepared, boolean isDescribing) {
         Transaction transaction = session.getTransaction();
-        if (parsed == null
-                || session.getFence().hasPassedBarrier(transaction)
-                || transaction.getPinnedSnapshot() != null
-                || !isPermanentWrite(parsed.statement(), session)) {
+        if (!lastTransaction.refersTo(transaction)) {
+            lastTransaction = new WeakReference<>(transaction);
+            overdueVersion = null;
+            isPassed = false;
+        }
+        SessionSettings settings = session.getSettings();
+        if (isPassed || settings.isEnabled(Setting.TRANSACTION_READ_ONLY)) {
             return;
         }
+        ParsedStatement parsed = prepared == null ? null : prepared.getParsedStatement();
+        boolean pinsSnapshot = transaction.getPinnedSnapshot() == null
+                && settings.getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read");
+        if (parsed != null && (pinsSnapshot || !isDescribing) && isPermanentWrite(parsed.statement(), session)) {
+            passBarrier(session);
+        } else if (pinsSnapshot) {
+            overdueVersion = session.getServices().metadata().waitForOverdueCommits(BACKGROUND_TIMEOUT);
+        }
+    }
+
+    private void passBarrier(Session session) {
+        CompletableFuture<Long> answer = overdueVersion != null && overdueVersion.state() == Future.State.SUCCESS
+                ? overdueVersion
+                : session.getServices().metadata().waitForOverdueCommits(MetadataService.TIMEOUT);
         CatalogCalls calls = session.getCatalogCalls();
         long startNanos = System.nanoTime();
-        long version = session.getCancellation()
-                .awaitResult(calls.limitFence(session.getServices().metadata().waitForOverdueCommits()));
+        long version = session.getCancellation().awaitResult(calls.limitFence(answer));
         calls.recordWait(System.nanoTime() - startNanos);
-        session.getFence().recordBarrier(transaction, version);
+        MetadataSnapshot pinnedSnapshot = session.getTransaction().getPinnedSnapshot();
+        if (pinnedSnapshot != null && pinnedSnapshot.getVersion() < version) {
+            throw new NyalaException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access, because the transaction's snapshot lacks a commit that an outage had delayed")
+                    .withHint("The transaction might succeed if retried.");
+        }
+        session.getFence().recordVersion(version);
+        session.getFence().discardPoll();
+        isPassed = true;
     }
 
     /** COPY reads nothing, and CALL must work while witnesses are lost. */

@@ -21,17 +21,22 @@ class UnknownOutcomeTest {
     /** Exceeds the time in which a query gives up on the frozen witness, and reads the last stable version. */
     private static final Duration SNAPSHOT_DELAY = Duration.ofSeconds(3);
 
+    private static final String BEGIN_REPEATABLE_READ = "BEGIN ISOLATION LEVEL REPEATABLE READ";
+
     @Test
     void laterWritesSeeTheCommitThatPrecedesThemInTheLog(@TempDir Path directory) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(directory, 2, 1);
-                Connection connection = cluster.openConnection(0)) {
+                Connection connection = cluster.openConnection(0);
+                Connection earlierTransaction = cluster.openConnection(0)) {
             LocalCluster.executeSql(
                     connection, "CREATE TABLE loads (id int); CREATE TEMP VIEW scratch AS SELECT 1 AS id");
             LocalCluster.executeSql(connection, "BEGIN; INSERT INTO loads SELECT 1; CREATE TABLE staging (id int)");
+            LocalCluster.executeSql(earlierTransaction, BEGIN_REPEATABLE_READ + "; SELECT 1");
             cluster.freezeNodes("worker-2");
             assertThatThrownBy(() -> LocalCluster.executeSql(connection, "COMMIT"))
                     .hasFieldOrPropertyWithValue("SQLState", "40003");
             LocalCluster.executeSql(connection, "DROP VIEW scratch");
+            LocalCluster.executeSql(connection, BEGIN_REPEATABLE_READ + "; SELECT 1");
 
             List<FutureTask<?>> writes = List.of(
                     startWrite(cluster, "DELETE FROM loads"), startWrite(cluster, "DROP TABLE IF EXISTS staging"));
@@ -43,6 +48,10 @@ class UnknownOutcomeTest {
 
             assertThat(cluster.executeSql(0, "SELECT count(*), to_regclass('staging') IS NULL FROM loads"))
                     .containsExactly(List.of("0", "t"));
+            assertThatThrownBy(() -> LocalCluster.executeSql(connection, "DELETE FROM loads"))
+                    .as("a write on a snapshot from after the 40003 that lacks the commit")
+                    .hasFieldOrPropertyWithValue("SQLState", "40001");
+            LocalCluster.executeSql(earlierTransaction, "INSERT INTO loads VALUES (2); COMMIT");
         }
     }
 
