@@ -36,8 +36,7 @@ final class NodeCommand {
                     connection, "SELECT coalesce(min(state), 'unknown') FROM system.nodes WHERE name = ?", name);
             if (state.equals("unknown") && handover.countFiles() == 0) {
                 throw new NyalaException(SqlState.UNDEFINED_OBJECT, "the cluster has no worker named " + name)
-                        .withHint(
-                                "SELECT name FROM system.nodes lists the workers. If only an alert of the catalog names it, run CALL system.set_worker_lifecycle(name, 'removed').");
+                        .withHint("SELECT name FROM system.nodes lists the workers.");
             }
             if (queryCount(
                             connection,

@@ -3,6 +3,7 @@ package io.nyala.coordinator.system;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.text.TextFormat;
+import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
@@ -10,6 +11,8 @@ import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.state.ForkHolds;
+import io.nyala.rpc.NodeAddress;
 import io.nyala.runtime.proto.QueryInfo;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +22,8 @@ import java.util.stream.Stream;
 
 /** The tables of the system schema. Those about data list only the tables that the role may select from. */
 final class ClusterTables {
+    private static final NodeAddress UNKNOWN_ADDRESS = new NodeAddress("unknown.invalid", 1);
+
     private record TablePartition(TableMetadata table, Partition partition) {}
 
     private record TableFile(TableMetadata table, DataFile file) {}
@@ -31,13 +36,14 @@ final class ClusterTables {
 
     /** Returns a table without columns, whose rows are the queries of all workers that satisfy isListed. */
     private static SystemTable<WorkerInfo> defineNodes() {
-        return SystemTable.ofSmall(
-                        "nodes", catalog -> catalog.getEnvironment().membership().getView().getWorkers().stream())
+        return SystemTable.ofSmall("nodes", ClusterTables::streamWorkers)
                 .addColumns("name text", WorkerInfo::name)
                 .addColumns("state text", worker -> worker.state().name().toLowerCase(Locale.ROOT))
-                .addColumns("incarnation int8", WorkerInfo::incarnation)
-                .addColumns("address text", worker -> worker.address().toString())
-                .addColumns("rack text", WorkerInfo::rack)
+                .addColumns("incarnation int8", worker -> isUnlisted(worker) ? null : worker.incarnation())
+                .addColumns(
+                        "address text",
+                        worker -> isUnlisted(worker) ? null : worker.address().toString())
+                .addColumns("rack text", worker -> isUnlisted(worker) ? null : worker.rack())
                 .addColumns("load int4", WorkerInfo::load)
                 .addLookups(
                         "slowness float8",
@@ -62,6 +68,20 @@ final class ClusterTables {
                                 .getWorkerLifecycle(worker.name())
                                 .name()
                                 .toLowerCase(Locale.ROOT));
+    }
+
+    /** Adds the workers that a recovery has gone on without and that no view has kept, so that they can be removed. */
+    private static Stream<WorkerInfo> streamWorkers(CatalogView catalog) {
+        MembershipView view = catalog.getEnvironment().membership().getView();
+        return Stream.concat(
+                view.getWorkers().stream(),
+                ForkHolds.readFrom(catalog.getSnapshot()).getWorkerNames().stream()
+                        .filter(name -> view.findWorker(name) == null)
+                        .map(name -> new WorkerInfo(name, 0, UNKNOWN_ADDRESS, "", WorkerState.DEAD, 0, false, false)));
+    }
+
+    private static boolean isUnlisted(WorkerInfo worker) {
+        return worker.address().equals(UNKNOWN_ADDRESS);
     }
 
     private static SystemTable<TableMetadata> defineTableTotals() {

@@ -141,6 +141,7 @@ class SameClusterRestoreTest {
 
             backups.restoreSameCluster(cluster, List.of("worker-2"));
             FileTrees.deleteTree(cluster.getFileDirectory("worker-2"));
+            Files.delete(cluster.nodes().getDataDirectory("worker-2").resolve("membership"));
             cluster.nodes().startNodes(LocalCluster.HEALTH, "catalog-1");
             Thread workerStart = Thread.startVirtualThread(() -> cluster.nodes().startNodes("worker-2"));
             waitUntil(
@@ -159,6 +160,13 @@ class SameClusterRestoreTest {
             waitUntil(
                     "the restore has released its pin",
                     () -> backups.listFiles("restores").isEmpty());
+
+            // No membership view has worker-1, so only its fork hold names it.
+            CommandRun.executeCommand("node", "remove", "--url", cluster.nodes().getSqlUrl(1), "worker-1")
+                    .checkSuccess();
+            waitUntil(
+                    "the fork hold has ended",
+                    () -> !cluster.nodes().fetchPage("catalog-1", "/health").contains("worker-1"));
         }
     }
 }
