@@ -119,7 +119,7 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
                     selection,
                     base.getVersion(),
                     base.getWriteHorizon(),
-                    base.findTable(tableId).orElseThrow().countRows(selection));
+                    base.findTable(tableId).orElseThrow().countRows(selection, base.getFeatureLevel()));
         }
     }
 

@@ -34,5 +34,6 @@ public non-sealed interface TableMetadata extends Relation {
 
     boolean hasFiles(PartitionSelection selection);
 
-    long countRows(PartitionSelection selection);
+    /** @param featureLevel that of the snapshot, by whose rules the catalog selects the partitions */
+    long countRows(PartitionSelection selection, int featureLevel);
 }

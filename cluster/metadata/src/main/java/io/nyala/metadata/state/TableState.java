@@ -130,8 +130,8 @@ final class TableState implements TableMetadata {
     }
 
     @Override
-    public long countRows(PartitionSelection selection) {
-        FileSelector selector = createSelector(selection, FeatureLevel.SUPPORTED);
+    public long countRows(PartitionSelection selection, int featureLevel) {
+        FileSelector selector = createSelector(selection, featureLevel);
         long rowCount = 0;
         for (Blob blob : manifestList.blobs()) {
             PackedManifest manifest = new PackedManifest(blob);

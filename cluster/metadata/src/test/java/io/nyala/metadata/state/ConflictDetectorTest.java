@@ -16,6 +16,11 @@ import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.rpc.NodeIdentity;
 import it.unimi.dsi.fastutil.HashCommon;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +40,26 @@ class ConflictDetectorTest {
     private final TestLog log = new TestLog();
     private final Map<Long, Set<Long>> rowIdsByFileId = new HashMap<>();
     private final List<Long> openWriteIds = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.VERIFIED_COMMITS, FeatureLevel.PERMANENT_LABELS})
+    void unchangedRowsOfAPaddedKeyAreNoConflictAtAnyFeatureLevel(int featureLevel) {
+        int tableId = TABLE_ID + 1;
+        List<Column> columns = new ArrayList<>(TestLog.COLUMNS);
+        columns.set(2, new Column(3, "region", DataType.of(TypeKind.CHAR), false));
+        MetadataState state = log.commit(
+                        new Operation.RaiseFeatureLevel(featureLevel),
+                        new Change.CreateTable(tableId, Schema.PUBLIC_ID, "padded", Role.ADMINISTRATOR_ID, columns, List.of(2, 3)),
+                        new Operation.BeginWrite(new NodeIdentity("worker-1", 1)),
+                        new Change.AddFiles(tableId, List.of(log.createFile(1, "NO "), log.createFile(1, "NO")), WriteStatistics.EMPTY),
+                        new Operation.CloseWrite(1))
+                .state();
+        Change.VerifyRows verification =
+                Change.VerifyRows.of(state, tableId, new PartitionSelection.Listed(List.of(List.of(1L, "NO"))));
+
+        assertThat(verification.baseRowCount()).isEqualTo(featureLevel == FeatureLevel.PERMANENT_LABELS ? 20 : 10);
+        log.commit(verification);
+    }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
