@@ -7,20 +7,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.TestLog;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.metadata.relation.PartitionSelection;
+import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.rpc.NodeIdentity;
-import it.unimi.dsi.fastutil.HashCommon;
-import io.nyala.metadata.access.Role;
-import io.nyala.metadata.column.Column;
-import io.nyala.metadata.relation.Schema;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,9 +49,13 @@ class ConflictDetectorTest {
         columns.set(2, new Column(3, "region", DataType.of(TypeKind.CHAR), false));
         MetadataState state = log.commit(
                         new Operation.RaiseFeatureLevel(featureLevel),
-                        new Change.CreateTable(tableId, Schema.PUBLIC_ID, "padded", Role.ADMINISTRATOR_ID, columns, List.of(2, 3)),
+                        new Change.CreateTable(
+                                tableId, Schema.PUBLIC_ID, "padded", Role.ADMINISTRATOR_ID, columns, List.of(2, 3)),
                         new Operation.BeginWrite(new NodeIdentity("worker-1", 1)),
-                        new Change.AddFiles(tableId, List.of(log.createFile(1, "NO "), log.createFile(1, "NO")), WriteStatistics.EMPTY),
+                        new Change.AddFiles(
+                                tableId,
+                                List.of(log.createFile(1, "NO "), log.createFile(1, "NO")),
+                                WriteStatistics.EMPTY),
                         new Operation.CloseWrite(1))
                 .state();
         Change.VerifyRows verification =

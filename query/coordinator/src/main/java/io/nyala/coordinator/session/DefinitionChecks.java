@@ -46,6 +46,13 @@ final class DefinitionChecks {
         return checks.verifications;
     }
 
+    /** Returns the verifications of the permanent columns that a temporary view uses, whose types it stores. */
+    static List<Change> listColumnVerifications(Change.CreateView view, MetadataSnapshot base) {
+        DefinitionChecks checks = new DefinitionChecks(base, ActingRoles.NONE);
+        checks.addUsedColumns(view);
+        return checks.verifications;
+    }
+
     /** A kind of change without a case verifies the name and the whole definition of its target, and the rights to it. */
     private void addChange(Change change) {
         int targetId = ChangeTargets.getObjectId(change);
@@ -81,10 +88,8 @@ final class DefinitionChecks {
                 addObject(create.schemaId());
                 addDefaultPrivileges(create.ownerId());
                 addDefinition(targetId);
-                create.definition().dependencies().forEach(dependency -> {
-                    addObject(dependency.relationId());
-                    dependency.columnIds().forEach(columnId -> addColumn(dependency.relationId(), columnId));
-                });
+                create.definition().dependencies().forEach(dependency -> addObject(dependency.relationId()));
+                addUsedColumns(create);
             }
             case Change.UndropTable undrop -> {
                 addObject(undrop.schemaId());
@@ -125,6 +130,13 @@ final class DefinitionChecks {
                 .isPresent()) {
             addKey(DefinitionKey.ofColumn(relationId, columnId));
         }
+    }
+
+    private void addUsedColumns(Change.CreateView view) {
+        view.definition()
+                .dependencies()
+                .forEach(dependency ->
+                        dependency.columnIds().forEach(columnId -> addColumn(dependency.relationId(), columnId)));
     }
 
     private void addDefaultPrivileges(int ownerId) {

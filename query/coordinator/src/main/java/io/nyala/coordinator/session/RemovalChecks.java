@@ -1,11 +1,8 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.state.DefinitionVerifier;
@@ -22,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +43,7 @@ final class RemovalChecks {
     /** The index of the first change that removes the name of each table, or that of one of its columns. */
     private final Map<Integer, Integer> nameRemovalIndexesByTableId = new TreeMap<>();
 
+    private final WriteBackChecks writeBackChecks = new WriteBackChecks();
     private int changeCount;
     private @Nullable TableRead lastRead;
 
@@ -88,19 +85,29 @@ final class RemovalChecks {
     }
 
     /**
-     * Adds the checks for change, and throws if committedSnapshot already fails them.
+     * Adds the checks for the changes of one statement, and throws if committedSnapshot already fails them.
      *
      * @param changedSnapshot committedSnapshot with the earlier changes of the transaction
      */
-    void addChecks(Change change, MetadataSnapshot committedSnapshot, MetadataSnapshot changedSnapshot) {
-        int changeIndex = changeCount++;
-        if (change instanceof Change.AddFiles
-                || change instanceof Change.OverwritePartitions
-                || change instanceof Change.DeleteFiles
-                || (change instanceof Change.DropPartitions drop
-                        && !drop.conditions().isEmpty())) {
-            checkColumnsNotSwapped(committedSnapshot, ChangeTargets.getObjectId(change));
+    void addChecks(
+            List<? extends Change> changes, MetadataSnapshot committedSnapshot, MetadataSnapshot changedSnapshot) {
+        boolean isRewrite = changes.stream().anyMatch(Change.DeleteFiles.class::isInstance);
+        for (Change change : changes) {
+            int changeIndex = changeCount++;
+            int tableId = ChangeTargets.getObjectId(change);
+            findBase(firstReadsByTableId, tableId)
+                    .flatMap(base -> base.findTable(tableId))
+                    .ifPresent(readTable -> committedSnapshot
+                            .findTable(tableId)
+                            .ifPresent(table ->
+                                    writeBackChecks.checkColumns(changeIndex, change, isRewrite, readTable, table)));
+            writeBackChecks.checkRemoval(changeIndex, change);
+            addChecks(changeIndex, change, committedSnapshot, changedSnapshot);
         }
+    }
+
+    private void addChecks(
+            int changeIndex, Change change, MetadataSnapshot committedSnapshot, MetadataSnapshot changedSnapshot) {
         switch (change) {
             case Change.DeleteFiles delete -> checkNotReplaced(committedSnapshot, delete.tableId());
             case Change.OverwritePartitions overwrite ->
@@ -146,6 +153,7 @@ final class RemovalChecks {
     void discardChecks(int changeIndex) {
         checks.removeIf(check -> check.changeIndex() >= changeIndex);
         nameRemovalIndexesByTableId.values().removeIf(index -> index >= changeIndex);
+        writeBackChecks.discardChanges(changeIndex);
     }
 
     /**
@@ -243,35 +251,9 @@ final class RemovalChecks {
                     .filter(relation -> relation.getId() == readTableId)
                     .isPresent();
             if (hadSameName && readTableId != table.getId()) {
-                throw createConflict("replacement of table \"" + table.getName() + "\"");
+                throw WriteBackChecks.createConflict("replacement of table \"" + table.getName() + "\"");
             }
         });
-    }
-
-    /** Throws if the transaction has read the table, and a concurrent commit has since given one column's name to another. */
-    private void checkColumnsNotSwapped(MetadataSnapshot committedSnapshot, int tableId) {
-        Relation table = committedSnapshot.findRelation(tableId).orElse(null);
-        Relation readTable = findBase(firstReadsByTableId, tableId)
-                .flatMap(base -> base.findRelation(tableId))
-                .orElse(null);
-        if (table == null || readTable == null || table.getColumns().equals(readTable.getColumns())) {
-            return;
-        }
-        Map<String, Integer> readIdsByName =
-                readTable.getColumns().stream().collect(Collectors.toMap(Column::name, Column::id));
-        for (Column column : table.getColumns()) {
-            if (readIdsByName.getOrDefault(column.name(), column.id()) != column.id()
-                    && readIdsByName.containsValue(column.id())) {
-                throw createConflict("renaming of another column of table \"%s\" to \"%s\""
-                        .formatted(table.getName(), column.name()));
-            }
-        }
-    }
-
-    private static NyalaException createConflict(String cause) {
-        return new NyalaException(
-                        SqlState.SERIALIZATION_FAILURE, "could not serialize access due to the concurrent " + cause)
-                .withHint("The transaction might succeed if retried.");
     }
 
     private static List<Integer> listRelationIds(MetadataSnapshot snapshot, int schemaId) {

@@ -283,7 +283,7 @@ public final class Transaction {
     void addChanges(MetadataSnapshot committedSnapshot, List<? extends Change> newChanges, ActingRoles roles) {
         MetadataSnapshot previousSnapshot = applyChanges(committedSnapshot);
         MetadataSnapshot newSnapshot = previousSnapshot.withUncommitted(newChanges);
-        newChanges.forEach(change -> removalChecks.addChecks(change, committedSnapshot, previousSnapshot));
+        removalChecks.addChecks(newChanges, committedSnapshot, previousSnapshot);
         changedSnapshot = newSnapshot;
         baseSnapshot = committedSnapshot;
         for (Change change : newChanges) {
@@ -299,6 +299,8 @@ public final class Transaction {
             if (!isTemporary) {
                 definitionChecks.addAll(DefinitionChecks.listVerifications(
                         change, buffer == null ? committedSnapshot : buffer.getCommittedSnapshot(), roles));
+            } else if (change instanceof Change.CreateView view) {
+                definitionChecks.addAll(DefinitionChecks.listColumnVerifications(view, committedSnapshot));
             }
             temporaryChangeIndexes.set(changes.size(), isTemporary);
             changes.add(change);
@@ -312,7 +314,7 @@ public final class Transaction {
         boolean isTemporary = TemporarySchema.isTemporaryChange(change, snapshot, snapshot);
         writeLog.recordChange(change, snapshot, isTemporary);
         if (!isTemporary) {
-            removalChecks.addChecks(change, committedSnapshot, snapshot);
+            removalChecks.addChecks(List.of(change), committedSnapshot, snapshot);
             definitionChecks.addAll(DefinitionChecks.listVerifications(change, committedSnapshot, roles));
         }
     }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The interleavings with concurrent changes of definitions that TransactionPairTest does not produce. */
@@ -59,6 +60,54 @@ class DefinitionConflictTest extends ClientTestBase {
 
         assertFails(sql + "; COMMIT", "40001");
         assertThat(query(other, "SELECT id, w FROM live")).containsExactly("10|1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DROP id, ADD crates int | TRUNCATE plain; INSERT INTO plain SELECT * FROM copy
+            DROP w, ADD crates int | INSERT OVERWRITE plain SELECT * FROM copy
+            DROP id, ADD crates int | INSERT INTO plain SELECT * FROM copy; DELETE FROM plain WHERE w = 10
+            RENAME w TO pounds; ALTER TABLE plain ADD w int | DELETE FROM plain; INSERT INTO plain (id, w) VALUES (1, 10)
+            """)
+    void rowsThatWereReadDoNotReplaceThoseOfATableWhoseColumnsHaveMoved(String action, String sql) throws SQLException {
+        execute("CREATE TABLE plain AS SELECT 1 id, 10 w", "BEGIN", "CREATE TEMP TABLE copy AS SELECT * FROM plain");
+        query(other, "ALTER TABLE plain " + action);
+
+        assertFails(sql + "; COMMIT", "40001");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ADD crates int | TRUNCATE plain; INSERT INTO plain SELECT * FROM copy
+            RENAME w TO pounds | TRUNCATE plain; INSERT INTO plain SELECT * FROM copy
+            DROP w | DELETE FROM plain; INSERT INTO plain SELECT id FROM copy
+            DROP id | UPDATE plain SET w = w + 1
+            DROP id | SAVEPOINT s; TRUNCATE plain; ROLLBACK TO s; INSERT INTO plain VALUES (20)
+            """)
+    void rowsThatWereReadAreChangedAfterOtherChangesOfColumns(String action, String sql) throws SQLException {
+        execute("CREATE TABLE plain AS SELECT 1 id, 10 w", "BEGIN", "CREATE TEMP TABLE copy AS SELECT * FROM plain");
+        query(other, "ALTER TABLE plain " + action);
+
+        execute(sql + "; COMMIT");
+        assertThat(query(other, "SELECT count(*) FROM plain")).containsExactly(sql.contains("VALUES") ? "2" : "1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            prices | ALTER TABLE prices ALTER price TYPE numeric(12,6)
+            charges | CREATE OR REPLACE VIEW charges AS SELECT price * 1.1999 AS price FROM other_prices
+            """)
+    void uncommittedTemporaryViewDoesNotOutlastTheTypeOfItsColumn(String relationName, String change)
+            throws SQLException {
+        execute(
+                "CREATE TABLE prices (price numeric(6,2)); CREATE TABLE other_prices (price numeric(6,2))",
+                "CREATE VIEW charges AS SELECT price * 1.2 AS price FROM other_prices",
+                "BEGIN",
+                "CREATE TEMP VIEW mine AS SELECT price FROM " + relationName);
+        query(other, change);
+
+        assertFails("SELECT * FROM mine", "40001");
+        execute("ROLLBACK");
     }
 
     @Test

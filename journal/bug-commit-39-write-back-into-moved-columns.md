@@ -1,0 +1,15 @@
+# commit-39: a copy and write-back beside DROP and ADD COLUMN moved values into other columns
+
+**Found by** a model tester of the fix of [commit-37](bug-commit-37-write-after-swapped-names.md). One transaction copied a table, another dropped a column and
+added one, and the first truncated the table and inserted its copy by position. Every value moved one column on. After a rename and a new column of the
+old name, the renamed column became NULL.
+
+**Cause.** That fix compared only the names of the columns that existed at the read. It spared new columns for loaders, which erase nothing.
+
+**Fix.** A transaction that has read a table, removes rows from it and inserts others fails with 40001 if a name or a position has passed to another column between
+the read and the insert (`WriteBackChecks`). A plain rename, a new last column and the drop of the last one do not count, and an `UPDATE` alone is no insert.
+
+**Test.** `DefinitionConflictTest.rowsThatWereReadDoNotReplaceThoseOfATableWhoseColumnsHaveMoved` fails without the fix, and another test has the changes that
+must not conflict. The tester's script passes.
+
+**Cost.** A reload by `DELETE` and `COPY` also fails if such an `ALTER` commits between the two, since the `DELETE` has read the table.
