@@ -29,3 +29,7 @@ one. Durations with nanoseconds need that option too, as timestamps do. `IMPORT 
 
 **A regression of the first fix.** A model tester of upgrades imported durations in a mixed cluster, whose old workers then failed on the
 table with 42804. Hence the feature level, which `FileInspectorTest` checks.
+
+**Another.** A model tester of values found that `integer`, `numeric(p,s)` and `double precision` columns refused durations even with
+`--allow-rounding`, since the column was read as `interval` first. For any number type it is now read as `bigint`.
+`refusesADurationThatWouldLoseItsUnitOrItsNanoseconds` failed for `integer` before that.

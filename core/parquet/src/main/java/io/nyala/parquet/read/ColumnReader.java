@@ -79,6 +79,9 @@ public final class ColumnReader {
             case FileColumn.Absent _ -> targetType;
             case FileColumn.Leaf leaf
             when ValueConverter.findConverter(leaf.scalar(), targetType) != null -> targetType;
+            case FileColumn.Leaf leaf
+            when leaf.scalar().durationUnit() != null && isNumber(targetType.kind()) ->
+                leaf.scalar().type();
             case FileColumn.Struct struct
             when targetType.kind() == TypeKind.STRUCT ->
                 targetType.withChildren(IntStream.range(0, targetType.children().size())
@@ -90,6 +93,10 @@ public final class ColumnReader {
                 targetType.withChildren(List.of(chooseReadType(list.element(), targetType.getElementType())));
             default -> column.getType();
         };
+    }
+
+    private static boolean isNumber(TypeKind kind) {
+        return kind.isInteger() || kind.isFloatingPoint() || kind == TypeKind.NUMERIC;
     }
 
     /**

@@ -63,8 +63,8 @@ final class ValueConverter {
         }
         TimeUnit unit = source.durationUnit();
         if (requiresExactValues && unit != null && targetType.kind() != TypeKind.INTERVAL) {
-            throw new InexactValueException("a duration in %s would lose its unit as type %s; type interval holds it"
-                    .formatted(unit.name().toLowerCase(Locale.ROOT), targetType));
+            throw new InexactValueException("a duration in %s would lose its unit as a number; type interval holds it"
+                    .formatted(unit.name().toLowerCase(Locale.ROOT)));
         } else if (requiresExactValues && source.isPandasPeriod()) {
             throw new InexactValueException(
                     "a pandas period would be stored as a count of periods since 1970; convert it with to_timestamp() or astype(str) before you write the file");

@@ -193,10 +193,12 @@ class LoadInputTest extends LoadTestBase {
         assertLoadSucceeds(file, "--create", "--allow-rounding");
         assertThat(query("SELECT age::text FROM t")).containsExactly("00:00:01");
 
-        execute("DROP TABLE t", "CREATE TABLE t (age bigint)");
-        assertLoadFails(file, "a duration in nanoseconds would lose its unit");
-        assertLoadSucceeds(file, "--allow-rounding");
-        assertThat(query("TABLE t")).containsExactly("1000000001");
+        for (String type : List.of("bigint", "integer", "numeric(12,2)", "float8")) {
+            execute("DROP TABLE t", "CREATE TABLE t (age " + type + ")");
+            assertLoadFails(file, "a duration in nanoseconds would lose its unit");
+            assertLoadSucceeds(file, "--allow-rounding");
+            assertThat(query("SELECT age::bigint FROM t")).containsExactly("1000000001");
+        }
     }
 
     /** The file is DataFrame({"v": period_range("2025-01", periods=2, freq="M")}).to_parquet(). */
