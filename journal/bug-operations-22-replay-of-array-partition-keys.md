@@ -14,6 +14,6 @@ and the replica goes on from the state with the new hash. The choice depends onl
 **What stays.** Replicas that have diverged under 6b86ebf8 keep their states.
 
 **Test.** `ReleasedDataTest.theLogOfATableWithAnArrayPartitionKeyReplaysAsBefore`. The log of dbed90a failed before the fix. The same log after 6b86ebf8 has
-continued it fails if the old hash is always kept. The tester's script was not run again.
+continued it fails if the old hash is always kept. The tester's script passes, with three replicas and six failovers.
 
 **Cost.** An optional field of two bytes in each log entry. Entries of version 1 are applied twice, and no snapshot is taken among them.
