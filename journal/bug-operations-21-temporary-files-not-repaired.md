@@ -10,7 +10,7 @@
 session looks them up for each snapshot, so it has one private replica set per write and holders. The removal of a draining worker asks every
 coordinator for such files, and waits until none is left.
 
-**Limit.** The files of a transaction that is still open are not moved. It fails with 40001 if one of their holders is removed, as before.
+**Limit.** The files of a transaction that is still open are not moved; see [operations-39](bug-operations-39-gaps-of-temporary-files.md).
 
 **Tests.** `TemporaryTableFaultTest.tableOutlivesTheRemovalOrLossOfAllItsHolders` and `aRemovalKeepsATemporaryTableAndAnOpenSnapshotReadable`. The second was seen to fail without the fix. They replace a test
 that was marked as expected to fail.

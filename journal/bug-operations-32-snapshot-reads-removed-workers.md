@@ -8,8 +8,7 @@
 
 **Fix.** If all of those are dead or removed, it takes the current members. It prefers the earlier ones, which keep the files for the grace period.
 
-**Limit.** If balancing has also split that set since the snapshot, the files of the new set may be on other workers. The read then fails, and a new
-transaction succeeds.
+[operations-38](bug-operations-38-split-and-open-snapshots.md) extends this to sets that were split meanwhile.
 
 **Test.** `TemporaryTableFaultTest.aRemovalKeepsATemporaryTableAndAnOpenSnapshotReadable`.
 

@@ -84,6 +84,11 @@ public interface MetadataService {
     /** Suspends the catalog's write timeout for writeId until abortWrite, while this worker is reachable. Never blocks. */
     default void retainWrite(long writeId) {}
 
+    /** Whether this worker's last attempt to store its metadata has failed. */
+    default boolean hasStorageFailed() {
+        return false;
+    }
+
     /** Returns the workers that hold an announced file. They change when repair moves the files of a retained write. */
     default Optional<List<String>> findHolders(long fileId) {
         return Optional.empty();

@@ -75,6 +75,19 @@ record FileEditor(MetadataState state) {
         int newSetId = state.replicaSets.size();
         putReplicaSet(newSetId, original.workerNames());
         touchReplicaSet(original.id());
+        // Former members keep the files of both sets until their release expires.
+        state.retirements.forEach((version, retirement) -> {
+            List<FileDeletion.ReleasedReplicas> inherited = retirement.replicas().stream()
+                    .filter(released -> released.replicaSetId() == original.id())
+                    .map(released -> new FileDeletion.ReleasedReplicas(newSetId, released.workerName()))
+                    .toList();
+            if (!inherited.isEmpty()) {
+                state.retirements = state.retirements.plus(
+                        version,
+                        new MetadataState.Retirement(
+                                retirement.manifests(), MetadataState.concatenate(retirement.replicas(), inherited)));
+            }
+        });
         change.fileIdsByTableId().forEach((tableId, fileIds) -> {
             if (state.relations.get(tableId) instanceof TableState table) {
                 ManifestList manifests = table.manifestList.replaceEntries(

@@ -1,7 +1,10 @@
 package io.nyala.metadata.state;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
@@ -114,6 +117,20 @@ public final class TemporaryRelations {
         Set<Long> writeIds = result.getWriteIds();
         result.groups.keySet().removeIf(key -> !writeIds.contains(key.writeId));
         return result;
+    }
+
+    /** Throws if snapshot has removed all holders of a file whose write is not among committedWriteIds. */
+    public void checkNewHolders(MetadataSnapshot snapshot, Set<Long> committedWriteIds) {
+        for (GroupKey key : groups.keySet()) {
+            if (!committedWriteIds.contains(key.writeId)
+                    && key.initialHolderNames.stream()
+                            .allMatch(name -> snapshot.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED)) {
+                throw new NyalaException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access: the workers " + key.initialHolderNames
+                                + " were removed during the write of a temporary table");
+            }
+        }
     }
 
     /** Returns the writes that must stay open, since closing one deletes its files. */

@@ -268,6 +268,11 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                 && !state.getWitnesses().includesWorker(name);
     }
 
+    @Override
+    public boolean hasStorageFailed() {
+        return replica.hasStorageFailed();
+    }
+
     public boolean isCatalogReachable() {
         return link.findLeader() != null;
     }

@@ -154,6 +154,11 @@ public final class ReplicaDirectory {
         return containsFile(file.fileId()) && getPath(file.fileId()).toFile().length() == file.sizeBytes();
     }
 
+    /** Writes nothing. A file system that was remounted read-only after an error is not writable. */
+    public boolean isWritable() {
+        return Files.isWritable(fileDirectory);
+    }
+
     /** Stores, reads and deletes a small file by the steps that a replica takes. */
     public void probeDisk() throws IOException {
         Path temporaryPath = temporaryDirectory.resolve(PROBE_NAME);

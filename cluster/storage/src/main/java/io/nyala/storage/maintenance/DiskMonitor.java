@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Detects a disk on which damaged replicas cannot be restored, because it refuses every file. A full disk has not failed. */
+/** Detects a disk that refuses every new file. A full disk has not failed. */
 final class DiskMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
     private static final int MIN_ERROR_COUNT = 3;
@@ -30,9 +30,9 @@ final class DiskMonitor {
         return Optional.ofNullable(failure);
     }
 
-    /** Probes the disk while a replica is suspect or the disk has failed. For one thread. */
-    void checkDisk() {
-        if (failure == null && suspects.getFileCount() == 0) {
+    /** Probes the disk while there is a sign of an error. For one thread. */
+    void checkDisk(boolean hasMetadataFailed) {
+        if (failure == null && suspects.getFileCount() == 0 && !hasMetadataFailed && directory.isWritable()) {
             errorCount = 0;
             return;
         }

@@ -100,7 +100,7 @@ public final class Maintenance {
         startLoop("reclamation", Duration.ZERO, INVENTORY_INTERVAL, deleter::reclaimFiles);
         startLoop("scrub", firstScrubDelay, config.scrubInterval(), auditor::scrubReplicas);
         startPolling("check of the disk", () -> {
-            diskMonitor.checkDisk();
+            diskMonitor.checkDisk(services.metadata().hasStorageFailed());
             reports.setDiskFailed(diskMonitor.findFailure().isPresent());
         });
         startPolling("repair", mover::moveReplicaSets);

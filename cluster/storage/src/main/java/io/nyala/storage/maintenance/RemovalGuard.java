@@ -3,6 +3,7 @@ package io.nyala.storage.maintenance;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
@@ -100,13 +101,13 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
                 .toList();
     }
 
-    /** Only its coordinator knows the files of a temporary table. One of an earlier release does not move them. */
+    /** Only its coordinator knows the files of a temporary table. A dead one, or one of an earlier release, is not awaited. */
     private void checkTemporaryFiles(List<String> removedNames, Runnable cancellationCheck) {
         TemporaryFilesRequest request = TemporaryFilesRequest.newBuilder()
                 .addAllWorkerNames(removedNames)
                 .build();
-        List<CompletableFuture<Long>> counts = services.membership().getView().getAvailableWorkers().stream()
-                .filter(worker -> !removedNames.contains(worker.name()))
+        List<CompletableFuture<Long>> counts = services.membership().getView().getWorkers().stream()
+                .filter(worker -> worker.state() != WorkerState.DEAD && !removedNames.contains(worker.name()))
                 .map(worker -> services.sendRequest(
                                 worker.name(),
                                 ClusterServices.TEMPORARY_FILES_MESSAGE,

@@ -5,6 +5,7 @@ import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.maintenance.CommitGuard.HolderGroup;
@@ -57,10 +58,12 @@ final class TemporaryFileMover {
         services.transport().registerHandler(ClusterServices.TEMPORARY_FILES_MESSAGE, message -> {
             List<String> names =
                     message.parsePayload(TemporaryFilesRequest.parser()).getWorkerNamesList();
+            MetadataSnapshot snapshot = services.metadata().getSnapshot();
             message.respondWhenComplete(CompletableFuture.supplyAsync(
                     () -> TemporaryFilesResponse.newBuilder()
                             .setFileCount(announcedFiles
                                     .streamRetainedFiles()
+                                    .filter(file -> !snapshot.isWriteClosed(FileIds.getWriteId(file.fileId())))
                                     .filter(file -> !Collections.disjoint(file.workerNames(), names))
                                     .count())
                             .build(),

@@ -21,6 +21,7 @@ import io.nyala.storage.transfer.ClusterServices;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -175,6 +176,26 @@ class CommitGuardTest {
         workers.addFile("a", "b");
 
         assertThatThrownBy(() -> removeWorkers("a", "b")).hasMessageContaining("no other member is running");
+    }
+
+    @Test
+    void aRemovalWaitsForTheFilesOfATemporaryTableUntilItsWriteExpires() {
+        TestWorkers.Worker coordinator = workers.getWorker("d");
+        new TemporaryFileMover(
+                        coordinator.services(),
+                        coordinator.copier(),
+                        metadata.getAnnouncedFiles(),
+                        coordinator.services().membership()::getView,
+                        Duration.ZERO)
+                .registerHandler(Runnable::run);
+        long writeId = beginWrite();
+        metadata.getAnnouncedFiles().addFile(workers.storeFile(writeId, "a"));
+        metadata.retainWrite(writeId);
+        workers.commit(new Change.SetWorkerLifecycle("a", WorkerLifecycle.DRAINING));
+        assertThatThrownBy(() -> removeWorkers("a")).hasMessageContaining("1 files of temporary tables");
+
+        workers.commit(new Operation.CloseWrite(writeId));
+        removeWorkers("a");
     }
 
     @Test

@@ -145,6 +145,22 @@ class FileDeleterTest {
     }
 
     @Test
+    void keepsTheFilesOfBothPartsOfASplitSetForTheGracePeriod() {
+        FileDeleter deleter = createDeleter();
+        deleter.reclaimFiles();
+        long fileId = workers.addFile("a", "b", "c");
+        workers.moveSet(0, "a", "b");
+        workers.commit(new Change.SplitReplicaSet(0, Map.of(TestWorkers.TABLE_ID, List.of(fileId))));
+
+        deleter.reclaimFiles();
+        deleter.deleteReleasedSets();
+        assertThat(workers.findHolders(fileId)).contains("c");
+
+        applyRelease(deleter);
+        assertThat(workers.findHolders(fileId)).containsExactly("a", "b");
+    }
+
+    @Test
     void reclaimsASetThatItHasLeftOnlyAfterTheGracePeriod() {
         FileDeleter deleter = createDeleter();
         deleter.reclaimFiles();

@@ -104,7 +104,10 @@ public final class TemporarySchema {
     }
 
     TemporaryRelations extractRelations(MetadataSnapshot changedSnapshot) {
-        return requireNonNull(relations).extractFrom(changedSnapshot);
+        TemporaryRelations committed = requireNonNull(relations);
+        TemporaryRelations changed = committed.extractFrom(changedSnapshot);
+        changed.checkNewHolders(metadata.getSnapshot(), committed.getWriteIds());
+        return changed;
     }
 
     /** Makes newRelations current, and aborts the writes that have no file in them. */

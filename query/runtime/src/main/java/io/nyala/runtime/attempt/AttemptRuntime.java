@@ -66,7 +66,7 @@ public final class AttemptRuntime {
         return new SchedulingInput(
                 view,
                 membership.getLocalWorker(),
-                replicaSetId -> request.findHolders(replicaSetId, view),
+                new HolderResolver(request, view),
                 request.replicaConfirmations(),
                 exclusions,
                 history,

@@ -1,20 +1,15 @@
 package io.nyala.runtime.attempt;
 
 import io.nyala.function.EvaluationContext;
-import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
-import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.DataFile;
-import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.runtime.cache.CachedAggregates;
 import io.nyala.worker.proto.ResourceRequest;
-import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -81,27 +76,6 @@ public record QueryRequest(
                 writeOpener,
                 resources,
                 aggregates);
-    }
-
-    /**
-     * Returns the members of a replica set in snapshot, which keep its files for as long as snapshot is retained. If all
-     * of them are dead or removed, it returns the current members.
-     */
-    List<String> findHolders(int replicaSetId, MembershipView view) {
-        ReplicaSet set = snapshot.getReplicaSet(replicaSetId);
-        MetadataSnapshot latest = latestSnapshot.get();
-        for (String name : set.workerNames()) {
-            WorkerInfo worker = view.findWorker(name);
-            if (worker != null
-                    && worker.state() != WorkerState.DEAD
-                    && latest.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED) {
-                return set.workerNames();
-            }
-        }
-        // The sets of uncommitted and temporary files have ids that latest lacks, or uses for others.
-        boolean isCommitted = set.modifiedVersion() <= snapshot.getVersion()
-                && replicaSetId < latest.getReplicaSets().size();
-        return (isCommitted ? latest.getReplicaSet(replicaSetId) : set).workerNames();
     }
 
     /** Whether second attempts and backup scans may run beside the first attempt. */

@@ -190,7 +190,7 @@ final class ReplicaChooser {
         List<WorkerInfo> workers = input.view().getWorkers();
         // Sessions are spread over all workers, so this coordinator sees its share of the scans.
         double busyShare = input.history().popularity().recordScan(file.fileId()) * workers.size() * workNanos;
-        List<String> replicaNames = input.replicaSets().apply(file.replicaSetId());
+        List<String> replicaNames = input.replicaSets().listFileHolders(file);
         int copyCount = (int) Math.min(MAX_COPY_COUNT, busyShare / SHARE_PER_COPY - replicaNames.size());
         if (replica.worker.load() < LoadLevels.HOT_REPLICA) {
             return null;
@@ -220,9 +220,9 @@ final class ReplicaChooser {
     }
 
     private List<Participant> getReplicaCandidates(DataFile file) {
-        return candidatesByReplicaSetId.computeIfAbsent(file.replicaSetId(), replicaSetId -> {
+        return candidatesByReplicaSetId.computeIfAbsent(input.replicaSets().getSetKey(file), setKey -> {
             List<Participant> candidates = new ArrayList<>(3);
-            for (String workerName : input.replicaSets().apply(replicaSetId)) {
+            for (String workerName : input.replicaSets().listHolders(setKey)) {
                 WorkerInfo worker = input.view().findWorker(workerName);
                 if (worker != null
                         && worker.state() != WorkerState.DEAD
@@ -280,7 +280,7 @@ final class ReplicaChooser {
     }
 
     private NyalaException createUnavailableError(String tableName, DataFile file) {
-        List<String> workerNames = input.replicaSets().apply(file.replicaSetId()).stream()
+        List<String> workerNames = input.replicaSets().listFileHolders(file).stream()
                 .filter(name -> !name.equals(RestoredState.BACKUP_MEMBER_NAME))
                 .toList();
         boolean isLost = !workerNames.isEmpty()
@@ -291,6 +291,6 @@ final class ReplicaChooser {
                         .formatted(
                                 file.fileId(),
                                 tableName,
-                                String.join(", ", input.replicaSets().apply(file.replicaSetId()))));
+                                String.join(", ", input.replicaSets().listFileHolders(file))));
     }
 }

@@ -4,16 +4,13 @@ import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.runtime.cache.FileAffinity;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
-import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 
 /**
  * Everything but the plan that decides where an attempt runs.
  *
- * @param replicaSets the worker names of a replica set id, in the query's snapshot
  * @param replicaConfirmations whether a worker has confirmed its replica of a file since it started
  * @param processorCount the processors of a worker; workers are assumed to be alike
  * @param nodeOpeningNanos the scan time that a worker must save to be worth a start message
@@ -21,7 +18,7 @@ import java.util.random.RandomGenerator;
 public record SchedulingInput(
         MembershipView view,
         WorkerInfo localWorker,
-        IntFunction<List<String>> replicaSets,
+        ReplicaSets replicaSets,
         BiPredicate<WorkerInfo, DataFile> replicaConfirmations,
         Exclusions exclusions,
         SchedulingHistory history,

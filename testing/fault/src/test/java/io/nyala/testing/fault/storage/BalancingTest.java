@@ -4,7 +4,10 @@ import static io.nyala.testing.fault.storage.StorageCluster.SUM_QUERY;
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.testing.harness.CommandRun;
+import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -14,6 +17,37 @@ import org.junit.jupiter.api.io.TempDir;
 /** Balancing of a cluster whose files are all in one replica set. */
 @Timeout(240)
 class BalancingTest {
+    @Test
+    void anOpenSnapshotFindsSplitFilesAfterTheRemovalOfTheirHolders(@TempDir Path root) throws Exception {
+        try (StorageCluster cluster =
+                StorageCluster.start(root, 1, Map.of("repair-delay", "1s", "deletion-grace-period", "1h"))) {
+            List<String> expectedSums = cluster.createShipments();
+            // A draining worker gets no file, so the snapshot names only worker-1.
+            for (int number = 2; number <= 5; number++) {
+                cluster.query("CALL system.set_worker_lifecycle('worker-%d', 'draining')".formatted(number));
+            }
+            cluster.nodes().addWorkers(4);
+            try (Connection reader = cluster.nodes().openConnection(1)) {
+                LocalCluster.executeSql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; " + SUM_QUERY);
+                for (int number = 2; number <= 5; number++) {
+                    cluster.query("CALL system.set_worker_lifecycle('worker-%d', 'active')".formatted(number));
+                }
+                waitUntil(
+                        "the set is split",
+                        () -> cluster.query("SELECT DISTINCT replicas FROM system.files")
+                                        .size()
+                                > 1);
+                CommandRun.executeCommand(
+                                "node", "remove", "--url", cluster.nodes().getSqlUrl(1), "worker-1")
+                        .checkSuccess();
+
+                assertThat(String.join(
+                                "|", LocalCluster.executeSql(reader, SUM_QUERY).getFirst()))
+                        .isEqualTo(expectedSums.getFirst());
+            }
+        }
+    }
+
     @Test
     void workersThatAreAddedToThreeGetExistingFiles(@TempDir Path root) throws Exception {
         try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of("repair-delay", "1s"))) {

@@ -111,13 +111,18 @@ class TemporaryTableFaultTest {
     void aRemovalKeepsATemporaryTableAndAnOpenSnapshotReadable(@TempDir Path directory) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(directory, 2, 1, HEAP_BYTES, Map.of("repair-rate", "200k"));
                 Connection session = cluster.openConnection(0);
-                Connection reader = cluster.openConnection(0)) {
+                Connection reader = cluster.openConnection(0);
+                Connection writer = cluster.openConnection(0)) {
             cluster.executeSql(0, "CALL system.set_worker_lifecycle('worker-1', 'draining')");
             Await.waitUntil(
                     "worker-2 is the only witness",
                     () -> cluster.fetchPage("worker-1", "/health").contains("\"witness_count\":1"));
             executeSql(session, "CREATE TEMP TABLE scratch AS SELECT n, md5(n::text) FROM generate_series(1, 30000) n");
             executeSql(reader, "CREATE TABLE orders AS SELECT 7 AS id");
+            executeSql(writer, "CREATE TEMP TABLE staging AS SELECT 1 AS id");
+            executeSql(
+                    writer,
+                    "BEGIN; INSERT INTO staging SELECT generate_series FROM generate_series(2, 9); TABLE staging");
             executeSql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT max(id) FROM orders");
             assertThat(new StorageCluster(cluster).listStoredFiles("worker-1")).isEmpty();
             cluster.executeSql(0, "CALL system.set_worker_lifecycle('worker-1', 'active')");
@@ -129,6 +134,8 @@ class TemporaryTableFaultTest {
 
             assertThat(executeSql(session, "SELECT sum(n) FROM scratch")).containsExactly(List.of("450015000"));
             assertThat(executeSql(reader, "SELECT sum(id + 1) FROM orders")).containsExactly(List.of("8"));
+            assertThatThrownBy(() -> executeSql(writer, "COMMIT")).hasFieldOrPropertyWithValue("SQLState", "40001");
+            assertThat(executeSql(writer, "SELECT sum(id) FROM staging")).containsExactly(List.of("1"));
         }
     }
 

@@ -1,0 +1,89 @@
+package io.nyala.runtime.attempt;
+
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.runtime.schedule.ReplicaSets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Resolves files to their holders in the query's snapshot, which keep them for as long as it is retained. If all of those are
+ * dead or removed, it resolves them in the latest metadata. Immutable.
+ */
+final class HolderResolver implements ReplicaSets {
+    private final MetadataSnapshot snapshot;
+    private final MetadataSnapshot latest;
+    private final MembershipView view;
+
+    /** The sets in latest of the files of lost sets, which a split may have changed. Their keys are the complements of these ids. */
+    private final Map<Long, Integer> splitSetIdsByFileId = new HashMap<>();
+
+    HolderResolver(QueryRequest request, MembershipView view) {
+        this.view = view;
+        snapshot = request.snapshot();
+        latest = request.latestSnapshot().get();
+        if (latest.getVersion() > snapshot.getVersion()
+                && latest.getReplicaSets().size() != snapshot.getReplicaSets().size()) {
+            findSplitFiles(request);
+        }
+    }
+
+    @Override
+    public int getSetKey(DataFile file) {
+        Integer splitSetId = splitSetIdsByFileId.isEmpty() ? null : splitSetIdsByFileId.get(file.fileId());
+        return splitSetId == null ? file.replicaSetId() : ~splitSetId;
+    }
+
+    @Override
+    public List<String> listHolders(int setKey) {
+        return setKey < 0
+                ? latest.getReplicaSet(~setKey).workerNames()
+                : (isLost(setKey) ? latest : snapshot).getReplicaSet(setKey).workerNames();
+    }
+
+    private boolean isLost(int setId) {
+        ReplicaSet set = snapshot.getReplicaSet(setId);
+        for (String name : set.workerNames()) {
+            WorkerInfo worker = view.findWorker(name);
+            if (worker != null
+                    && worker.state() != WorkerState.DEAD
+                    && latest.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED) {
+                return false;
+            }
+        }
+        // The sets of uncommitted and temporary files have ids that latest lacks, or uses for others.
+        return set.modifiedVersion() <= snapshot.getVersion()
+                && setId < latest.getReplicaSets().size();
+    }
+
+    private void findSplitFiles(QueryRequest request) {
+        Map<Integer, Boolean> lossBySetId = new HashMap<>();
+        Set<Long> fileIds = request.query().scans().stream()
+                .flatMap(scan -> scan.files().stream())
+                .filter(file -> lossBySetId.computeIfAbsent(file.replicaSetId(), this::isLost))
+                .map(DataFile::fileId)
+                .collect(Collectors.toSet());
+        if (fileIds.isEmpty()) {
+            return;
+        }
+        Stream.concat(
+                        latest.getTables().flatMap(table -> table.getManifests().stream()),
+                        latest.getRetiredManifests().stream())
+                .forEach(manifest -> {
+                    for (int index = 0; index < manifest.getFileCount(); index++) {
+                        if (fileIds.contains(manifest.getFileId(index))) {
+                            splitSetIdsByFileId.put(manifest.getFileId(index), manifest.getReplicaSetId(index));
+                        }
+                    }
+                });
+    }
+}
