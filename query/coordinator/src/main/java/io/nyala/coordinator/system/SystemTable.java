@@ -142,11 +142,15 @@ final class SystemTable<T> {
 
             @Override
             public Iterator<Batch> readBatches(PlanNode.VirtualScan scan) {
+                List<Field<T>> scannedFields =
+                        scan.columnIndexes().stream().map(fields::get).toList();
+                // An object can refer to a whole decoded definition, so only its values wait for the end of the batch.
                 return supplier.streamRows(catalog, new ScanRestrictions(scan))
+                        .map(object -> computeValues(catalog, scannedFields, object))
                         .gather(Gatherers.windowFixed(Batch.TARGET_ROW_COUNT))
                         .map(rows -> new Batch(
-                                scan.columnIndexes().stream()
-                                        .map(index -> buildVector(catalog, fields.get(index), rows))
+                                IntStream.range(0, scannedFields.size())
+                                        .mapToObj(index -> buildVector(scannedFields.get(index), index, rows))
                                         .toArray(Vector[]::new),
                                 rows.size()))
                         .iterator();
@@ -175,15 +179,22 @@ final class SystemTable<T> {
                 .orElseThrow());
     }
 
-    private static <T> Vector buildVector(CatalogView catalog, Field<T> field, List<T> rows) {
-        ContextualGetter<T> getter = field.getter();
-        if (getter == null) {
+    /** A constant field gets no value. */
+    private static <T> @Nullable Object[] computeValues(CatalogView catalog, List<Field<T>> fields, T object) {
+        @Nullable Object[] values = new Object[fields.size()];
+        for (int index = 0; index < values.length; index++) {
+            ContextualGetter<T> getter = fields.get(index).getter();
+            values[index] = getter == null ? null : getter.getValue(catalog, object);
+        }
+        return values;
+    }
+
+    private static Vector buildVector(Field<?> field, int fieldIndex, List<@Nullable Object[]> rows) {
+        if (field.getter() == null) {
             return ConstantVector.of(field.type(), field.constantValue(), rows.size());
         }
         VectorBuilder builder = VectorBuilder.create(field.type(), rows.size());
-        for (T row : rows) {
-            builder.appendValue(getter.getValue(catalog, row));
-        }
+        rows.forEach(row -> builder.appendValue(row[fieldIndex]));
         return builder.build();
     }
 }
