@@ -6,8 +6,12 @@
 
 **Cause.** The value was multiplied by 100 and divided again, and each step rounds.
 
-**Fix.** A value whose scaled form is 2^52 or more is returned as it is.
+**Fix.** A value whose scaled form has 15 to 17 digits is rounded in decimal, and a longer one is returned as it is. The first fix did only the
+latter, from 2^52 on, and a model tester of values found that `round(381.90000000000003::float8, 13)` still gave `381.9000000000001`.
 
-**Test.** `FunctionDifferentialTest.roundingAFloatMatches`. Its first value is the one that failed before the fix.
+A decimal tie that no double holds still rounds either way: 553810.825 is slightly less as a double, and gives 553810.82, where the test's
+reference function would give 553810.83. That is unchanged from earlier releases, and `docs/differences.md` says so.
 
-**Cost.** None.
+**Test.** `FunctionDifferentialTest.roundingAFloatMatches`. It has both values that were seen to be wrong.
+
+**Cost.** Rounding to 15 to 17 significant digits is slower.

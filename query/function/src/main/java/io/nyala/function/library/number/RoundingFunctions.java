@@ -160,8 +160,13 @@ public final class RoundingFunctions {
                     ? scaled + Math.copySign(0.5, scaled)
                     : Math.rint(scaled);
             rounded = scales[row] >= 0 ? rounded / factor : rounded == 0 ? rounded : rounded * factor;
-            // From 2^52 on a double has no fraction to round, and scaling it back could change its last bit.
-            result[row] = Double.isFinite(rounded) && Math.abs(scaled) < 0x1p52 ? rounded : values[row];
+            // From 15 digits on, the error of scaling reaches the digit that decides. No double has more than 17.
+            if (Math.abs(scaled) >= 1e14 && Math.abs(scaled) < 1e17) {
+                rounded = BigDecimal.valueOf(values[row])
+                        .setScale((int) scales[row], RoundingMode.HALF_UP)
+                        .doubleValue();
+            }
+            result[row] = Double.isFinite(rounded) && Math.abs(scaled) < 1e17 ? rounded : values[row];
         }
         return new DoubleVector(result, Vectors.mergeNulls(arguments, rowCount), rowCount);
     }

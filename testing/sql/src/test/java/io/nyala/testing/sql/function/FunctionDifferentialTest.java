@@ -220,7 +220,14 @@ class FunctionDifferentialTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"1.0000000649543639e42, 2", "0.1234567890123456, 25", "-2.125, 2", "1250, -2"})
+    @ValueSource(
+            strings = {
+                "1.0000000649543639e42, 2",
+                "0.1234567890123456, 25",
+                "381.90000000000003, 13",
+                "-2.125, 2",
+                "1250, -2"
+            })
     void roundingAFloatMatches(String arguments) {
         comparer.compareQuery("SELECT round(" + arguments.replace(",", "::float8,") + ")", false);
         comparer.assertNoDifference();
