@@ -12,7 +12,9 @@
 | `SORT BY` | Each partition had its own write and commit, and a round that had begun ignored `SORT BY ()` | One write sorts up to 250 partitions, within the 8 million rows and 1 GiB of one merge. The order is checked before each. A worker commits at most 500 sorted files a second |
 
 The rule for bounds needs no stored state, so a restart or a new owner of the table does not resume the traffic. A batch that
-fails is repeated in halves, since one dropped or damaged partition would otherwise block 249 others.
+fails is repeated in halves, since one dropped or damaged partition would otherwise block 249 others. The first version did not split after
+53100 or 08006. A model tester of this fix showed that a batch beyond `spill-limit` then failed in every round, where `6b86ebf8` sorted each partition.
+`batchThatFailsIsSortedInSmallerParts` failed for both states before that was corrected.
 
 **Tests.** `AlterTrafficTest`, `PackedBoundsTest`, and `SortedTableTest.sortingExistingFilesSendsAboutTwiceTheMetadataOfTheirLoad`.
 Without the fix, 7 of 10, 2 of 10 and that test failed. In the last, the rewrite sent 10.8 times the bytes of the load.

@@ -39,9 +39,8 @@ final class Compactor {
     /** Every worker receives an entry for each sorted file, so one worker commits at most 500 of them a second. */
     private static final Duration PAUSE_PER_SORTED_FILE = Duration.ofMillis(2);
 
-    /** A smaller batch would fail with these too. */
-    private static final Set<SqlState> OUTAGE_STATES = Set.of(
-            SqlState.CONNECTION_FAILURE, SqlState.CANNOT_CONNECT_NOW, SqlState.ADMIN_SHUTDOWN, SqlState.DISK_FULL);
+    /** Without the catalog, or on a stopping worker, a smaller batch would fail too. */
+    private static final Set<SqlState> OUTAGE_STATES = Set.of(SqlState.CANNOT_CONNECT_NOW, SqlState.ADMIN_SHUTDOWN);
 
     private final ClusterServices services;
     private final LongAdder mergedFileCount;

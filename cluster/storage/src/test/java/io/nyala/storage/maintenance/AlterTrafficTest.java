@@ -3,6 +3,8 @@ package io.nyala.storage.maintenance;
 import static io.nyala.common.Futures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.bounds.BoundColumns;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The commits of background work after an ALTER TABLE. Each partition has one file. */
@@ -154,6 +157,29 @@ class AlterTrafficTest {
 
         assertThat(mergedFileCount).hasValue(6);
         assertThat(listFiles()).hasSize(7);
+    }
+
+    /** As when a batch exceeds spill-limit, or one of its files has no running holder. */
+    @ParameterizedTest
+    @EnumSource(names = {"DISK_FULL", "CONNECTION_FAILURE", "OUT_OF_MEMORY"})
+    void batchThatFailsIsSortedInSmallerParts(SqlState state) {
+        Compactor limited = new Compactor(
+                services,
+                store,
+                (table, batches, writeId) -> {
+                    List<NewFile> files = writeRows(table, batches, writeId);
+                    if (files.size() > 2) {
+                        throw new NyalaException(state, "injected");
+                    }
+                    return files.stream().map(ORDER::markFile).toList();
+                },
+                mergedFileCount);
+        planSort(8);
+
+        limited.runRound();
+        limited.runRound();
+
+        assertThat(mergedFileCount).hasValue(8);
     }
 
     private void planSort(int partitionCount) {
