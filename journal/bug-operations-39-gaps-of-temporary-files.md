@@ -8,8 +8,8 @@
 | An expired temporary table blocked `node remove` until its session ended | Its files were counted, but not moved | Closed writes are not counted |
 | A removal ignored the temporary files of a paused coordinator | Only available workers were asked | Suspect and stopping ones are asked too, and awaited |
 
-**Limit.** A coordinator that is marked dead is not awaited: a crashed one would block every removal for `write-timeout`. If it was only paused, and all three
-holders of a file were removed meanwhile, that temporary table is unreadable.
+**Open.** A coordinator that is marked dead is not awaited: a crashed one would block every removal for `write-timeout`. If it was only paused, and all three
+holders of a file were removed meanwhile, that temporary table is unreadable. `aRemovalKeepsTheTemporaryTableOfAPausedWorker` is marked as expected to fail.
 
 **Tests.** `TemporaryTableFaultTest.aRemovalKeepsATemporaryTableAndAnOpenSnapshotReadable` and
 `CommitGuardTest.aRemovalWaitsForTheFilesOfATemporaryTableUntilItsWriteExpires`, for the first two. They were not run without the fix.
