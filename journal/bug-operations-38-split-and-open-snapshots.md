@@ -13,4 +13,6 @@ the removal of those holders.
 **Tests.** `FileDeleterTest.keepsTheFilesOfBothPartsOfASplitSetForTheGracePeriod` and
 `BalancingTest.anOpenSnapshotFindsSplitFilesAfterTheRemovalOfTheirHolders`. They were not run without the fix.
 
+**Original script.** `split_breaks_open_snapshot.py` passes.
+
 **Cost.** An attempt on an earlier snapshot passes over its files if the number of sets has changed, and over all manifests if one of their sets is lost.

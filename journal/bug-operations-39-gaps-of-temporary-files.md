@@ -14,4 +14,6 @@ holders of a file were removed meanwhile, that temporary table is unreadable. `a
 **Tests.** `TemporaryTableFaultTest.aRemovalKeepsATemporaryTableAndAnOpenSnapshotReadable` and
 `CommitGuardTest.aRemovalWaitsForTheFilesOfATemporaryTableUntilItsWriteExpires`, for the first two. They were not run without the fix.
 
+**Original scripts.** `temporary_table_lost_by_node_remove.py --variant open_transaction` and `expired_temporary_table_blocks_removal.py` pass.
+
 **Cost.** A suspect worker delays a removal until it answers or is marked dead.

@@ -10,4 +10,6 @@
 
 **Test.** `DiskMonitorTest`, which needs the fix to compile.
 
+**Original script.** `read_only_disk_stays_healthy.py` passes.
+
 **Cost.** One `access` call a second.

@@ -86,6 +86,8 @@ final class FragmentExecution {
     }
 
     ExecutionStatistics.FragmentStatistics getStatistics() {
+        // Read first, so that the counts of a fragment with an end are final.
+        long recordedEndNanos = endNanos;
         List<ExecutionStatistics.OperatorStatistics> operators = new ArrayList<>(nodesInPreOrder.size());
         for (PlanNode node : nodesInPreOrder) {
             NodeStatistics totals = getNodeStatistics(node);
@@ -96,7 +98,7 @@ final class FragmentExecution {
                 fragmentId,
                 instanceCounts.getGreatestCount(),
                 instanceCounts.getLastStartNanos().orElse(queryStartNanos + startNanos) - queryStartNanos,
-                endNanos,
+                recordedEndNanos,
                 operators);
     }
 

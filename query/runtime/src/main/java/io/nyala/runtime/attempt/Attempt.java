@@ -260,7 +260,8 @@ final class Attempt {
                 profiles,
                 backups.getScanCount(),
                 backups.getCpuNanos(),
-                backupRowCount);
+                backupRowCount,
+                backups.collectBackedUpNames());
     }
 
     /** Cancels whatever still runs, without waiting. The spool stays open. */

@@ -17,6 +17,8 @@ import io.nyala.worker.proto.NodeStatistics;
 import io.nyala.worker.proto.StartRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,6 +126,17 @@ final class BackupScans {
 
     int getScanCount() {
         return backups.size();
+    }
+
+    Set<String> collectBackedUpNames() {
+        return backups.isEmpty()
+                ? Set.of()
+                : backups.stream()
+                        .map(backup -> schedule.participants()
+                                .get(backup.nodeIndex)
+                                .getWorker()
+                                .name())
+                        .collect(Collectors.toSet());
     }
 
     /** Returns the rows that the backup scans of nodeIndex have reported. */

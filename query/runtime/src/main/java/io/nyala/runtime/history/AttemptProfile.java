@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
  *
  * @param nodes the participants that had reported when the attempt ended
  * @param backupRowCount the rows of backup scans beyond those that the replaced nodes have reported
+ * @param backedUpNames the workers whose files backup scans have read. Their own scans may have ended early
  */
 public record AttemptProfile(
         int nodeCount,
@@ -28,7 +30,8 @@ public record AttemptProfile(
         List<NodeProfile> nodes,
         int backupScanCount,
         long backupCpuNanos,
-        long backupRowCount)
+        long backupRowCount,
+        Set<String> backedUpNames)
         implements PlanPrinter.Annotations {
     /**
      * @param arrivalNanos when the node received its start message, from the start of dispatch. It includes the

@@ -39,6 +39,7 @@ final class QueryPage {
                     "unreported_node_count",
                     profile.nodeCount()
                             - profile.nodes().stream()
+                                    .filter(node -> !profile.backedUpNames().contains(node.workerName()))
                                     .filter(QueryPage::hasFinalFigures)
                                     .count());
             fields.put(
