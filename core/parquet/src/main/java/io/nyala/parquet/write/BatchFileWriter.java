@@ -16,7 +16,6 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -75,7 +74,7 @@ public final class BatchFileWriter implements Closeable {
     /** Creates or replaces the file at path. There must be at least one column. */
     public BatchFileWriter(Path path, List<String> columnNames, List<DataType> types, PageCompression compression)
             throws IOException {
-        this(Files.newOutputStream(path), columnNames, types, compression);
+        this(new ChannelOutput(path), columnNames, types, compression);
     }
 
     /** Takes ownership of target. */
