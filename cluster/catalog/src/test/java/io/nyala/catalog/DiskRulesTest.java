@@ -42,8 +42,20 @@ class DiskRulesTest {
     @ParameterizedTest
     @EnumSource
     void majorityWithBadDiskRecoversWritesFromWorkersAndThirdReplicaRejoins(Damage damage) throws IOException {
-        try (TestCluster cluster = new TestCluster(directory, 3).startAll(3)) {
-            int tableId = damageCatalog(cluster, damage);
+        checkRecoveryFromWorkers(damage, Duration.ofHours(1));
+    }
+
+    /** Every replica writes a snapshot whenever applying has taken twice as long as its last one. */
+    @ParameterizedTest
+    @EnumSource
+    void snapshotsByTimeDoNotDisturbARecovery(Damage damage) throws IOException {
+        checkRecoveryFromWorkers(damage, Duration.ofNanos(1));
+    }
+
+    private void checkRecoveryFromWorkers(Damage damage, Duration snapshotApplyTime) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3)) {
+            cluster.snapshotApplyTime = snapshotApplyTime;
+            int tableId = damageCatalog(cluster.startAll(3), damage);
 
             cluster.startCatalog(1);
             cluster.startCatalog(2);

@@ -42,6 +42,7 @@ final class TestCluster implements AutoCloseable {
 
     boolean isBootstrap = true;
     int snapshotEntryCount = 16_384;
+    Duration snapshotApplyTime = Duration.ofHours(1);
     Duration deletionGracePeriod = Duration.ofHours(1);
 
     TestCluster(Path directory, int replicaCount) throws IOException {
@@ -135,7 +136,7 @@ final class TestCluster implements AutoCloseable {
                 deletionGracePeriod,
                 Duration.ofHours(1),
                 snapshotEntryCount,
-                Duration.ofHours(1));
+                snapshotApplyTime);
         catalogs.put(index, CatalogServer.start(config, startTransport("catalog-" + index), isBootstrap));
     }
 

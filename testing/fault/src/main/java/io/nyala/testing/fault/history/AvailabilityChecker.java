@@ -11,6 +11,8 @@ import java.util.List;
 final class AvailabilityChecker {
     private static final long FAILURE_DEADLINE_MILLIS = 15_000;
     private static final int REPLICA_COUNT = 3;
+    /** Below the deletion-grace-period of a LocalRun. */
+    private static final long RETENTION_MILLIS = 60_000;
 
     private final History history;
     private final List<Fault> faults;
@@ -22,8 +24,7 @@ final class AvailabilityChecker {
     }
 
     List<Violation> findViolations() {
-        history.getEvents(Event.PastRead.class)
-                .forEach(past -> checkMissingFile(past.read().call()));
+        history.getEvents(Event.PastRead.class).forEach(past -> checkPastRead(past.read()));
         for (Read read : history.listCurrentReads()) {
             checkDuration(read.call(), read.maxAttemptCount());
             checkMissingFile(read.call());
@@ -36,7 +37,7 @@ final class AvailabilityChecker {
             checkDuration(call, Workload.DEFAULT_ATTEMPT_COUNT);
             checkMissingFile(call);
             if (call.error() != null
-                    && !call.hasErrorState(write.kind().getConflictStates())
+                    && (write.kind().isConflictFree() || !call.hasErrorState(write.kind().getConflictStates()))
                     && !hasRemovedCoordinator(call)
                     && !isMissingFromWholeSet(call)
                     && findFaults(call).isEmpty()) {
@@ -44,6 +45,27 @@ final class AvailabilityChecker {
             }
         }
         return violations;
+    }
+
+    /** A version must stay readable for RETENTION_MILLIS after a read has shown that no later one was current. */
+    private void checkPastRead(Read read) {
+        Call call = read.call();
+        checkDuration(call, read.maxAttemptCount());
+        checkMissingFile(call);
+        if (call.error() == null || hasRemovedCoordinator(call) || isMissingFromWholeSet(call)) {
+            return;
+        }
+        boolean isExplained = call.hasErrorState("72000")
+                ? history.getEvents(Read.class).stream()
+                        .noneMatch(current -> current.call().error() == null
+                                && current.version() <= read.version()
+                                && current.call().startMillis() > call.endMillis() - RETENTION_MILLIS
+                                && findFaults(current.call()).isEmpty())
+                : !findFaults(call).isEmpty();
+        if (!isExplained) {
+            violations.add(Violation.createForCall(
+                    "P6", call, "a read of version %d failed without a cause: %s".formatted(read.version(), call.error())));
+        }
     }
 
     /** Each fault may cost one attempt. A frozen coordinator cannot meet any deadline. */

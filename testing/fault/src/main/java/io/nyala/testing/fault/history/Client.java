@@ -111,7 +111,11 @@ final class Client implements AutoCloseable {
     }
 
     void runPastRead(Probe probe, long version) {
-        history.appendEvent(new Event.PastRead(executeRead(probe.createPastQuery(version), List.of(probe), false)));
+        Event.Read read = executeRead(probe.createPastQuery(version), List.of(probe), false);
+        history.appendEvent(new Event.PastRead(
+                read.call().error() == null
+                        ? read
+                        : new Event.Read(read.call(), read.probes(), read.maxAttemptCount(), false, version, read.rowGroups())));
     }
 
     /** Returns the highest metadata version that the session has read. */

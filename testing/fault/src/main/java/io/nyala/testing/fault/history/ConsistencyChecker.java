@@ -71,9 +71,11 @@ final class ConsistencyChecker {
                     .filter(observation -> !cacheableReads.contains(observation.read))
                     .sorted(Comparator.comparingLong(observation -> observation.read.version()))
                     .toList());
-            observations.stream()
+            List<Observation> currentObservations = observations.stream()
                     .filter(observation -> !pastReads.contains(observation.read))
-                    .forEach(observation -> checkVisibility(observation, writes));
+                    .toList();
+            currentObservations.forEach(observation -> checkVisibility(observation, writes));
+            checkSessionContents(currentObservations);
         });
         checkSessionVersions(reads);
         pastReads.forEach(read -> checkErrorState(read.call(), FAULT_STATES + "|72000"));
@@ -124,6 +126,26 @@ final class ConsistencyChecker {
                                         later.probe,
                                         later.read.version(),
                                         WriteIds.formatRanges(missing)));
+            }
+        }
+    }
+
+    /** Covers the cacheable reads, which have no version. Only one connection is compared, since a chain carries only versions. */
+    private void checkSessionContents(List<Observation> observations) {
+        Map<List<Object>, Observation> lastByConnection = new HashMap<>();
+        for (Observation later : observations.stream()
+                .sorted(Comparator.comparingLong(observation -> observation.read.call().startMillis()))
+                .toList()) {
+            Call call = later.read.call();
+            Observation earlier = lastByConnection.put(List.of(call.session(), call.coordinator()), later);
+            if (earlier != null && earlier.read.call().endMillis() < call.startMillis()) {
+                BitSet missing = WriteIds.computeDifference(earlier.writeIds, later.writeIds);
+                if (!missing.isEmpty()) {
+                    addViolation(
+                            "P3",
+                            later.read,
+                            "%s lacks the writes %s, which the session has read".formatted(later.probe, WriteIds.formatRanges(missing)));
+                }
             }
         }
     }

@@ -64,7 +64,7 @@ sealed interface Event {
             Call call, List<Probe> probes, int maxAttemptCount, boolean isFinal, long version, List<RowGroup> rowGroups)
             implements Event {}
 
-    /** A read FOR SYSTEM_VERSION AS OF read.version(), of which only the content and the kind of error are checked. */
+    /** A read FOR SYSTEM_VERSION AS OF read.version(), which need not show later writes. */
     record PastRead(Read read) implements Event {}
 
     /** A read without metadata_version(), which would be part of its cache key. Its version is therefore unknown. */

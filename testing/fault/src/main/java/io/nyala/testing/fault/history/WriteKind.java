@@ -153,6 +153,11 @@ enum WriteKind {
         return getSetName().equals("ledger") ? "40001|42P01" : "40001";
     }
 
+    /** Whether this kind only appends to tables that nobody drops, so that only a fault may abort it. */
+    boolean isConflictFree() {
+        return this == LOAD || this == APPEND || this == COPY;
+    }
+
     /** Writes with the same set name are observed by the same probes. */
     String getSetName() {
         return switch (this) {

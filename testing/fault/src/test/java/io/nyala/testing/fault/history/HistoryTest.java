@@ -179,6 +179,31 @@ class HistoryTest {
     }
 
     @Test
+    void conflictOfAnAppendViolatesP6WithoutAFault() {
+        Call call = new Call(WRITER, COORDINATOR, 2000, 2010, "40001 could not serialize access");
+        assertThat(findPromises(new Write(call, WriteKind.APPEND, 2, true, Outcome.FAILED))).containsExactly("P6");
+        assertThat(findPromises(new Write(call, WriteKind.OVERWRITE, 2, true, Outcome.FAILED))).isEmpty();
+    }
+
+    @Test
+    void earlierVersionMayFailOnlyForAFaultOrAfterItsRetention() {
+        Event unavailable = new Event.PastRead(createFailedRead(3, 10));
+        assertThat(findPromises(unavailable)).containsExactly("P6");
+        assertThat(findPromises(unavailable, createFault("worker", COORDINATOR))).isEmpty();
+
+        Call call = new Call(READER, COORDINATOR, 70_000, 70_010, "72000 snapshot too old");
+        Event expired = new Event.PastRead(new Read(call, List.of(Probe.ENTRY_SCAN), 3, false, 6, List.of()));
+        assertThat(findPromises(createRead(READER, 200, 6, "1"), expired)).isEmpty();
+        assertThat(findPromises(createRead(READER, 60_000, 6, "1"), expired)).containsExactly("P6");
+    }
+
+    @Test
+    void cachedResultThatGoesBackViolatesP3() {
+        assertThat(findPromises(createRead(READER, 20, 6, "1"), new Event.CacheableRead(createRead(READER, 50, -1, ""))))
+                .containsExactly("P3");
+    }
+
+    @Test
     void lostWriteViolatesP2AndP6() {
         assertThat(findPromises(createWrite(2, false, Outcome.ACKNOWLEDGED))).containsExactly("P2", "P6");
     }

@@ -43,15 +43,15 @@ class WitnessRemovalTest {
                     () -> nodes.executeSql(0, "SELECT name FROM system.nodes WHERE state <> 'alive'")
                                     .size()
                             == 3);
+            for (String name : ISOLATED_NAMES) {
+                assertThat(runCommand("node", "remove", "--url", nodes.getSqlUrl(0), name))
+                        .isZero();
+            }
             // Until then the catalog logs a commit, whose outcome stays unknown, instead of refusing it.
             Await.waitUntil(
                     "the catalog names the awaited witnesses",
                     () -> nodes.fetchPage("worker-1", "/health")
                             .contains("\"waiting_for\":[\"worker-3\",\"worker-4\",\"worker-5\"]"));
-            for (String name : ISOLATED_NAMES) {
-                assertThat(runCommand("node", "remove", "--url", nodes.getSqlUrl(0), name))
-                        .isZero();
-            }
 
             assertThatThrownBy(() -> nodes.executeSql(0, "DROP TABLE events"))
                     .hasMessageContaining("nyala recover --powered-off worker-3,worker-4,worker-5");

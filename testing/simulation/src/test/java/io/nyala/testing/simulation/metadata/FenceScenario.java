@@ -57,7 +57,6 @@ final class FenceScenario {
         }
         cluster.network.setConditions(Duration.ofMillis(2), 0);
         simulator.runFor(MAX_FAULT_DURATION.plusSeconds(16));
-        resetHaltedWorkers();
     }
 
     void runClientStep(boolean writes) {
@@ -213,16 +212,6 @@ final class FenceScenario {
             faultyNames.remove("catalog");
             catalog.names.forEach(catalog::startReplica);
         });
-    }
-
-    /** A worker has forked if it had a commit that only the lost end of the catalog's log had besides. */
-    private void resetHaltedWorkers() {
-        for (String name : cluster.getWorkerNames()) {
-            if (cluster.getService(name).getHaltReason().isDone()) {
-                cluster.replaceDisk(name, new SimulatedDisk());
-                cluster.startWorker(name);
-            }
-        }
     }
 
     private void endLater(Runnable repair) {

@@ -77,7 +77,11 @@ final class RecoveryRun implements AutoCloseable {
         saveDisks();
     }
 
-    /** Runs schedule and the final checks, and returns the violations with the trace, or an empty list. */
+    /**
+     * Runs schedule and the final checks, and returns the violations with the trace, or an empty list.
+     *
+     * @param mayFork whether an operator may erase halted workers and a forked catalog, as after a majority of foreign replicas
+     */
     List<String> checkSchedule(Consumer<RecoveryRun> schedule, boolean mayFork) {
         try {
             schedule.accept(this);
@@ -291,7 +295,8 @@ final class RecoveryRun implements AutoCloseable {
         resumeNodes(nodeNames);
         nodeNames.stream().filter(this::hasForeignDisk).toList().forEach(this::restartWithEmptyDisk);
         startNodes(nodeNames);
-        if (mayFork) {
+        boolean needsOperator = mayFork || hadForeignMajority;
+        if (needsOperator) {
             simulator.runFor(OPERATOR_DELAY);
         }
         List<String> remainingNames = cluster.getWorkerNames().stream()
@@ -301,7 +306,7 @@ final class RecoveryRun implements AutoCloseable {
             if (hadForeignMajority) {
                 eraseForeignReplicas();
             }
-            if (mayFork) {
+            if (needsOperator) {
                 resolveForks();
             }
             MetadataState state = cluster.catalog
@@ -314,17 +319,14 @@ final class RecoveryRun implements AutoCloseable {
                             .allMatch(service -> service.isCatalogReachable()
                                     && service.getSnapshot().getPosition().equals(state.getPosition()));
         });
-        // A frozen witness that was removed, or a connection that a partition has held, may delay the first write.
-        if (Stream.generate(() -> waitFor(workload.startAppend(remainingNames.getFirst(), true)))
-                .limit(2)
-                .noneMatch(done -> done)) {
+        if (!waitFor(workload.startAppend(remainingNames.getFirst(), true))) {
             workload.violations.add("sync writes fail after all faults have ended");
         }
         simulator.runFor(SimulatedCatalog.DELETION_GRACE_PERIOD.plusSeconds(2));
         Set<Long> acknowledgedRows = new HashSet<>(workload.visibleRows);
 
         for (String name : remainingNames) {
-            if (mayFork && cluster.getService(name).getHaltReason().isDone()) {
+            if (needsOperator && cluster.getService(name).getHaltReason().isDone()) {
                 continue;
             }
             CompletableFuture<MetadataSnapshot> read = cluster.getService(name).getFencedSnapshot(0, false);

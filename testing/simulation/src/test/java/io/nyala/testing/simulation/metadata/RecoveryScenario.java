@@ -84,9 +84,6 @@ enum RecoveryScenario {
                     schedule,
                     Set.of(
                                     UNACKNOWLEDGED_COMPACTION_IS_LOST,
-                                    ABORT_IS_LOST_BEFORE_THE_COMMIT,
-                                    LOST_COMMIT_RETURNS_AFTER_ITS_ABORT,
-                                    EPOCH_WITH_AN_OPEN_WRITE_IS_LOST,
                                     OPERATOR_ABANDONS_INTACT_MACHINE)
                             .contains(this));
         }

@@ -114,7 +114,7 @@ class RecoverySimulationTest {
 
     static List<String> runSeededSchedule(int seed, Set<FenceRule> rules) {
         try (RecoveryRun run = new RecoveryRun(seed, seed % 5 == 0 ? 1 : 3, 2 + seed % 7, rules)) {
-            return run.checkSchedule(SeededSchedule::applySchedule, true);
+            return run.checkSchedule(SeededSchedule::applySchedule, false);
         }
     }
 
