@@ -21,4 +21,8 @@ entries as durable, if the segment names have changed. It syncs the parent direc
 `CatalogStorageFaultTest.directoryOfEveryLogIsSynchronizedAfterAnElection`, which records the fsync calls. Both failed before the fix.
 There is no original script, and no power loss was simulated.
 
-**Cost.** One directory listing per flush of the Raft log, and one fsync per vote and per new segment.
+A later system call trace of two replicas during an election showed the fsync of the directory after each rename of the vote, and after the creation of the new segment.
+A model tester then saw in the code that a segment which is truncated away and created again under its name got none. The open segment is now also compared by its inode and creation time
+(`RaftDirectoryTest`, which failed before).
+
+**Cost.** One directory listing and one `stat` per flush of the Raft log, and one fsync per vote and per new segment.

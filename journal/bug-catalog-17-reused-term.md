@@ -12,6 +12,6 @@ A random offset in every jump was rejected: later jumps would often get lower te
 
 **Test.** `VotingBarrierTest.jumpsFromTheSameOldDisksGiveDifferentTermsIfTheClockIsBehind`, which failed before the fix.
 
-**Original script.** `clock_step_reuses_raft_term.py` exited with 0 in one run, which is weak evidence: it had failed in only 1 of 4.
+**Original script.** `clock_step_reuses_raft_term.py` exited with 0 in five of five runs, which is only moderate evidence: it had failed in 1 of 4.
 
 **Cost.** None with a right clock.

@@ -1,4 +1,4 @@
-# catalog-32: the two sides of a partition disagree about an unacknowledged commit
+# catalog-32: the two sides of a partition disagree about an unacknowledged commit (open)
 
 **Found by** a model tester with a history checker.
 
@@ -17,6 +17,6 @@ is promised to work, and was itself a [bug](bug-catalog-23-blocked-witness-disk.
 **Change.** The fix of [catalog-4](bug-catalog-4-query-sees-lost-commit.md) had added "a commit that a query has seen counts as acknowledged" to the guarantees. That claimed too much: such a commit is never lost, and the session never goes back.
 `docs/metadata.md` describes the case.
 
-**Test.** The scenario `COMMIT_BECOMES_STABLE_BEHIND_A_PARTITION`: both sides read, the session that has seen the commit is refused on the other side, and the commit survives. It passed without a change.
+**Test.** The scenario `COMMIT_BECOMES_STABLE_BEHIND_A_PARTITION`: both sides read, the session that has seen the commit is refused on the other side, and the commit survives. It passed without a change. `KnownRecoveryBugsTest` has the read of another session.
 
 **Original script.** `later_query_misses_commit_that_was_read.py` was not run again; the behavior is unchanged.

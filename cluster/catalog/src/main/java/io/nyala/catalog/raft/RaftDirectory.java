@@ -1,5 +1,8 @@
 package io.nyala.catalog.raft;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.BasicFileAttributes;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
@@ -43,7 +46,10 @@ final class RaftDirectory {
     private final SnapshotStorage snapshots;
 
     @GuardedBy("this")
-    private List<SegmentFile> syncedSegments = List.of();
+    private List<SegmentIdentity> syncedSegments = List.of();
+
+    /** A truncation can delete the open segment, and the next entry creates another file with its name, and maybe its inode. */
+    private record SegmentIdentity(Path path, @Nullable Object fileKey, @Nullable FileTime creationTime) {}
 
     RaftDirectory(Path root) {
         this.root = root;
@@ -117,11 +123,22 @@ final class RaftDirectory {
 
     /** Call before appended entries count as durable. */
     synchronized void syncSegmentNames() throws IOException {
-        List<SegmentFile> segments = listSegments();
+        List<SegmentIdentity> segments = new ArrayList<>();
+        for (SegmentFile segment : listSegments()) {
+            segments.add(readIdentity(segment));
+        }
         if (!segments.equals(syncedSegments)) {
             DurableFiles.syncPath(logDirectory);
             syncedSegments = segments;
         }
+    }
+
+    private static SegmentIdentity readIdentity(SegmentFile segment) throws IOException {
+        if (segment.endIndex().isPresent()) {
+            return new SegmentIdentity(segment.path(), null, null);
+        }
+        BasicFileAttributes attributes = Files.readAttributes(segment.path(), BasicFileAttributes.class);
+        return new SegmentIdentity(segment.path(), attributes.fileKey(), attributes.creationTime());
     }
 
     /** Returns the last entry, of the segments or else of the snapshot. Changes nothing if it throws CorruptLogException. */

@@ -161,6 +161,7 @@ public final class PreparedStatement {
             return new StatementDescription(replaceUnknownTypes(declaredTypes), null);
         }
         session.beginStatement(parsed.statement());
+        session.getFence().getWriteBarrier().passIfNeeded(session, this, true);
         StatementContext context = new StatementContext(session, parsed.text(), new Parameters.Declared(declaredTypes));
         Command command = session.createCommand(parsed.statement());
         List<ResultColumn> columns = command.describeColumns(context).orElse(null);

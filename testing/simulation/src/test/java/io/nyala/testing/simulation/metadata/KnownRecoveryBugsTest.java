@@ -1,5 +1,7 @@
 package io.nyala.testing.simulation.metadata;
 
+import io.nyala.metadata.MetadataSnapshot;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.fence.FenceRule;
@@ -34,6 +36,17 @@ class KnownRecoveryBugsTest {
                 3,
                 run -> OverrideSimulationTest.restoreImageOfOneWitness(
                         run, List.of("worker-1", "worker-2"), Duration.ZERO));
+    }
+
+    @Test
+    @KnownBug(id = "catalog-32", failure = "the rows on the catalog's side")
+    void laterQueryOfAnotherSessionSeesACommitThatWasReadBehindAPartition() {
+        checkSchedule(3, 3, run -> {
+            StabilitySchedules.completeCommitBehindPartition(run);
+            CompletableFuture<MetadataSnapshot> read = run.workload.startRead("worker-0");
+            run.waitFor(read);
+            assertThat(RecoveryWorkload.listRows(read.join())).as("the rows on the catalog's side").hasSize(2);
+        });
     }
 
     private static void checkSchedule(int replicaCount, int workerCount, Consumer<RecoveryRun> schedule) {

@@ -1,0 +1,38 @@
+package io.nyala.catalog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RaftDirectoryTest {
+    /** A truncation deletes the open segment, and the next leader's entries create it again before any flush. */
+    @Test
+    void segmentThatIsCreatedAgainUnderItsNameIsSynchronized(@TempDir Path root) throws IOException {
+        Path logDirectory = Files.createDirectories(
+                root.resolve(RaftDirectory.GROUP_ID.getUuid().toString()).resolve("current"));
+        Path segment = Files.createFile(logDirectory.resolve("log_inprogress_5"));
+        RaftDirectory directory = new RaftDirectory(root);
+        directory.syncSegmentNames();
+        Files.move(segment, root.resolve("truncated"));
+        Files.createFile(segment);
+
+        Path eventFile = root.resolve("events.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            directory.syncSegmentNames();
+            directory.syncSegmentNames();
+            recording.dump(eventFile);
+        }
+
+        assertThat(RecordingFile.readAllEvents(eventFile))
+                .filteredOn(event -> logDirectory.toString().equals(event.getString("path")))
+                .hasSize(1);
+    }
+}
