@@ -1,8 +1,5 @@
 package io.nyala.catalog.raft;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.attribute.FileTime;
-import java.nio.file.attribute.BasicFileAttributes;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
@@ -13,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +23,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +49,8 @@ final class RaftDirectory {
     private List<SegmentIdentity> syncedSegments = List.of();
 
     /** A truncation can delete the open segment, and the next entry creates another file with its name, and maybe its inode. */
-    private record SegmentIdentity(Path path, @Nullable Object fileKey, @Nullable FileTime creationTime) {}
+    private record SegmentIdentity(
+            Path path, @Nullable Object fileKey, @Nullable FileTime creationTime) {}
 
     RaftDirectory(Path root) {
         this.root = root;

@@ -34,6 +34,9 @@ final class CommitAttempt {
     private static final long MAX_OUTAGE_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long MIN_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** The time before the deadline in which a refused commit is not sent again, since a late answer would mean 40003. */
+    private static final long LAST_ANSWER_NANOS = Duration.ofMillis(500).toNanos();
+
     private final RpcTransport transport;
     private final ControlLoop controlLoop;
     private final CatalogLink link;
@@ -49,6 +52,7 @@ final class CommitAttempt {
     /** Below the version of every copy. This worker's own version may be ahead of a recovered catalog's. */
     private long baseVersion;
 
+    private boolean wasRefused;
     private String lastObstacle;
     private long deadlineNanos;
     private volatile Registration deadlineTimer = () -> {};
@@ -94,6 +98,9 @@ final class CommitAttempt {
             return;
         }
         if (result.isDone() || leader == addressedLeader || !leader.connection().isOpen()) {
+            return;
+        }
+        if (wasRefused && undecidedCount == 0 && deadlineNanos - controlLoop.getNanos() < LAST_ANSWER_NANOS) {
             return;
         }
         addressedLeader = leader;
@@ -177,6 +184,7 @@ final class CommitAttempt {
         if (response.getOutcome() == CommitResponse.Outcome.OUTCOME_REFUSED
                 || (response.getOutcome() == CommitResponse.Outcome.OUTCOME_REJECTED && !decidesAllCopies(copy))) {
             undecidedCount--;
+            wasRefused = true;
             lastObstacle = response.getMessage();
         } else if (response.getOutcome() == CommitResponse.Outcome.OUTCOME_REJECTED) {
             result.completeExceptionally(

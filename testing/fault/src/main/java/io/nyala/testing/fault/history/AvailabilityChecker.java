@@ -37,7 +37,8 @@ final class AvailabilityChecker {
             checkDuration(call, Workload.DEFAULT_ATTEMPT_COUNT);
             checkMissingFile(call);
             if (call.error() != null
-                    && (write.kind().isConflictFree() || !call.hasErrorState(write.kind().getConflictStates()))
+                    && (write.kind().isConflictFree()
+                            || !call.hasErrorState(write.kind().getConflictStates()))
                     && !hasRemovedCoordinator(call)
                     && !isMissingFromWholeSet(call)
                     && findFaults(call).isEmpty()) {
@@ -64,7 +65,9 @@ final class AvailabilityChecker {
                 : !findFaults(call).isEmpty();
         if (!isExplained) {
             violations.add(Violation.createForCall(
-                    "P6", call, "a read of version %d failed without a cause: %s".formatted(read.version(), call.error())));
+                    "P6",
+                    call,
+                    "a read of version %d failed without a cause: %s".formatted(read.version(), call.error())));
         }
     }
 

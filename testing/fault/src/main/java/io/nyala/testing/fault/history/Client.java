@@ -115,7 +115,8 @@ final class Client implements AutoCloseable {
         history.appendEvent(new Event.PastRead(
                 read.call().error() == null
                         ? read
-                        : new Event.Read(read.call(), read.probes(), read.maxAttemptCount(), false, version, read.rowGroups())));
+                        : new Event.Read(
+                                read.call(), read.probes(), read.maxAttemptCount(), false, version, read.rowGroups())));
     }
 
     /** Returns the highest metadata version that the session has read. */

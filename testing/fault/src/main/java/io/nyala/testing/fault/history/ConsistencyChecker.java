@@ -134,7 +134,8 @@ final class ConsistencyChecker {
     private void checkSessionContents(List<Observation> observations) {
         Map<List<Object>, Observation> lastByConnection = new HashMap<>();
         for (Observation later : observations.stream()
-                .sorted(Comparator.comparingLong(observation -> observation.read.call().startMillis()))
+                .sorted(Comparator.comparingLong(
+                        observation -> observation.read.call().startMillis()))
                 .toList()) {
             Call call = later.read.call();
             Observation earlier = lastByConnection.put(List.of(call.session(), call.coordinator()), later);
@@ -144,7 +145,8 @@ final class ConsistencyChecker {
                     addViolation(
                             "P3",
                             later.read,
-                            "%s lacks the writes %s, which the session has read".formatted(later.probe, WriteIds.formatRanges(missing)));
+                            "%s lacks the writes %s, which the session has read"
+                                    .formatted(later.probe, WriteIds.formatRanges(missing)));
                 }
             }
         }

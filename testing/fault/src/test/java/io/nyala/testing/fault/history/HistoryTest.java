@@ -181,15 +181,18 @@ class HistoryTest {
     @Test
     void conflictOfAnAppendViolatesP6WithoutAFault() {
         Call call = new Call(WRITER, COORDINATOR, 2000, 2010, "40001 could not serialize access");
-        assertThat(findPromises(new Write(call, WriteKind.APPEND, 2, true, Outcome.FAILED))).containsExactly("P6");
-        assertThat(findPromises(new Write(call, WriteKind.OVERWRITE, 2, true, Outcome.FAILED))).isEmpty();
+        assertThat(findPromises(new Write(call, WriteKind.APPEND, 2, true, Outcome.FAILED)))
+                .containsExactly("P6");
+        assertThat(findPromises(new Write(call, WriteKind.OVERWRITE, 2, true, Outcome.FAILED)))
+                .isEmpty();
     }
 
     @Test
     void earlierVersionMayFailOnlyForAFaultOrAfterItsRetention() {
         Event unavailable = new Event.PastRead(createFailedRead(3, 10));
         assertThat(findPromises(unavailable)).containsExactly("P6");
-        assertThat(findPromises(unavailable, createFault("worker", COORDINATOR))).isEmpty();
+        assertThat(findPromises(unavailable, createFault("worker", COORDINATOR)))
+                .isEmpty();
 
         Call call = new Call(READER, COORDINATOR, 70_000, 70_010, "72000 snapshot too old");
         Event expired = new Event.PastRead(new Read(call, List.of(Probe.ENTRY_SCAN), 3, false, 6, List.of()));
@@ -199,7 +202,8 @@ class HistoryTest {
 
     @Test
     void cachedResultThatGoesBackViolatesP3() {
-        assertThat(findPromises(createRead(READER, 20, 6, "1"), new Event.CacheableRead(createRead(READER, 50, -1, ""))))
+        assertThat(findPromises(
+                        createRead(READER, 20, 6, "1"), new Event.CacheableRead(createRead(READER, 50, -1, ""))))
                 .containsExactly("P3");
     }
 

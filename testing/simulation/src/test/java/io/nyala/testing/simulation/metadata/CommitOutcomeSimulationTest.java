@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,26 @@ class CommitOutcomeSimulationTest {
                 .forEach(seed -> assertThat(findViolations(seed, FenceRule.ALL))
                         .as("seed %d", seed)
                         .isEmpty());
+    }
+
+    /** A copy that is in flight at the deadline would turn a series of refusals into an unknown outcome. */
+    @Test
+    void commitThatIsRefusedUntilItsDeadlineFailsDefinitely() {
+        MetadataCluster cluster = new MetadataCluster(1, 1, 2, FenceRule.ALL);
+        cluster.network.getProcess("worker-1").killProcess();
+        cluster.simulator.runFor(Duration.ofSeconds(5));
+        cluster.network.setMessageDelays(
+                (messageType, _) -> messageType == MetadataMessages.COMMIT ? Duration.ofMillis(40) : Duration.ZERO);
+        for (int extraMillis = 0; extraMillis < 100; extraMillis += 20) {
+            CompletableFuture<?> commit = cluster.getService("worker-0")
+                    .submitCommit(
+                            List.of(createSchema(MetadataSnapshot.FIRST_OBJECT_ID)),
+                            List.of(),
+                            true,
+                            MetadataService.TIMEOUT.plusMillis(extraMillis));
+            cluster.simulator.runFor(MetadataService.TIMEOUT.plusSeconds(1));
+            assertThat(NyalaException.from(commit.exceptionNow()).getSqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+        }
     }
 
     @ParameterizedTest

@@ -1,13 +1,13 @@
 package io.nyala.testing.simulation.metadata;
 
-import io.nyala.metadata.MetadataSnapshot;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.testing.harness.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +45,9 @@ class KnownRecoveryBugsTest {
             StabilitySchedules.completeCommitBehindPartition(run);
             CompletableFuture<MetadataSnapshot> read = run.workload.startRead("worker-0");
             run.waitFor(read);
-            assertThat(RecoveryWorkload.listRows(read.join())).as("the rows on the catalog's side").hasSize(2);
+            assertThat(RecoveryWorkload.listRows(read.join()))
+                    .as("the rows on the catalog's side")
+                    .hasSize(2);
         });
     }
 

@@ -82,9 +82,7 @@ enum RecoveryScenario {
         try (RecoveryRun run = new RecoveryRun(seed, replicaCount, workerCount, rules)) {
             return run.checkSchedule(
                     schedule,
-                    Set.of(
-                                    UNACKNOWLEDGED_COMPACTION_IS_LOST,
-                                    OPERATOR_ABANDONS_INTACT_MACHINE)
+                    Set.of(UNACKNOWLEDGED_COMPACTION_IS_LOST, OPERATOR_ABANDONS_INTACT_MACHINE)
                             .contains(this));
         }
     }
