@@ -8,8 +8,11 @@ old name, the renamed column became NULL.
 
 **Fix.** A transaction that has read a table, removes rows from it and inserts others fails with 40001 if a name or a position has passed to another column between
 the read and the insert (`WriteBackChecks`). A plain rename, a new last column and the drop of the last one do not count, and an `UPDATE` alone is no insert.
+The first fix also spared the rows that a `MERGE` inserts beside its deletions, as another model tester found. They now count as an insert.
 
 **Test.** `DefinitionConflictTest.rowsThatWereReadDoNotReplaceThoseOfATableWhoseColumnsHaveMoved` fails without the fix, and another test has the changes that
-must not conflict. The tester's script passes.
+must not conflict. Both testers' scripts pass.
 
 **Cost.** A reload by `DELETE` and `COPY` also fails if such an `ALTER` commits between the two, since the `DELETE` has read the table.
+
+**What stays.** An `UPDATE` from the copy, after a rename and a new column of the old name, writes into the new column. It erases no value.

@@ -127,13 +127,15 @@ public final class Modification implements AutoCloseable {
             fileChanges.add(new Change.AddFiles(
                     table.getId(), Plans.mapList(result.files(), TableWrites::removeFileKey), result.statistics()));
         }
-        if (changes.insertedRowCount() > 0) {
-            WriteResult result = runWrite(planner.createInsertion(), changes.insertedRowCount());
-            fileChanges.add(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
-        }
+        WriteResult insertion =
+                changes.insertedRowCount() > 0 ? runWrite(planner.createInsertion(), changes.insertedRowCount()) : null;
         context.getTransaction().labelWrite(table);
         context.getTransaction().recordSource(source);
         context.addChanges(fileChanges);
+        // Apart from the rewritten rows, so that the transaction checks it like an INSERT.
+        if (insertion != null) {
+            context.addChange(new Change.AddFiles(table.getId(), insertion.files(), insertion.statistics()));
+        }
         rowCount = changes.changedRowCount() + changes.insertedRowCount();
         return true;
     }

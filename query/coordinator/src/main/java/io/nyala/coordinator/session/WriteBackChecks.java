@@ -33,7 +33,7 @@ final class WriteBackChecks {
     /**
      * Throws if change depends on columns, and one of them has the name that another had in readTable.
      *
-     * @param isRewrite whether change belongs to a DELETE, UPDATE or MERGE, whose rows keep their columns
+     * @param isRewrite whether change replaces files with their own rows, which keep their columns
      * @param readTable the committed table when the transaction first read it
      */
     void checkColumns(int changeIndex, Change change, boolean isRewrite, TableMetadata readTable, TableMetadata table) {

@@ -65,6 +65,7 @@ class DefinitionConflictTest extends ClientTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             DROP id, ADD crates int | TRUNCATE plain; INSERT INTO plain SELECT * FROM copy
+            DROP id, ADD crates int | MERGE INTO plain USING copy ON false WHEN NOT MATCHED THEN INSERT VALUES (copy.id, copy.w) WHEN NOT MATCHED BY SOURCE THEN DELETE
             DROP w, ADD crates int | INSERT OVERWRITE plain SELECT * FROM copy
             DROP id, ADD crates int | INSERT INTO plain SELECT * FROM copy; DELETE FROM plain WHERE w = 10
             RENAME w TO pounds; ALTER TABLE plain ADD w int | DELETE FROM plain; INSERT INTO plain (id, w) VALUES (1, 10)
