@@ -8,6 +8,7 @@
 
 **Fix.** Inside a subquery, an expression is computed from its operands wherever those are keys. So is one that binding generates: a second model tester
 showed that keys also matched the `lower(s)` of `ILIKE`, the `k = 1` of `nullif` and `CASE`, and the `k IS NULL` of `IS NOT NULL`. `WrittenExpressions` records which are generated.
+Implicit casts and the comparisons of `BETWEEN` do match, as in PostgreSQL; a third model tester found that this fix had first excluded them.
 
 **Test.** `select/equal_expressions.slt`, which also runs on PostgreSQL. Its cases failed before the fix.
 

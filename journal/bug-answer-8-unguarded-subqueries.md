@@ -21,4 +21,4 @@ that uses both sides of a `FULL JOIN`.
 **Tests.** `subquery/guards.slt`, which also runs on PostgreSQL. Before the fix it did not end, at the recursive case. A model tester's 588
 generated queries all equal PostgreSQL 15's results; `6b86ebf` fails 67 of them.
 
-**Cost.** Such a subquery reads its outer query once or twice more. Not timed.
+**Cost.** Such a subquery reads its outer query once or twice more. A volatile guard that uses both sides of a `FULL JOIN` is refused. Not timed.

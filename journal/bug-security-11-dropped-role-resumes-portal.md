@@ -4,7 +4,8 @@
 
 **Cause.** Only `FETCH` checked the role, and `has_load_label` checked only tables that it found.
 
-**Fix.** A portal checks the role whenever it is resumed. A table that does not exist needs a superuser.
+**Fix.** A portal checks the role whenever it is resumed. A table that does not exist needs a superuser. The check first refused a role that the
+open transaction had created, which another model tester found.
 
 **Test.** `LoginTest`, whose two new cases failed before the fix.
 

@@ -75,6 +75,10 @@ public final class ExpressionBinder {
         try {
             Expression value =
                     keepComputed(syntax, scope.state().getParameters().inferTypes(bindNode(scope, syntax)));
+            if (syntax instanceof Between) {
+                // BETWEEN is defined as two written comparisons.
+                value.getChildren().forEach(scope.calls().getWrittenExpressions()::addExpression);
+            }
             scope.calls().getWrittenExpressions().addExpression(value);
             SourceMap sourceMap = scope.findSourceMap();
             if (sourceMap != null) {

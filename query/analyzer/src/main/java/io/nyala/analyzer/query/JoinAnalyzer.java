@@ -6,7 +6,6 @@ import static io.nyala.analyzer.scope.Errors.createError;
 import io.nyala.analyzer.expression.DeferredPlanner;
 import io.nyala.analyzer.expression.ProjectionBuilder;
 import io.nyala.analyzer.scope.Clause;
-import io.nyala.analyzer.scope.ColumnOrigin;
 import io.nyala.analyzer.scope.Errors;
 import io.nyala.analyzer.scope.FromItem;
 import io.nyala.analyzer.scope.Namespace;
@@ -25,7 +24,6 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Not;
 import io.nyala.function.expression.Expressions;
-import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parser.ast.TableReference;
 import io.nyala.parser.ast.TableReference.DerivedTable;
 import io.nyala.parser.ast.TableReference.FunctionTable;
@@ -163,9 +161,8 @@ public final class JoinAnalyzer {
                     TypeCoercion.buildComparison(ComparisonOperator.EQUAL, leftField.value(), rightField.value()));
             fields.add(
                     switch (join.type()) {
-                        case INNER, LEFT, SEMI, ANTI ->
-                            createMergedField(scope, leftField, rightField, values.getFirst());
-                        case RIGHT -> createMergedField(scope, rightField, leftField, values.getLast());
+                        case INNER, LEFT, SEMI, ANTI -> createMergedField(leftField, values.getFirst());
+                        case RIGHT -> createMergedField(rightField, values.getLast());
                         case FULL ->
                             new Field(
                                     name, new Coalesce(values, values.getFirst().type()), null);
@@ -177,19 +174,7 @@ public final class JoinAnalyzer {
         return new JoinClause(Expressions.combineConjuncts(conditions), fields);
     }
 
-    private static Field createMergedField(Scope scope, Field source, Field other, Expression value) {
-        ColumnOrigin origin = other.origin();
-        // A new table keeps the modifiers of a numeric only if both sides have declared them.
-        if (value.type().isFixedNumeric()
-                && (origin == null
-                        || !(scope.state()
-                                        .getContext()
-                                        .snapshot()
-                                        .findRelation(origin.relationId())
-                                        .orElse(null)
-                                instanceof TableMetadata))) {
-            return new Field(source.name(), new Coalesce(List.of(value), value.type()), null);
-        }
+    private static Field createMergedField(Field source, Expression value) {
         return value.equals(source.value()) ? source : new Field(source.name(), value, null);
     }
 

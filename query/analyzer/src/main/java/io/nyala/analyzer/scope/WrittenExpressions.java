@@ -32,6 +32,7 @@ public final class WrittenExpressions {
     }
 
     public boolean isGenerated(Expression expression) {
-        return generated.contains(expression);
+        // PostgreSQL takes an implicit cast for a written one.
+        return generated.contains(expression) && !(expression instanceof Expression.Cast);
     }
 }

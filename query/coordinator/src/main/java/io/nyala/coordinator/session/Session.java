@@ -414,7 +414,13 @@ public final class Session implements ClientSession {
     }
 
     void checkRoleExists() {
-        createCommittedView(getServices().metadata().getSnapshot());
+        MetadataSnapshot snapshot = getServices().metadata().getSnapshot();
+        try {
+            createCommittedView(snapshot);
+        } catch (NyalaException _) {
+            // The transaction may have created the role. Its changes are applied only now, since they can conflict.
+            createCatalogView(snapshot);
+        }
     }
 
     /** Unlike createCatalogView, adds neither the transaction's changes nor the temporary relations to snapshot. */

@@ -2,6 +2,7 @@ package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.testing.harness.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,16 @@ class DefinitionTest extends ClientTestBase {
                 "INSERT INTO t VALUES (12345.5, 1)");
 
         assertThat(query("DESCRIBE t")).containsExactly("computed|numeric|t|f", "declared|numeric(4,2)|t|f");
+    }
+
+    @Test
+    @KnownBug(id = "answer-24", failure = "the type of the merged column")
+    void createTableAsWidensAUsingColumnThatOneInputComputes() throws SQLException {
+        execute(
+                "CREATE TABLE price (amount numeric(6,2))",
+                "CREATE TABLE t AS SELECT amount FROM price JOIN (SELECT amount::numeric FROM price) rate USING (amount)");
+
+        assertThat(query("DESCRIBE t")).as("the type of the merged column").containsExactly("amount|numeric|t|f");
     }
 
     @Test

@@ -101,6 +101,13 @@ class LoginTest extends ClientTestBase {
     }
 
     @Test
+    void uncommittedRoleFetchesFromItsCursor() throws SQLException {
+        execute("BEGIN", "CREATE ROLE " + schemaName, "SET ROLE " + schemaName, "DECLARE c CURSOR FOR SELECT 1");
+        assertThat(query("FETCH c")).containsExactly("1");
+        execute("ROLLBACK");
+    }
+
+    @Test
     void onlyASuperuserTestsALabelOfADroppedTable() throws SQLException {
         execute("CREATE TABLE t (n int)", "CREATE ROLE " + schemaName);
         String sql = "SELECT has_load_label(%s::oid, 'monday')"
