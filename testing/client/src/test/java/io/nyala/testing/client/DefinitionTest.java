@@ -1,6 +1,7 @@
 package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.nyala.testing.harness.KnownBug;
 import java.sql.SQLException;
@@ -145,6 +146,19 @@ class DefinitionTest extends ClientTestBase {
                 "CREATE TABLE t AS SELECT amount FROM price JOIN (SELECT amount::numeric FROM price) rate USING (amount)");
 
         assertThat(query("DESCRIBE t")).as("the type of the merged column").containsExactly("amount|numeric|t|f");
+    }
+
+    @Test
+    @KnownBug(id = "answer-25", failure = "the replacement")
+    void replacementChangesTheScaleOfAViewColumnThatAnotherViewUses() throws SQLException {
+        execute(
+                "CREATE TABLE price (amount numeric(6,2))",
+                "CREATE VIEW gross AS SELECT amount * 1.19 AS amount FROM price",
+                "CREATE VIEW report AS SELECT amount FROM gross");
+
+        assertThatCode(() -> execute("CREATE OR REPLACE VIEW gross AS SELECT amount * 1.2 AS amount FROM price"))
+                .as("the replacement")
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ReplicaSet;
@@ -22,6 +23,7 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -72,16 +74,24 @@ record ModelQuery(Shape shape, List<DataFile> files, int workerCount) {
     }
 
     QueryRequest createRequest(RunOptions options) {
-        TableMetadata table = createFake(TableMetadata.class, "getColumnMapping", _ -> new ColumnMapping(Map.of()));
+        TableMetadata table =
+                createFake(TableMetadata.class, Map.of("getColumnMapping", _ -> new ColumnMapping(Map.of())));
+        IntFunction<ReplicaSet> setFactory = id -> new ReplicaSet(
+                id,
+                IntStream.range(0, 3)
+                        .mapToObj(offset -> "worker-" + (id + offset) % workerCount)
+                        .toList(),
+                0);
         MetadataSnapshot snapshot = createFake(
                 MetadataSnapshot.class,
-                "getReplicaSet",
-                id -> new ReplicaSet(
-                        id,
-                        IntStream.range(0, 3)
-                                .mapToObj(offset -> "worker-" + (id + offset) % workerCount)
-                                .toList(),
-                        0));
+                Map.of(
+                        "getVersion", _ -> 1L,
+                        "getWorkerLifecycle", _ -> WorkerLifecycle.ACTIVE,
+                        "getReplicaSet", arguments -> setFactory.apply((Integer) arguments[0]),
+                        "getReplicaSets",
+                                _ -> IntStream.range(0, workerCount)
+                                        .mapToObj(setFactory)
+                                        .toList()));
         return new QueryRequest(
                 new PlannedQuery(createPlan(), List.of(new ScanFiles(table, files)), new IdentityHashMap<>()),
                 snapshot,
@@ -119,14 +129,15 @@ record ModelQuery(Shape shape, List<DataFile> files, int workerCount) {
         return new DataFile(fileId, 1, rowCount, 0, replicaSetId, 0, List.of());
     }
 
-    /** Returns an instance of type that answers only methodName, whose one parameter is an int. */
-    private static <T> T createFake(Class<T> type, String methodName, IntFunction<Object> answer) {
+    /** Returns an instance of type that answers only the methods of answersByName, from their arguments. */
+    private static <T> T createFake(Class<T> type, Map<String, Function<Object[], Object>> answersByName) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
-                    if (!method.getName().equals(methodName)) {
+                    Function<Object[], Object> answer = answersByName.get(method.getName());
+                    if (answer == null) {
                         throw new UnsupportedOperationException(method.getName());
                     }
-                    return answer.apply((Integer) arguments[0]);
+                    return answer.apply(arguments);
                 }));
     }
 }
