@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -138,7 +139,8 @@ final class RaftDirectory {
         if (segment.endIndex().isPresent()) {
             return new SegmentIdentity(segment.path(), null, null);
         }
-        BasicFileAttributes attributes = Files.readAttributes(segment.path(), BasicFileAttributes.class);
+        BasicFileAttributes attributes =
+                Files.readAttributes(segment.path(), BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
         return new SegmentIdentity(segment.path(), attributes.fileKey(), attributes.creationTime());
     }
 

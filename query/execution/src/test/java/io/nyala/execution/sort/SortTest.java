@@ -2,6 +2,7 @@ package io.nyala.execution.sort;
 
 import static io.nyala.execution.TestRows.assertSameSequence;
 import static io.nyala.execution.TestRows.createRows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.nyala.execution.SpillMode;
 import io.nyala.execution.TestEngine;
@@ -11,6 +12,7 @@ import io.nyala.plan.SortKey;
 import io.nyala.vector.Values;
 import io.nyala.vector.type.DataType;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -40,7 +42,9 @@ class SortTest {
         engine.close();
     }
 
+    /** With forced spilling, the trials together take over a minute, so each has a timeout of its own. */
     @Test
+    @Timeout(900)
     void sortsEveryKeyType() {
         Random random = new Random(1);
         for (int trial = 0; trial < 200; trial++) {
@@ -49,7 +53,8 @@ class SortTest {
                     .limit(1 + random.nextInt(3))
                     .toList();
             int rowCount = new int[] {0, 1, 20, 300, 6000}[random.nextInt(5)];
-            checkSort(types, rowCount, new int[] {1, 5, 40, 5000}[random.nextInt(4)], random);
+            int distinctCount = new int[] {1, 5, 40, 5000}[random.nextInt(4)];
+            assertTimeoutPreemptively(Duration.ofSeconds(60), () -> checkSort(types, rowCount, distinctCount, random));
         }
     }
 

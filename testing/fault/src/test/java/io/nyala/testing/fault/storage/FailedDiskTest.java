@@ -5,8 +5,10 @@ import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.FileTrees;
+import io.nyala.testing.harness.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -43,5 +45,42 @@ class FailedDiskTest {
                     () -> cluster.nodes().fetchPage("worker-1", "/health").contains("\"status\":\"serving\""));
             assertThat(cluster.query(SUM_QUERY)).isEqualTo(expectedSums);
         }
+    }
+
+    /** Inconclusive without the privilege to make a directory immutable. */
+    @Test
+    @KnownBug(id = "operations-42", failure = "the files leave the read-only disks", isIntermittent = true)
+    void filesLeaveDisksThatAreAllReadOnly(@TempDir Path root) throws Exception {
+        List<String> workerNames = List.of("worker-1", "worker-2", "worker-3");
+        try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of("repair-delay", "1s"))) {
+            cluster.createShipments();
+            try {
+                for (String name : workerNames) {
+                    changeAttribute("+i", cluster.getFileDirectory(name));
+                }
+                for (String name : workerNames) {
+                    waitUntil(
+                            name + " is unhealthy",
+                            () -> cluster.nodes().fetchPage(name, "/health").contains("disk_failed"));
+                }
+                cluster.nodes().addWorkers(3);
+
+                waitUntil(
+                        "the files leave the read-only disks",
+                        Duration.ofSeconds(30),
+                        () -> cluster.listAssignedFiles("worker-1").isEmpty());
+            } finally {
+                for (String name : workerNames) {
+                    changeAttribute("-i", cluster.getFileDirectory(name));
+                }
+            }
+        }
+    }
+
+    private static void changeAttribute(String change, Path directory) throws Exception {
+        assertThat(new ProcessBuilder("chattr", change, directory.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 }
