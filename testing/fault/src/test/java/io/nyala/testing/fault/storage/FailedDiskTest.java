@@ -9,6 +9,7 @@ import io.nyala.testing.harness.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -51,9 +52,14 @@ class FailedDiskTest {
     @Test
     @KnownBug(id = "operations-42", failure = "the files leave the read-only disks", isIntermittent = true)
     void filesLeaveDisksThatAreAllReadOnly(@TempDir Path root) throws Exception {
-        List<String> workerNames = List.of("worker-1", "worker-2", "worker-3");
-        try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of("repair-delay", "1s"))) {
-            cluster.createShipments();
+        try (StorageCluster cluster = StorageCluster.start(root, 6, Map.of("repair-delay", "5s"))) {
+            cluster.query("CREATE TABLE single AS SELECT 1 AS id");
+            List<String> workerNames = new ArrayList<>();
+            for (String name : cluster.nodes().getWorkerNames()) {
+                if (!cluster.listAssignedFiles(name).isEmpty()) {
+                    workerNames.add(name);
+                }
+            }
             try {
                 for (String name : workerNames) {
                     changeAttribute("+i", cluster.getFileDirectory(name));
@@ -63,12 +69,11 @@ class FailedDiskTest {
                             name + " is unhealthy",
                             () -> cluster.nodes().fetchPage(name, "/health").contains("disk_failed"));
                 }
-                cluster.nodes().addWorkers(3);
 
                 waitUntil(
                         "the files leave the read-only disks",
                         Duration.ofSeconds(30),
-                        () -> cluster.listAssignedFiles("worker-1").isEmpty());
+                        () -> cluster.listAssignedFiles(workerNames.getFirst()).isEmpty());
             } finally {
                 for (String name : workerNames) {
                     changeAttribute("-i", cluster.getFileDirectory(name));
