@@ -85,7 +85,9 @@ class BackupTest {
         ClusterDirectory copy = new ClusterDirectory(root.resolve("copy"));
         try (PortReservation ports = Ports.reserveNodePorts(7)) {
             assertThat(restoreCluster(copy, ports, backup, 5)).isZero();
-            FileTrees.deleteTree(backup);
+            // The restored cluster deletes its own marker in this directory, which would race with a recursive
+            // deletion.
+            FileTrees.deleteTree(Files.move(backup, root.resolve("moved-backup")));
             try (Connection connection = openCopy(copy, ports)) {
                 LocalCluster.executeSql(connection, "CREATE TABLE later AS SELECT 1 AS id");
                 assertThat(

@@ -42,6 +42,12 @@ class ForkFilesTest {
             nodes.startNodes("worker-1");
             waitUntil("worker-1 has halted", () -> nodes.readMetric("worker-1", "nyala_halted") == 1);
 
+            // The hold covers every write id that was reserved before it, so worker-2 must reserve new ones.
+            waitUntil(
+                    "the fork is held",
+                    () -> nodes.fetchPage("catalog-1", "/health").contains("worker-1 may have another history"));
+            nodes.stopNodes("worker-2");
+            nodes.startNodes("worker-2");
             cluster.query(1, "DROP TABLE shipments");
             // The deletion of a later file shows that the purge has passed the drop.
             Set<Path> sharedFiles = cluster.listStoredFiles("worker-2");
