@@ -1,5 +1,6 @@
 package io.nyala.cli;
 
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.cli.backup.BackupCommand;
 import io.nyala.cli.certificate.CertificateCommand;
 import io.nyala.cli.cluster.ClusterCommand;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Command;
         name = "nyala",
         description = "A distributed SQL engine for interactive analysis.",
         mixinStandardHelpOptions = true,
-        version = "nyala 0.1.0",
+        version = "nyala, feature level " + FeatureLevel.SUPPORTED,
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
             DemoCommand.class,

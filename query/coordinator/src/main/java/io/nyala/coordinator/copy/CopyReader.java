@@ -26,8 +26,8 @@ import java.util.function.Supplier;
  * chunks of them in parallel. Batches and errors come in the order of the input.
  */
 public final class CopyReader implements CopyInput {
-    /** The capacity of the spool, which must hold the longest row wherever in a chunk it starts. */
-    public static final long SPOOL_BYTES = RowSplitter.MAX_ROW_BYTES + 2L * InputSpool.CHUNK_BYTES;
+    /** The capacity of the spool, unless a longer row needs more. */
+    public static final long SPOOL_BYTES = getSpoolBytes(64 << 20);
 
     private static final int MAX_CHUNK_BYTES = 1 << 20;
     private static final int MAX_PENDING_BYTES = 8 << 20;
@@ -87,8 +87,10 @@ public final class CopyReader implements CopyInput {
                         CompletableFuture.failedFuture(
                                 RowDecoder.addLocation(e, table, "line " + splitter.getLineNumber()))));
             } catch (IncompleteInputException _) {
+                long rowBytes = Math.min(2 * input.getUnmarkedByteCount(), RowSplitter.MAX_ROW_BYTES);
+                requiredBufferedBytes = Math.max(SPOOL_BYTES, getSpoolBytes(rowBytes));
+                spool.ensureCapacity(requiredBufferedBytes);
                 input.resetToMark();
-                requiredBufferedBytes = SPOOL_BYTES;
             }
         }
         boolean isPrepared = isInputEnded || !chunks.isEmpty();
@@ -125,6 +127,11 @@ public final class CopyReader implements CopyInput {
     @Override
     public void close() {
         charge.close();
+    }
+
+    /** Returns the capacity that holds a row of rowBytes wherever in a chunk it starts. */
+    private static long getSpoolBytes(long rowBytes) {
+        return Math.ceilDiv(rowBytes, InputSpool.CHUNK_BYTES) * InputSpool.CHUNK_BYTES + 2L * InputSpool.CHUNK_BYTES;
     }
 
     private void addPendingBytes(long deltaBytes) {

@@ -29,6 +29,11 @@ final class InputBuffer {
         return discardedByteCount + position;
     }
 
+    /** Returns how many bytes have been read from the spool since the mark. */
+    long getUnmarkedByteCount() {
+        return discardedByteCount + limit - markedByteCount;
+    }
+
     /** Sets the mark: the bytes before position are never read again. */
     void markPosition() {
         markedByteCount = getConsumedByteCount();

@@ -7,7 +7,8 @@ import io.nyala.vector.BytesVectorBuilder;
 
 /** Splits the input of COPY into rows. */
 interface RowSplitter {
-    int MAX_ROW_BYTES = 64 << 20;
+    /** A row is in the heap several times while it is decoded. */
+    int MAX_ROW_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 32, 64 << 20, 512 << 20);
 
     /**
      * Appends the bytes of the next row to rows and marks its end in the input, or returns false at the end of the input.
@@ -24,6 +25,6 @@ interface RowSplitter {
 
     static NyalaException createSizeError() {
         return new NyalaException(
-                SqlState.PROGRAM_LIMIT_EXCEEDED, "row exceeds the limit of " + MAX_ROW_BYTES + " bytes");
+                SqlState.PROGRAM_LIMIT_EXCEEDED, "row exceeds the limit of " + MAX_ROW_BYTES + " bytes, which is 1/32 of the worker's heap, from 64 to 512 MiB");
     }
 }

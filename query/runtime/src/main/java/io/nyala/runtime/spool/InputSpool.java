@@ -1,9 +1,10 @@
 package io.nyala.runtime.spool;
 
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -24,16 +25,18 @@ public final class InputSpool implements AutoCloseable {
 
     private record Waiter(long byteCount, CompletableFuture<Void> future) {}
 
+    private record StoredChunk(long fileOffset, int checksum) {}
+
     private final InputStream source;
     private final SpoolFile file;
-    private final long capacityBytes;
     private final List<Waiter> waiters = new ArrayList<>();
     /** The whole input if it is shorter than a chunk, in which case no file is created. */
     private byte @Nullable [] shortInput;
 
-    /** By the position of a chunk in the file. */
-    private final Long2IntMap checksumsBySlot = new Long2IntOpenHashMap();
+    /** The chunks in the file by their position in the input, oldest first. */
+    private final SequencedMap<Long, StoredChunk> chunksByPosition = new LinkedHashMap<>();
 
+    private long capacityBytes;
     private long receivedBytes;
     private long consumedBytes;
     private boolean isEnded;
@@ -43,13 +46,18 @@ public final class InputSpool implements AutoCloseable {
     public InputSpool(InputStream source, SpoolDirectory directory, long capacityBytes) {
         this.source = source;
         this.file = directory.createFile();
-        this.capacityBytes = Math.ceilDiv(capacityBytes, CHUNK_BYTES) * CHUNK_BYTES;
+        ensureCapacity(capacityBytes);
         Thread.ofVirtual().name("copy-receiver").start(this::receiveInput);
+    }
+
+    /** Grows the ring, if it is smaller, to hold byteCount unreleased bytes. */
+    public void ensureCapacity(long byteCount) {
+        changeState(() -> capacityBytes = Math.max(capacityBytes, Math.ceilDiv(byteCount, CHUNK_BYTES) * CHUNK_BYTES));
     }
 
     /** Returns a future that completes when byteCount unreleased bytes, a full ring or the end of the input have arrived. */
     public CompletableFuture<Void> getBufferedFuture(long byteCount) {
-        Waiter waiter = new Waiter(Math.min(byteCount, capacityBytes - CHUNK_BYTES + 1), new CompletableFuture<>());
+        Waiter waiter = new Waiter(byteCount, new CompletableFuture<>());
         changeState(() -> waiters.add(waiter));
         return waiter.future();
     }
@@ -61,7 +69,7 @@ public final class InputSpool implements AutoCloseable {
 
     /** Returns the size of the input if it has ended and openStream can be called repeatedly. */
     public synchronized OptionalLong findCompleteSize() {
-        return isEnded && receivedBytes <= capacityBytes ? OptionalLong.of(receivedBytes) : OptionalLong.empty();
+        return isEnded && (shortInput != null || chunksByPosition.containsKey(0L)) ? OptionalLong.of(receivedBytes) : OptionalLong.empty();
     }
 
     /** Returns the input from its start. It throws the client's errors as NyalaException. */
@@ -141,20 +149,26 @@ public final class InputSpool implements AutoCloseable {
     /** Returns the verified chunk that starts at position. */
     private ByteBuffer readChunk(long position) {
         int length;
-        int checksum;
+        StoredChunk chunk;
         synchronized (this) {
             length = (int) Math.min(CHUNK_BYTES, receivedBytes - position);
             if (shortInput != null) {
                 return ByteBuffer.wrap(shortInput, 0, length);
             }
-            checksum = checksumsBySlot.get(position % capacityBytes);
+            chunk = Objects.requireNonNull(chunksByPosition.get(position));
         }
         byte[] bytes = new byte[length];
-        file.readBytes(position % capacityBytes, bytes, length, checksum);
+        file.readBytes(chunk.fileOffset(), bytes, length, chunk.checksum());
         return ByteBuffer.wrap(bytes);
     }
 
-    /** Every chunk but the last is full, so none wraps around the end of the ring. */
+    /** Returns the offset for the next chunk: the end of the file or, in a full ring, the oldest chunk, which must be released. */
+    private synchronized long allocateFileOffset() {
+        long fileBytes = (long) chunksByPosition.size() * CHUNK_BYTES;
+        return fileBytes < capacityBytes ? fileBytes : Objects.requireNonNull(chunksByPosition.pollFirstEntry()).getValue().fileOffset();
+    }
+
+    /** Every chunk but the last is full. */
     @SuppressWarnings("ThreadPriorityCheck")
     private void receiveInput() {
         try {
@@ -163,19 +177,14 @@ public final class InputSpool implements AutoCloseable {
                 int length = source.readNBytes(chunk, 0, CHUNK_BYTES);
                 long endPosition = position + length;
                 boolean isShortInput = endPosition < CHUNK_BYTES;
-                if (!isShortInput) {
+                if (!isShortInput && length > 0) {
                     // A fast client never blocks this virtual thread, whose carrier also wakes the sessions of short
                     // queries.
                     Thread.yield();
                     waitUntil(() -> endPosition - consumedBytes <= capacityBytes);
-                    file.writeBytes(position % capacityBytes, chunk, 0, length);
+                    storeChunk(position, chunk, length);
                 }
-                long slot = position % capacityBytes;
-                int checksum = SpoolFile.computeChecksum(chunk, length);
                 changeState(() -> {
-                    if (length > 0) {
-                        checksumsBySlot.put(slot, checksum);
-                    }
                     shortInput = isShortInput ? chunk : null;
                     receivedBytes = endPosition;
                     isEnded = length < CHUNK_BYTES;
@@ -184,6 +193,14 @@ public final class InputSpool implements AutoCloseable {
             }
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             failInput(NyalaException.from(e));
+        }
+    }
+
+    private void storeChunk(long position, byte[] bytes, int length) {
+        StoredChunk chunk = new StoredChunk(allocateFileOffset(), SpoolFile.computeChecksum(bytes, length));
+        file.writeBytes(chunk.fileOffset(), bytes, 0, length);
+        synchronized (this) {
+            chunksByPosition.put(position, chunk);
         }
     }
 
@@ -213,7 +230,7 @@ public final class InputSpool implements AutoCloseable {
             notifyAll();
             error = failure;
             dueWaiters = waiters.stream()
-                    .filter(waiter -> error != null || isBuffered(waiter.byteCount()))
+                    .filter(waiter -> error != null || isBuffered(Math.min(waiter.byteCount(), capacityBytes - CHUNK_BYTES + 1)))
                     .toList();
             waiters.removeAll(dueWaiters);
         }

@@ -59,6 +59,25 @@ class InputSpoolTest {
     }
 
     @Test
+    void growsAfterItHasWrappedAround() throws IOException {
+        byte[] input = new byte[20 * CHUNK_BYTES + 7];
+        new Random(1).nextBytes(input);
+        SpoolDirectory spools = new SpoolDirectory(directory, NO_MEMORY, Long.MAX_VALUE);
+        try (InputSpool spool = new InputSpool(new ByteArrayInputStream(input), spools, CAPACITY_BYTES)) {
+            InputStream stream = spool.openStream();
+            byte[] head = stream.readNBytes(5 * CHUNK_BYTES + 1);
+            spool.getBufferedFuture(Long.MAX_VALUE).join();
+
+            spool.ensureCapacity(2L * CAPACITY_BYTES);
+            spool.getBufferedFuture(Long.MAX_VALUE).join();
+
+            assertThat(spools.getDiskBytes()).isEqualTo(2L * CAPACITY_BYTES);
+            assertThat(new SequenceInputStream(new ByteArrayInputStream(head), stream).readAllBytes()).isEqualTo(input);
+            assertThat(spool.findCompleteSize()).isEmpty();
+        }
+    }
+
+    @Test
     void aFailedInputIsNeverTakenForItsEnd() throws IOException {
         InputStream failing = new ByteArrayInputStream(new byte[0]) {
             @Override

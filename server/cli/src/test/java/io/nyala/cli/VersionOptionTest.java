@@ -1,0 +1,19 @@
+package io.nyala.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.metadata.format.FeatureLevel;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.Test;
+
+class VersionOptionTest {
+    @Test
+    void printsTheSupportedFeatureLevel() {
+        StringWriter output = new StringWriter();
+
+        NyalaCommand.createCommandLine().setOut(new PrintWriter(output)).execute("--version");
+
+        assertThat(output.toString()).isEqualToIgnoringNewLines("nyala, feature level " + FeatureLevel.SUPPORTED);
+    }
+}
