@@ -1,6 +1,5 @@
 package io.nyala.cli;
 
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.cli.backup.BackupCommand;
 import io.nyala.cli.certificate.CertificateCommand;
 import io.nyala.cli.cluster.ClusterCommand;
@@ -10,6 +9,7 @@ import io.nyala.cli.load.LoadCommand;
 import io.nyala.cli.sql.SqlCommand;
 import io.nyala.common.NyalaException;
 import io.nyala.daemon.config.NodeRole;
+import io.nyala.metadata.format.FeatureLevel;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

@@ -25,6 +25,8 @@ interface RowSplitter {
 
     static NyalaException createSizeError() {
         return new NyalaException(
-                SqlState.PROGRAM_LIMIT_EXCEEDED, "row exceeds the limit of " + MAX_ROW_BYTES + " bytes, which is 1/32 of the worker's heap, from 64 to 512 MiB");
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "row exceeds the limit of " + MAX_ROW_BYTES
+                        + " bytes, which is 1/32 of the worker's heap, from 64 to 512 MiB");
     }
 }

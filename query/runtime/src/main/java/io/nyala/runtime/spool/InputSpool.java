@@ -1,8 +1,5 @@
 package io.nyala.runtime.spool;
 
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.io.IOException;
@@ -10,8 +7,11 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,9 @@ public final class InputSpool implements AutoCloseable {
 
     /** Returns the size of the input if it has ended and openStream can be called repeatedly. */
     public synchronized OptionalLong findCompleteSize() {
-        return isEnded && (shortInput != null || chunksByPosition.containsKey(0L)) ? OptionalLong.of(receivedBytes) : OptionalLong.empty();
+        return isEnded && (shortInput != null || chunksByPosition.containsKey(0L))
+                ? OptionalLong.of(receivedBytes)
+                : OptionalLong.empty();
     }
 
     /** Returns the input from its start. It throws the client's errors as NyalaException. */
@@ -165,7 +167,11 @@ public final class InputSpool implements AutoCloseable {
     /** Returns the offset for the next chunk: the end of the file or, in a full ring, the oldest chunk, which must be released. */
     private synchronized long allocateFileOffset() {
         long fileBytes = (long) chunksByPosition.size() * CHUNK_BYTES;
-        return fileBytes < capacityBytes ? fileBytes : Objects.requireNonNull(chunksByPosition.pollFirstEntry()).getValue().fileOffset();
+        return fileBytes < capacityBytes
+                ? fileBytes
+                : Objects.requireNonNull(chunksByPosition.pollFirstEntry())
+                        .getValue()
+                        .fileOffset();
     }
 
     /** Every chunk but the last is full. */
@@ -230,7 +236,8 @@ public final class InputSpool implements AutoCloseable {
             notifyAll();
             error = failure;
             dueWaiters = waiters.stream()
-                    .filter(waiter -> error != null || isBuffered(Math.min(waiter.byteCount(), capacityBytes - CHUNK_BYTES + 1)))
+                    .filter(waiter ->
+                            error != null || isBuffered(Math.min(waiter.byteCount(), capacityBytes - CHUNK_BYTES + 1)))
                     .toList();
             waiters.removeAll(dueWaiters);
         }

@@ -72,7 +72,8 @@ class InputSpoolTest {
             spool.getBufferedFuture(Long.MAX_VALUE).join();
 
             assertThat(spools.getDiskBytes()).isEqualTo(2L * CAPACITY_BYTES);
-            assertThat(new SequenceInputStream(new ByteArrayInputStream(head), stream).readAllBytes()).isEqualTo(input);
+            assertThat(new SequenceInputStream(new ByteArrayInputStream(head), stream).readAllBytes())
+                    .isEqualTo(input);
             assertThat(spool.findCompleteSize()).isEmpty();
         }
     }

@@ -89,7 +89,10 @@ public final class LoadCommand implements Callable<Integer> {
                     "Leaves out the files and directories whose names start with . or _, instead of refusing them.")
     private boolean skipsHiddenFiles;
 
-    @Option(names = "--label", paramLabel = "LABEL", description = "Makes a repeated load of the same rows with this label a no-op.")
+    @Option(
+            names = "--label",
+            paramLabel = "LABEL",
+            description = "Makes a repeated load of the same rows with this label a no-op.")
     private String label = "";
 
     @Mixin

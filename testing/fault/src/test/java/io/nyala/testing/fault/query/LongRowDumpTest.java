@@ -34,7 +34,8 @@ class LongRowDumpTest {
         cluster = LocalCluster.start(directory, 1, 1, 4L << 30, Map.of("query-threads", "2"));
         cluster.executeSql(0, "CREATE TABLE manuals (id integer, body text, scan bytea, cover text)");
         cluster.executeSql(
-                0, "INSERT INTO manuals (id, body) SELECT id, repeat(md5(id::text), 99) FROM generate_series(1, 3000) id");
+                0,
+                "INSERT INTO manuals (id, body) SELECT id, repeat(md5(id::text), 99) FROM generate_series(1, 3000) id");
         cluster.executeSql(0, """
                 INSERT INTO manuals VALUES
                     (0, repeat('abc', 10000000), convert_to(repeat('de', 10000000), 'UTF8'), repeat('fgh', 8000000))""");
