@@ -15,7 +15,7 @@ verified the files for each other, and a file that was committed meanwhile was n
 - Draining workers do not count for each other, so each waits until repair has moved its sets.
 - Repair had the same gap: the new member of a set could be removed between its confirmation and the commit. It sends the same condition.
 
-Below feature level 4 the condition is checked on the coordinator's snapshot just before the commit, which leaves a window of one commit.
+[operations-46](bug-operations-46-removal-below-level-4.md) covers the feature levels below 4.
 
 **Tests.** `CommitGuardTest.drainingWorkersDoNotCountForEachOther`, `aRemovalFailsIfTheVerifyingMemberIsRemovedBeforeItsCommit` and
 `aRemovalFailsIfAFileThatItHasNotVerifiedKeepsFewerThanTwoHolders`. All three failed without the fix.

@@ -1,9 +1,14 @@
-# operations-42: a file whose holders are all read-only is never repaired (open)
+# operations-42: a file whose running holders all had failed disks was never repaired
 
-**Found by** a model tester of the fix of [operations-40](bug-operations-40-read-only-disk-stays-healthy.md), which caused it. With two holders dead and one read-only, the last replica was not copied in 90 s. No data was lost.
+**Found by** a model tester of the fix of [operations-40](bug-operations-40-read-only-disk-stays-healthy.md), which caused it. It was in no release.
 
-**Cause.** `ReplicaReports.getRepairView` marks a worker with a failed disk as dead, so `RepairPlanner.isLeader` finds no member to lead the repair.
+**Symptom.** With two holders dead and one read-only, the last replica was not copied in 90 s. With three read-only holders, `node remove` did not end. No data was lost.
 
-**Not attempted.** A member that is alive in the membership view could lead. The earlier fix stays, since it takes one faulty disk to show operations-40, and three for this.
+**Cause.** `ReplicaReports.getRepairView` marks a worker with a failed disk as dead, so `RepairPlanner.isLeader` found no member to lead the repair.
 
-**Test.** `FailedDiskTest`, marked as expected to fail.
+**Fix.** Such a set is led by a healthy worker outside it, like a set that only a backup has. Letting the failed member lead was rejected: it may be unable to store its metadata.
+
+**Tests.** `ReplicaSetMoverTest.aHealthyWorkerRepairsASetWhoseOnlyRunningMemberHasAFailedDisk` failed without the fix. `FailedDiskTest.filesLeaveDisksThatHaveAllFailed` replaces a test
+that needed `chattr` and raced with `repair-delay`. It starts the healthy worker only after all three disks have failed.
+
+**Cost.** None.

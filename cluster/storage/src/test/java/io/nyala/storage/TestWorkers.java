@@ -16,6 +16,7 @@ import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.protocol.FileSearch;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
@@ -125,6 +126,7 @@ public final class TestWorkers implements AutoCloseable {
                 new RestoreSource(transport, List.of()),
                 executor);
         copier.registerHandler();
+        FileSearch.registerHandler(transport, directory::containsFile);
         new ReplicaServer(directory, suspects::addFile).registerHandlers(transport, executor);
         workersByName.put(name, new Worker(transport, services, directory, suspects, pins, copier));
     }

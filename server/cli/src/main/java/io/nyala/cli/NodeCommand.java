@@ -23,6 +23,12 @@ final class NodeCommand {
     private static final List<String> RETRIED_STATES =
             List.of(SqlState.OBJECT_IN_USE.getCode(), SqlState.SERIALIZATION_FAILURE.getCode());
 
+    /** The stopped workers for which a drain waits, or an empty string. */
+    private static final String AWAITED_WORKERS_QUERY = """
+            SELECT CASE WHEN count(*) FILTER (WHERE state = 'alive') < 2
+                THEN coalesce(string_agg(name, ', ' ORDER BY name) FILTER (WHERE state <> 'alive'), '') ELSE '' END
+            FROM system.nodes WHERE name <> ? AND lifecycle = 'active'""";
+
     @Command(
             name = "remove",
             description = "Retires a worker permanently. A running worker first hands over its files, and then exits.")
@@ -49,6 +55,12 @@ final class NodeCommand {
             }
             if (state.equals("alive")) {
                 setLifecycle(connection, name, "draining");
+                String stoppedNames = queryText(connection, AWAITED_WORKERS_QUERY, name);
+                if (!stoppedNames.isEmpty()) {
+                    System.out.println(
+                            "Only one other worker is running. Files keep two running replicas, so start or remove: "
+                                    + stoppedNames);
+                }
                 handover.awaitCompletion("Draining " + name);
             } else {
                 System.out.println("Verifying the other replicas of the files of " + name + ".");

@@ -21,6 +21,8 @@ public enum Extension {
     CLUSTER_FORK_HOLDS(22),
     /** See RestoredState.isCopyWithSourceId. */
     CLUSTER_RESTORED_WITH_OWN_ID(23),
+    /** See ReplicaVerifier. */
+    CLUSTER_LAST_REMOVAL(24),
 
     /** The number of transactions that read the table's rows and renamed it, or renamed or dropped one of its columns. */
     TABLE_MIGRATION_COUNT(21),

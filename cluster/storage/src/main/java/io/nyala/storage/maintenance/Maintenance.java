@@ -108,6 +108,7 @@ public final class Maintenance {
         TemporaryFileMover temporaryMover = new TemporaryFileMover(
                 services, copier, committer.getAnnouncedFiles(), reports::getRepairView, config.repairDelay());
         temporaryMover.registerHandler(executor);
+        new OpenWriteHandover(services, directory, copier, reports::getRepairView).registerHandler(executor);
         startPolling("repair of temporary tables", temporaryMover::moveFiles);
         startPolling("deletion", deleter::deleteReleasedSets);
         startPolling("deletion after a fork", deleter::deleteHeldFiles);

@@ -3,6 +3,7 @@ package io.nyala.storage.maintenance;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
@@ -24,6 +25,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Refuses the removal of workers that may have the last intact replica of a file. Its methods block. */
 record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
@@ -31,22 +34,25 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
 
     /**
      * Throws unless, for each replica set of removedNames, a remaining member verifies the checksums of its files. That
-     * includes the files that an undo needs, except those of which no member has an intact replica any more.
+     * includes the files that an undo needs, except those of which no member has an intact replica any more. Draining
+     * workers can wait for repair, and so need as many such members as a write does.
      *
      * @return the changes that make the commit fail unless this verification still holds
      */
     List<Change> checkRemoval(List<String> removedNames, Runnable cancellationCheck) {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         boolean isDraining = isDraining(snapshot, removedNames);
-        if (isDraining) {
-            checkTemporaryFiles(removedNames, cancellationCheck);
-        }
+        List<Long> unreportedWriteIds = isDraining ? checkTemporaryFiles(removedNames, cancellationCheck) : List.of();
         IntSet setIds = new IntOpenHashSet();
         removedNames.forEach(name -> setIds.addAll(FileLists.findSetIds(snapshot, name)));
         Removal removal = new Removal(snapshot, removedNames, isDraining, cancellationCheck);
         Set<String> keeperNames = new TreeSet<>();
         keeperNames.addAll(verifySets(removal, FileLists.findFiles(snapshot, setIds, _ -> true), false));
         keeperNames.addAll(verifySets(removal, FileLists.findRetiredFiles(snapshot, setIds, _ -> true), true));
+        for (String name : unreportedWriteIds.isEmpty() ? List.<String>of() : removedNames) {
+            keeperNames.addAll(
+                    OpenWriteHandover.requestHandover(services, name, unreportedWriteIds, cancellationCheck));
+        }
         Change.VerifyReplicas condition =
                 new Change.VerifyReplicas(removedNames, snapshot.getVersion(), List.copyOf(keeperNames));
         return ReplicaVerifier.requireCondition(services.metadata().getSnapshot(), condition);
@@ -58,26 +64,25 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
 
     /** Returns the members that have verified the files. */
     private List<String> verifySets(Removal removal, List<DataFile> files, boolean areRetired) {
-        Map<ReplicaSet, CompletableFuture<String>> verifications = new LinkedHashMap<>();
+        int requiredCount = removal.isDraining ? services.createPlacement().getMinimumCount() : 1;
+        Map<ReplicaSet, CompletableFuture<List<String>>> verifications = new LinkedHashMap<>();
         FileLists.groupBySetId(files).forEach((setId, setFiles) -> {
             ReplicaSet set = removal.snapshot.getReplicaSet(setId);
-            CompletableFuture<String> verification = CompletableFuture.failedFuture(
-                    new NyalaException(SqlState.CONNECTION_FAILURE, "no other member is running"));
-            for (String name : listKeepers(removal, set)) {
-                verification = verification.exceptionallyCompose(
-                        _ -> copier.requestVerification(name, setFiles, set.workerNames(), areRetired)
-                                .thenApply(_ -> name));
-            }
-            verifications.put(set, verification);
+            verifications.put(
+                    set,
+                    collectKeepers(
+                            listKeepers(removal, set),
+                            requiredCount,
+                            name -> copier.requestVerification(name, setFiles, set.workerNames(), areRetired)));
         });
         List<String> keeperNames = new ArrayList<>();
         verifications.forEach((set, verification) -> {
             Futures.awaitResult(verification.handle((_, _) -> true), removal.cancellationCheck);
             try {
-                keeperNames.add(Futures.awaitResult(verification));
+                keeperNames.addAll(Futures.awaitResult(verification));
             } catch (NyalaException e) {
                 throw removal.isDraining
-                                && (areRetired || listKeepers(removal, set).isEmpty())
+                                && (areRetired || listKeepers(removal, set).size() < requiredCount)
                         ? createHandoverError(
                                 removal.names,
                                 files.size(),
@@ -86,6 +91,31 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
             }
         });
         return keeperNames;
+    }
+
+    /** Asks candidateNames in turn. Completes with the first requiredCount that succeed, or fails with the last error. */
+    private static CompletableFuture<List<String>> collectKeepers(
+            List<String> candidateNames, int requiredCount, Function<String, CompletableFuture<?>> verifier) {
+        if (requiredCount == 0) {
+            return CompletableFuture.completedFuture(List.of());
+        } else if (candidateNames.size() < requiredCount) {
+            return CompletableFuture.failedFuture(
+                    new NyalaException(SqlState.CONNECTION_FAILURE, "no other member is running"));
+        }
+        String name = candidateNames.getFirst();
+        List<String> otherNames = candidateNames.subList(1, candidateNames.size());
+        return verifier.apply(name)
+                .handle((_, error) -> {
+                    if (error == null) {
+                        return collectKeepers(otherNames, requiredCount - 1, verifier)
+                                .thenApply(names -> Stream.concat(Stream.of(name), names.stream())
+                                        .toList());
+                    }
+                    return otherNames.size() < requiredCount
+                            ? CompletableFuture.<List<String>>failedFuture(error)
+                            : collectKeepers(otherNames, requiredCount, verifier);
+                })
+                .thenCompose(Function.identity());
     }
 
     /** Draining workers do not count for each other, since repair is about to give their files to a worker that stays. */
@@ -101,21 +131,28 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
                 .toList();
     }
 
-    /** Only its coordinator knows the files of a temporary table. A dead one, or one of an earlier release, is not awaited. */
-    private void checkTemporaryFiles(List<String> removedNames, Runnable cancellationCheck) {
+    /**
+     * Only its coordinator knows the files of a temporary table. A dead one, or one of an earlier release, is not awaited.
+     * Returns the open writes of the dead ones, whose sessions may be only paused.
+     */
+    private List<Long> checkTemporaryFiles(List<String> removedNames, Runnable cancellationCheck) {
+        List<String> runningNames = services.membership().getView().getWorkers().stream()
+                .filter(worker -> worker.state() != WorkerState.DEAD)
+                .map(WorkerInfo::name)
+                .toList();
         TemporaryFilesRequest request = TemporaryFilesRequest.newBuilder()
                 .addAllWorkerNames(removedNames)
                 .build();
-        List<CompletableFuture<Long>> counts = services.membership().getView().getWorkers().stream()
-                .filter(worker -> worker.state() != WorkerState.DEAD && !removedNames.contains(worker.name()))
-                .map(worker -> services.sendRequest(
-                                worker.name(),
+        List<CompletableFuture<Long>> counts = runningNames.stream()
+                .filter(name -> !removedNames.contains(name))
+                .map(name -> services.sendRequest(
+                                name,
                                 ClusterServices.TEMPORARY_FILES_MESSAGE,
                                 request,
                                 TemporaryFilesResponse.parser(),
                                 REQUEST_TIMEOUT)
                         .thenApply(TemporaryFilesResponse::getFileCount)
-                        .exceptionally(error -> countUnknownFiles(worker.name(), NyalaException.from(error))))
+                        .exceptionally(error -> countUnknownFiles(name, NyalaException.from(error))))
                 .toList();
         long fileCount = counts.stream()
                 .mapToLong(count -> Futures.awaitResult(count, cancellationCheck))
@@ -123,6 +160,14 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
         if (fileCount > 0) {
             throw createHandoverError(removedNames, fileCount, "temporary tables");
         }
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        return snapshot.getOpenWrites().entrySet().stream()
+                .filter(write -> {
+                    String name = write.getValue().name();
+                    return !runningNames.contains(name) && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED;
+                })
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private static long countUnknownFiles(String coordinatorName, NyalaException error) {

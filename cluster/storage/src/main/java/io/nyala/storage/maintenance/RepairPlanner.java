@@ -12,12 +12,15 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which replica sets should change their workers. It does no I/O, and its caller supplies the time. */
@@ -43,21 +46,28 @@ final class RepairPlanner {
                     .toList();
         }
 
-        /** Returns the workers that must verify the files: the new members, or without any the remaining ones that run. */
+        /** Returns the workers that must verify the files: the new members, and if the set shrinks all others that run. */
         List<String> listTargetNames(MembershipView view) {
-            return getAddedNames().isEmpty()
-                    ? workerNames.stream().filter(view::isAlive).toList()
-                    : getAddedNames();
+            boolean shrinks = workerNames.size() < set.workerNames().size();
+            return workerNames.stream()
+                    .filter(name -> !set.workerNames().contains(name) || (shrinks && view.isAlive(name)))
+                    .toList();
         }
     }
 
     private final String localName;
     private final long repairDelayNanos;
     private final AbsenceTracker absences;
+
+    /** The sets and targets of the moves that have failed in the current round of balancing. */
+    private final Set<Integer> skippedSetIds = new HashSet<>();
+
+    private final Set<String> skippedTargetNames = new HashSet<>();
     private long nextBalanceNanos;
     private int availableCount;
     private long availableCountNanos;
     private @Nullable MetadataSnapshot searchedSnapshot;
+    private Set<String> failedDiskNames = Set.of();
     private List<ReplicaSet> localSets = List.of();
 
     RepairPlanner(String localName, Duration repairDelay, long nowNanos) {
@@ -67,9 +77,23 @@ final class RepairPlanner {
         nextBalanceNanos = nowNanos + repairDelayNanos;
     }
 
+    /** @param workerNames the workers that run and supply files, although the view for repair marks them dead */
+    void setFailedDisks(Set<String> workerNames) {
+        if (!workerNames.equals(failedDiskNames)) {
+            failedDiskNames = workerNames;
+            searchedSnapshot = null;
+        }
+    }
+
+    /** Until a round of balancing has ended, it moves none of setIds, and nothing to targetNames. */
+    void excludeFromBalancing(Set<Integer> setIds, Set<String> targetNames) {
+        skippedSetIds.addAll(setIds);
+        skippedTargetNames.addAll(targetNames);
+    }
+
     /**
      * Returns the moves that this worker has to carry out: those of the sets whose first live member it is, and
-     * its share of the sets that have only removed members, or a backup and no live member.
+     * its share of the sets that have only removed members, or no live member and a backup or a failed disk.
      *
      * @param failedNames workers that could not take copies recently
      */
@@ -119,6 +143,10 @@ final class RepairPlanner {
             move = findRackMove(snapshot, view, bytesBySetId)
                     .or(() -> findBalancingMove(snapshot, view, workers, bytesBySetId));
         }
+        if (move.isEmpty()) {
+            skippedSetIds.clear();
+            skippedTargetNames.clear();
+        }
         nextBalanceNanos = move.isPresent() ? nowNanos : nowNanos + repairDelayNanos;
         return move;
     }
@@ -130,13 +158,16 @@ final class RepairPlanner {
             localSets = snapshot.getReplicaSets().stream()
                     .filter(set -> set.workerNames().contains(localName)
                             || hasNoMember(snapshot, set)
-                            || RestoredState.needsBackup(set))
+                            || hasPassiveSource(set))
                     .toList();
         }
         return localSets;
     }
 
-    /** A lost or draining member stays for as long as it has no replacement: a lost one may yet return. */
+    /**
+     * A lost or draining member stays for as long as it has no replacement: a lost one may yet return. A running one also
+     * stays while the set would have fewer running members than a write needs.
+     */
     static List<String> chooseMembers(
             MetadataSnapshot snapshot,
             MembershipView view,
@@ -151,7 +182,9 @@ final class RepairPlanner {
                 .filter(view::isAlive)
                 .forEach(workerNames::add);
         for (String name : set.workerNames()) {
-            if (workerNames.size() < placement.getTargetCount()
+            boolean isNeededToRun = view.isAlive(name)
+                    && workerNames.stream().filter(view::isAlive).count() < placement.getMinimumCount();
+            if ((workerNames.size() < placement.getTargetCount() || isNeededToRun)
                     && !workerNames.contains(name)
                     && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED) {
                 workerNames.add(name);
@@ -161,12 +194,12 @@ final class RepairPlanner {
     }
 
     /** A set that was formed while a rack was down has several members in one rack. */
-    private static Optional<Move> findRackMove(
-            MetadataSnapshot snapshot, MembershipView view, Int2LongMap bytesBySetId) {
+    private Optional<Move> findRackMove(MetadataSnapshot snapshot, MembershipView view, Int2LongMap bytesBySetId) {
         ReplicaPlacement placement = new ReplicaPlacement(view, snapshot);
         for (ReplicaSet set : snapshot.getReplicaSets()) {
             long rackCount = countRacks(view, set.workerNames());
             if (bytesBySetId.get(set.id()) == 0
+                    || skippedSetIds.contains(set.id())
                     || rackCount >= set.workerNames().size()
                     || set.workerNames().size() > ReplicaPlacement.REPLICA_COUNT) {
                 continue;
@@ -174,7 +207,7 @@ final class RepairPlanner {
             for (String sourceName : set.workerNames()) {
                 List<String> names = new ArrayList<>(set.workerNames());
                 names.remove(sourceName);
-                names.addAll(placement.chooseWorkers(HashCommon.murmurHash3(set.id()), names, Set.of()));
+                names.addAll(placement.chooseWorkers(HashCommon.murmurHash3(set.id()), names, skippedTargetNames));
                 if (countRacks(view, names) > rackCount) {
                     return Optional.of(new Move(set, names.stream().sorted().toList()));
                 }
@@ -183,7 +216,7 @@ final class RepairPlanner {
         return Optional.empty();
     }
 
-    private static Optional<Move> findBalancingMove(
+    private Optional<Move> findBalancingMove(
             MetadataSnapshot snapshot, MembershipView view, List<WorkerInfo> workers, Int2LongMap bytesBySetId) {
         Map<String, Long> bytesByWorker = new TreeMap<>();
         workers.forEach(worker -> bytesByWorker.put(worker.name(), 0L));
@@ -196,16 +229,31 @@ final class RepairPlanner {
                 .mapToLong(Long::longValue)
                 .average()
                 .orElseThrow();
-        Map.Entry<String, Long> target = bytesByWorker.entrySet().stream()
-                .min(Map.Entry.comparingByValue())
-                .orElseThrow();
+        return bytesByWorker.entrySet().stream()
+                .filter(target -> target.getValue() < BALANCE_THRESHOLD * meanBytes
+                        && !skippedTargetNames.contains(target.getKey()))
+                .sorted(Map.Entry.comparingByValue())
+                .flatMap(target -> findMoveToTarget(snapshot, view, target, bytesByWorker, bytesBySetId).stream())
+                .findFirst();
+    }
+
+    private Optional<Move> findMoveToTarget(
+            MetadataSnapshot snapshot,
+            MembershipView view,
+            Map.Entry<String, Long> target,
+            Map<String, Long> bytesByWorker,
+            Int2LongMap bytesBySetId) {
+        // If the part of a split cannot move, a further split of the same workers' files would only add a set.
+        Set<List<String>> skippedMembers = skippedSetIds.stream()
+                .map(setId -> snapshot.getReplicaSet(setId).workerNames())
+                .collect(Collectors.toSet());
         Move bestMove = null;
         double bestGain = 0;
         Move oversizedMove = null;
         long splitBytes = 0;
-        for (ReplicaSet set :
-                target.getValue() < BALANCE_THRESHOLD * meanBytes ? snapshot.getReplicaSets() : List.<ReplicaSet>of()) {
+        for (ReplicaSet set : snapshot.getReplicaSets()) {
             if (set.workerNames().contains(target.getKey())
+                    || skippedSetIds.contains(set.id())
                     || !bytesByWorker.keySet().containsAll(set.workerNames())) {
                 continue;
             }
@@ -220,7 +268,10 @@ final class RepairPlanner {
                         .toList();
                 boolean isBetterMove = gain > bestGain;
                 // A third of the excess has the highest gain.
-                boolean isBetterSplit = gain <= 0 && setBytes > 0 && excessBytes / 3 > splitBytes;
+                boolean isBetterSplit = gain <= 0
+                        && setBytes > 0
+                        && excessBytes / 3 > splitBytes
+                        && !skippedMembers.contains(set.workerNames());
                 if ((!isBetterMove && !isBetterSplit)
                         || countRacks(view, workerNames) < countRacks(view, set.workerNames())) {
                     continue;
@@ -256,9 +307,14 @@ final class RepairPlanner {
                 .allMatch(name -> snapshot.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED);
     }
 
+    /** Whether a member of set supplies its files, but cannot lead their repair. */
+    private boolean hasPassiveSource(ReplicaSet set) {
+        return RestoredState.needsBackup(set) || !Collections.disjoint(set.workerNames(), failedDiskNames);
+    }
+
     private boolean isLeader(MetadataSnapshot snapshot, MembershipView view, ReplicaSet set, long nowNanos) {
         if (hasNoMember(snapshot, set)
-                || (RestoredState.needsBackup(set) && set.workerNames().stream().noneMatch(view::isAlive))) {
+                || (hasPassiveSource(set) && set.workerNames().stream().noneMatch(view::isAlive))) {
             return availableCount > 0
                     && nowNanos - availableCountNanos >= SETTLE_NANOS
                     && view.getAvailableWorkers()

@@ -5,6 +5,7 @@ import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -100,15 +102,19 @@ final class ReplicaSetMover {
         workerFailureNanos.values().removeIf(failureNanos -> nowNanos - failureNanos > 3 * RETRY_NANOS);
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         MembershipView view = repairView.get();
-        List<Move> moves = new ArrayList<>(planner.planRepairs(snapshot, view, workerFailureNanos.keySet(), nowNanos));
-        if (moves.isEmpty() && workerFailureNanos.isEmpty() && setFailureNanos.isEmpty()) {
-            planner.planBalancing(snapshot, view, () -> FileLists.sumBytesBySetId(snapshot), nowNanos)
-                    .ifPresent(moves::add);
-        }
-        return moves.stream()
+        planner.setFailedDisks(services.membership().getView().getAvailableWorkers().stream()
+                .map(WorkerInfo::name)
+                .filter(name -> !view.isAlive(name))
+                .collect(Collectors.toSet()));
+        planner.excludeFromBalancing(setFailureNanos.keySet(), workerFailureNanos.keySet());
+        List<Move> repairs = planner.planRepairs(snapshot, view, workerFailureNanos.keySet(), nowNanos).stream()
                 .filter(move -> !setFailureNanos.containsKey(move.set().id()))
                 .limit(CONCURRENT_MOVE_COUNT)
                 .toList();
+        return repairs.isEmpty()
+                ? planner.planBalancing(snapshot, view, () -> FileLists.sumBytesBySetId(snapshot), nowNanos).stream()
+                        .toList()
+                : repairs;
     }
 
     /**

@@ -21,24 +21,32 @@ final class SplitPlanner {
     /** Bounds the number of manifests that every node rewrites for the change. */
     private static final int MAX_MANIFEST_COUNT = 256;
 
+    /** A set is never deleted, so a split must be able to take this share of the requested bytes. */
+    private static final double MIN_SELECTED_SHARE = 0.25;
+
     private SplitPlanner() {}
 
-    /** Takes at most byteFraction of the set, evenly from its manifests. Returns empty if no file is small enough. */
+    /** Takes at most byteFraction of the set, evenly from its manifests. Returns empty if too few files are small enough. */
     static Optional<Change.SplitReplicaSet> planSplit(MetadataSnapshot snapshot, int setId, double byteFraction) {
         if (snapshot.getFeatureLevel() < FeatureLevel.PERMANENT_LABELS) {
             return Optional.empty();
         }
         Map<Integer, List<Long>> fileIdsByTableId = new TreeMap<>();
-        double availableBytes = 0;
+        double requestedBytes = 0;
+        // Includes the files beyond the limits of one change, which later splits take.
+        long selectedBytes = 0;
         int fileCount = 0;
         int manifestCount = 0;
         for (TableMetadata table : snapshot.getTables().toList()) {
             for (Manifest manifest : table.getManifests()) {
                 int previousFileCount = fileCount;
                 for (DataFile file : FileLists.findFiles(manifest, IntSet.of(setId), _ -> true)) {
-                    availableBytes += byteFraction * file.sizeBytes();
-                    if (file.sizeBytes() <= availableBytes && fileCount < MAX_FILE_COUNT) {
-                        availableBytes -= file.sizeBytes();
+                    requestedBytes += byteFraction * file.sizeBytes();
+                    if (selectedBytes + file.sizeBytes() > requestedBytes) {
+                        continue;
+                    }
+                    selectedBytes += file.sizeBytes();
+                    if (fileCount < MAX_FILE_COUNT && manifestCount < MAX_MANIFEST_COUNT) {
                         fileCount++;
                         fileIdsByTableId
                                 .computeIfAbsent(table.getId(), _ -> new ArrayList<>())
@@ -46,11 +54,11 @@ final class SplitPlanner {
                     }
                 }
                 manifestCount += fileCount > previousFileCount ? 1 : 0;
-                if (fileCount == MAX_FILE_COUNT || manifestCount == MAX_MANIFEST_COUNT) {
-                    return Optional.of(new Change.SplitReplicaSet(setId, fileIdsByTableId));
-                }
+                FileLists.yieldCarrier();
             }
         }
-        return fileCount == 0 ? Optional.empty() : Optional.of(new Change.SplitReplicaSet(setId, fileIdsByTableId));
+        return fileCount == 0 || selectedBytes < MIN_SELECTED_SHARE * requestedBytes
+                ? Optional.empty()
+                : Optional.of(new Change.SplitReplicaSet(setId, fileIdsByTableId));
     }
 }

@@ -5,8 +5,11 @@ import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.protocol.FileSearch;
+import io.nyala.rpc.Lane;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.maintenance.CommitGuard.HolderGroup;
 import io.nyala.storage.proto.TemporaryFilesRequest;
@@ -23,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -105,7 +109,27 @@ final class TemporaryFileMover {
         if (Set.copyOf(names).equals(Set.copyOf(group.names())) || targetNames.isEmpty()) {
             return;
         }
-        targetNames.forEach(name -> Futures.awaitResult(copier.requestVerification(name, files, group.names(), true)));
+        List<String> sourceNames = listSources(snapshot, group, files);
+        targetNames.forEach(name -> Futures.awaitResult(copier.requestVerification(name, files, sourceNames, true)));
         files.forEach(file -> announcedFiles.setHolders(file.fileId(), names));
+    }
+
+    /** A holder that was removed while this worker did not answer has given its copies to others; see OpenWriteHandover. */
+    private List<String> listSources(MetadataSnapshot snapshot, HolderGroup group, List<FileIdentity> files) {
+        if (group.names().stream().noneMatch(name -> snapshot.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED)) {
+            return group.names();
+        }
+        List<Long> fileIds = files.stream().map(FileIdentity::fileId).toList();
+        List<CompletableFuture<Stream<String>>> searches =
+                services.membership().getView().getAvailableWorkers().stream()
+                        .filter(worker -> !group.names().contains(worker.name()))
+                        .map(worker -> FileSearch.findMissingFiles(
+                                        worker.getConnection(services.transport(), Lane.BULK), fileIds)
+                                .handle((missingIds, error) -> error == null && missingIds.size() < fileIds.size()
+                                        ? Stream.of(worker.name())
+                                        : Stream.<String>empty()))
+                        .toList();
+        return Stream.concat(group.names().stream(), searches.stream().flatMap(Futures::awaitResult))
+                .toList();
     }
 }

@@ -40,6 +40,7 @@ public record ClusterServices(RpcTransport transport, MembershipService membersh
 
     public static final int TEMPORARY_FILES_MESSAGE = 88;
     public static final int BOUNDS_MESSAGE = 89;
+    public static final int HANDOVER_MESSAGE = 90;
 
     public String getLocalName() {
         return transport.getLocalIdentity().name();

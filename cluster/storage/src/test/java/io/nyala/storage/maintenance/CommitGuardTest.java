@@ -17,6 +17,7 @@ import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.TestWorkers;
+import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.transfer.ClusterServices;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -199,12 +200,66 @@ class CommitGuardTest {
     }
 
     @Test
+    void aRemovalCopiesTheOpenWritesOfADeadCoordinatorAndReplacesNoCopy() {
+        List.of("a", "b").forEach(name -> {
+            TestWorkers.Worker worker = workers.getWorker(name);
+            new OpenWriteHandover(
+                            worker.services(),
+                            worker.directory(),
+                            worker.copier(),
+                            worker.services().membership()::getView)
+                    .registerHandler(Thread::startVirtualThread);
+        });
+        // The coordinator of these writes is not in the membership view.
+        NewFile sharedFile = workers.storeFile(beginWrite(), "a", "b", "c");
+        long lonelyId = workers.storeFile(beginWrite(), "a").fileId();
+        workers.corruptFile(sharedFile.fileId(), "a");
+
+        for (String name : List.of("a", "b")) {
+            workers.commit(new Change.SetWorkerLifecycle(name, WorkerLifecycle.DRAINING));
+            removeWorkers(name);
+            workers.killWorker(name);
+        }
+
+        assertThat(workers.findHolders(lonelyId)).isNotEmpty();
+        FileIdentity identity = new FileIdentity(sharedFile.fileId(), sharedFile.sizeBytes(), sharedFile.checksum());
+        assertThat(workers.getWorker("c").directory().hasIntactCopy(identity, _ -> {}))
+                .isTrue();
+    }
+
+    @Test
     void drainingWorkersDoNotCountForEachOther() {
         workers.addFile("a", "b");
         List.of("a", "b")
                 .forEach(name -> workers.commit(new Change.SetWorkerLifecycle(name, WorkerLifecycle.DRAINING)));
 
         assertThatThrownBy(() -> removeWorkers("a")).hasFieldOrPropertyWithValue("sqlState", SqlState.OBJECT_IN_USE);
+    }
+
+    @Test
+    void aDrainingWorkerNeedsTwoMembersThatVerifyItsFiles() {
+        long fileId = workers.addFile("a", "b", "c");
+        workers.commit(new Change.SetWorkerLifecycle("a", WorkerLifecycle.DRAINING));
+        workers.corruptFile(fileId, "c");
+        workers.killWorker("c");
+        assertThatThrownBy(() -> removeWorkers("a")).hasFieldOrPropertyWithValue("sqlState", SqlState.OBJECT_IN_USE);
+
+        workers.startWorker("c");
+        removeWorkers("a");
+
+        assertThat(workers.getWorker("c").directory().getPath(fileId))
+                .hasSameBinaryContentAs(workers.getWorker("b").directory().getPath(fileId));
+    }
+
+    @Test
+    void concurrentRemovalsConflictBelowFeatureLevel4() {
+        assertThat(workers.getState().getFeatureLevel()).isLessThan(FeatureLevel.PERMANENT_LABELS);
+        workers.addFile("a", "b");
+        workers.addCommitHook(() -> removeWorkers("b"));
+
+        assertThatThrownBy(() -> removeWorkers("a"))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.SERIALIZATION_FAILURE);
+        assertThatThrownBy(() -> removeWorkers("a")).hasMessageContaining("may have the only replica");
     }
 
     @Test

@@ -136,6 +136,21 @@ class RepairPlannerTest {
         assertThat(balanceWorkers(createView(4))).isZero();
     }
 
+    @Test
+    void smallFilesBesideALargeOneDoNotCreateASetPerRound() {
+        snapshot = snapshot.withUncommitted(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED)));
+        placeFiles(createView(3), 1);
+        for (int round = 1; round <= 20; round++) {
+            NewFile file = new NewFile(
+                    round, 1, 1, 0, List.of("w0", "w1", "w2"), new ColumnMapping(Map.of(1, "id")), List.of());
+            snapshot = snapshot.withUncommitted(
+                    List.of(new Change.AddFiles(TABLE_ID, List.of(file), WriteStatistics.EMPTY)));
+            balanceWorkers(createView(4));
+        }
+
+        assertThat(snapshot.getReplicaSets()).hasSize(1);
+    }
+
     private void checkBalance(int workerCount) {
         Map<String, Long> bytesByWorker = new HashMap<>();
         FileLists.sumBytesBySetId(snapshot)

@@ -2,6 +2,7 @@ package io.nyala.storage.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.health.MembershipView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.state.RestoredState;
@@ -143,6 +144,85 @@ class ReplicaSetMoverTest {
 
         assertThat(getMembers()).containsExactly(RestoredState.BACKUP_MEMBER_NAME, "a", "b", "c");
         assertThat(workers.findHolders(intactId)).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void aHealthyWorkerRepairsASetWhoseOnlyRunningMemberHasAFailedDisk() {
+        long fileId = workers.addFile("a", "b", "c");
+        List.of("a", "b", "c").forEach(workers::killWorker);
+        TestWorkers.Worker worker = workers.getWorker("d");
+        MembershipView repairView = worker.services().membership().getView();
+        workers.startWorker("a");
+        ReplicaSetMover mover = new ReplicaSetMover(
+                worker.services(), worker.copier(), () -> repairView, Duration.ofMinutes(5), workers.getClock());
+        mover.moveReplicaSets();
+        assertThat(getMembers()).containsExactly("a", "b", "c");
+
+        workers.advanceClock(Duration.ofMinutes(5));
+        mover.moveReplicaSets();
+
+        assertThat(getMembers()).contains("d");
+        assertThat(workers.findHolders(fileId)).contains("d");
+    }
+
+    @Test
+    void aDrainingMemberStaysUntilTwoOtherMembersRun() {
+        long fileId = workers.addFile("a", "b", "c");
+        List.of("b", "c").forEach(workers::killWorker);
+        workers.commit(new Change.SetWorkerLifecycle("a", WorkerLifecycle.DRAINING));
+        createMover(Duration.ofMinutes(5)).moveReplicaSets();
+        assertThat(getMembers()).contains("a", "d");
+        assertThat(workers.findHolders(fileId)).containsExactly("a", "d");
+
+        workers.startWorker("b");
+        createMover(Duration.ofMinutes(5)).moveReplicaSets();
+
+        assertThat(getMembers()).containsExactly("b", "c", "d");
+    }
+
+    @Test
+    void allMembersOfASetThatShrinksVerifyItsFiles() {
+        long fileId = workers.addFile("a", "b", "c");
+        workers.corruptFile(fileId, "c");
+        List.of("a", "b")
+                .forEach(name -> workers.commit(new Change.SetWorkerLifecycle(name, WorkerLifecycle.DRAINING)));
+
+        createMover(Duration.ofMinutes(5)).moveReplicaSets();
+
+        assertThat(getMembers()).containsExactly("c", "d");
+        assertThat(workers.getWorker("c").directory().getPath(fileId))
+                .hasSameBinaryContentAs(workers.getWorker("d").directory().getPath(fileId));
+    }
+
+    @Test
+    void balancingPassesOverASetThatCannotMove() {
+        workers.corruptFile(workers.addFile("a", "b", "c"), "a", "b", "c");
+        workers.startWorker("e");
+        List<Long> fileIds = List.of(workers.addFile("a", "b", "d"), workers.addFile("a", "c", "d"));
+
+        runBalancingRounds();
+
+        assertThat(fileIds).anyMatch(fileId -> workers.findHolders(fileId).contains("e"));
+    }
+
+    @Test
+    void balancingPassesOverATargetThatAcceptsNoFile() throws IOException {
+        List.of("e", "f").forEach(workers::startWorker);
+        List<Long> fileIds =
+                List.of(workers.addFile("a", "b", "c"), workers.addFile("a", "b", "d"), workers.addFile("a", "c", "d"));
+        Files.delete(workers.getWorker("e").directory().createTemporaryPath().getParent());
+
+        runBalancingRounds();
+
+        assertThat(fileIds).anyMatch(fileId -> workers.findHolders(fileId).contains("f"));
+    }
+
+    private void runBalancingRounds() {
+        ReplicaSetMover mover = createMover(Duration.ofMinutes(5));
+        for (int round = 0; round < 3; round++) {
+            workers.advanceClock(Duration.ofMinutes(5));
+            mover.moveReplicaSets();
+        }
     }
 
     private List<String> getMembers() {

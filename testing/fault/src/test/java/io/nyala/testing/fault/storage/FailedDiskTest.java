@@ -5,11 +5,8 @@ import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.FileTrees;
-import io.nyala.testing.harness.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -48,44 +45,35 @@ class FailedDiskTest {
         }
     }
 
-    /** Inconclusive without the privilege to make a directory immutable. */
+    /** A disk that stores no new file and lacks a replica fails its probes and stays readable, like a read-only one. */
     @Test
-    @KnownBug(id = "operations-42", failure = "the files leave the read-only disks", isIntermittent = true)
-    void filesLeaveDisksThatAreAllReadOnly(@TempDir Path root) throws Exception {
-        try (StorageCluster cluster = StorageCluster.start(root, 6, Map.of("repair-delay", "5s"))) {
-            cluster.query("CREATE TABLE single AS SELECT 1 AS id");
-            List<String> workerNames = new ArrayList<>();
-            for (String name : cluster.nodes().getWorkerNames()) {
-                if (!cluster.listAssignedFiles(name).isEmpty()) {
-                    workerNames.add(name);
-                }
+    void filesLeaveDisksThatHaveAllFailed(@TempDir Path root) throws Exception {
+        Map<String, String> settings = Map.of("repair-delay", "1s", "scrub-interval", "1s");
+        try (StorageCluster cluster = StorageCluster.start(root, 4, settings)) {
+            cluster.nodes().stopNodes("worker-4");
+            List<String> expectedSums = cluster.createShipments();
+            List<String> workerNames = List.of("worker-1", "worker-2", "worker-3");
+            for (String name : workerNames) {
+                Path temporaryDirectory = cluster.getFileDirectory(name).resolveSibling("temporary");
+                FileTrees.deleteTree(temporaryDirectory);
+                Files.createFile(temporaryDirectory);
+                List<Path> replicas =
+                        cluster.listAssignedFiles(name).stream().sorted().toList();
+                Files.delete(replicas.get(workerNames.indexOf(name)));
             }
-            try {
-                for (String name : workerNames) {
-                    changeAttribute("+i", cluster.getFileDirectory(name));
-                }
-                for (String name : workerNames) {
-                    waitUntil(
-                            name + " is unhealthy",
-                            () -> cluster.nodes().fetchPage(name, "/health").contains("disk_failed"));
-                }
-
+            for (String name : workerNames) {
                 waitUntil(
-                        "the files leave the read-only disks",
-                        Duration.ofSeconds(30),
-                        () -> cluster.listAssignedFiles(workerNames.getFirst()).isEmpty());
-            } finally {
-                for (String name : workerNames) {
-                    changeAttribute("-i", cluster.getFileDirectory(name));
-                }
+                        name + " is unhealthy",
+                        () -> cluster.nodes().fetchPage(name, "/health").contains("disk_failed"));
             }
-        }
-    }
 
-    private static void changeAttribute(String change, Path directory) throws Exception {
-        assertThat(new ProcessBuilder("chattr", change, directory.toString())
-                        .start()
-                        .waitFor())
-                .isZero();
+            cluster.nodes().startNodes("worker-4");
+
+            waitUntil(
+                    "the healthy worker holds all files",
+                    () -> cluster.listAssignedFiles("worker-4").size() == 12);
+            cluster.waitUntilDiskMatchesMetadata("worker-4");
+            assertThat(cluster.query(3, SUM_QUERY)).isEqualTo(expectedSums);
+        }
     }
 }

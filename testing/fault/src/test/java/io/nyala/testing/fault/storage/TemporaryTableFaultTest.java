@@ -2,13 +2,10 @@ package io.nyala.testing.fault.storage;
 
 import static io.nyala.testing.harness.LocalCluster.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.CommandRun;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -143,7 +140,6 @@ class TemporaryTableFaultTest {
     }
 
     @Test
-    @KnownBug(id = "operations-39", failure = "the temporary table of the paused worker")
     void aRemovalKeepsTheTemporaryTableOfAPausedWorker(@TempDir Path directory) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(directory, 3, 1, HEAP_BYTES, Map.of());
                 Connection session = cluster.openConnection(0)) {
@@ -161,22 +157,19 @@ class TemporaryTableFaultTest {
                     () -> cluster.executeSql(2, "SELECT state FROM system.nodes WHERE name = 'worker-1'")
                             .equals(List.of(List.of("dead"))));
             cluster.executeSql(2, "CALL system.set_worker_lifecycle('worker-3', 'active')");
-            cluster.executeSql(2, "CALL system.set_worker_lifecycle('worker-2', 'draining')");
-            // A correct removal may wait for worker-1 instead.
-            if (catchThrowable(() -> cluster.executeSql(2, "CALL system.set_worker_lifecycle('worker-2', 'removed')"))
-                    == null) {
-                Await.waitUntil(
-                        "worker-2 exits", () -> cluster.findProcess("worker-2").isEmpty());
-            }
+            CommandRun.executeCommand("node", "remove", "--url", cluster.getSqlUrl(2), "worker-2")
+                    .checkSuccess();
+            Await.waitUntil(
+                    "worker-2 exits", () -> cluster.findProcess("worker-2").isEmpty());
             cluster.resumeNodes("worker-1");
             Await.waitUntil(
                     "worker-1 answers",
                     () -> !cluster.executeSql(0, "SELECT count(*) FROM system.tables")
                             .isEmpty());
 
-            assertThatCode(() -> executeSql(session, "SELECT sum(n) FROM scratch"))
-                    .as("the temporary table of the paused worker")
-                    .doesNotThrowAnyException();
+            Await.waitUntil(
+                    "worker-1 has found the files of its temporary table",
+                    () -> executeSql(session, "SELECT sum(n) FROM scratch").equals(List.of(List.of("5050"))));
         }
     }
 
