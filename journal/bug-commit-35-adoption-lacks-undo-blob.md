@@ -12,8 +12,11 @@ the same way during a rolling upgrade. The deltas were equal, so no chain hash s
 **Fix.** Below feature level 3, an undo entry holds the whole definition again. Tolerating a missing undo blob would not do, since the adopted
 state can use the same blob as a table's current definition.
 
-**What stays.** A commit's entries beyond 32 MiB get the smaller form at any level, because they could exhaust the heap. Unreleased builds
-that had the smaller form below level 3 wrote adoptions with the opposite omission, if they recovered within two hours of such an `ALTER`.
+**The opposite omission.** Builds such as 917ad862 had the smaller form below level 3 too, and omitted it from an adoption within two hours of such an `ALTER`.
+A model developer found by reading that the fix could not replay those logs. An adoption now derives a missing blob from the whole definitions in the undo log; ids are
+content hashes, so it cannot get a wrong one. `CatalogStoreTest.adoptionMayOmitAnUndoDefinitionWithoutItsComments` builds such an entry, and failed before with the missing blob.
+
+**What stays.** A commit's entries beyond 32 MiB get the smaller form at any level, because they could exhaust the heap.
 
 **Tests.** `ReleasedDataTest.aLogWithARecoveryFromAWorkerReplaysAsBefore` opens such a log of dbed90a and of 6b86ebf8, and `LargeDefinitionsTest`
 has a case. That case and the log of 6b86ebf8 fail without the fix. So did a script with real processes of both releases, which now passes. The two earlier undo cases of

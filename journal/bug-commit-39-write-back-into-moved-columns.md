@@ -15,4 +15,7 @@ must not conflict. Both testers' scripts pass.
 
 **Cost.** A reload by `DELETE` and `COPY` also fails if such an `ALTER` commits between the two, since the `DELETE` has read the table.
 
-**What stays.** An `UPDATE` from the copy, after a rename and a new column of the old name, writes into the new column. It erases no value.
+**Row changes.** The first fix left an `UPDATE` from the copy, after a rename and a new column of the old name, which wrote into the new column. A model developer
+found that a condition on that name is worse: `DELETE ... WHERE w IS DISTINCT FROM (SELECT w FROM copy)` erased rows that both serial orders keep.
+A `DELETE`, `UPDATE` or `MERGE` now fails with 40001 if a column that it reads or assigns has the name that another had at the transaction's first read, also if it
+finds no row. The four cases of `DefinitionConflictTest.rowChangeDoesNotUseANewColumnUnderTheNameOfOneThatWasRead` failed before. A plain append is still exempt (promise T5).

@@ -1,5 +1,8 @@
 package io.nyala.analyzer;
 
+import io.nyala.parser.SqlParser;
+import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.analyzer.scope.ViewExpansion;
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.analyzer.context.ChangedRows;
@@ -60,6 +63,14 @@ public final class Analyzer {
         }
         return new AnalyzedView(
                 analyzed, ViewBindings.create(context.snapshot(), analyzed.dependencies(), literalValues));
+    }
+
+    /** Returns the types that the query of view has on this snapshot, whatever the view stores. Checks no privilege. */
+    public List<DataType> deriveViewTypes(ViewMetadata view) {
+        ViewExpansion expansion = new ViewExpansion(view, context);
+        StatementState state = StatementState.createForPrinting(context, null, QueryAnalyzer::analyzeQuery);
+        return QueryAnalyzer.analyzeQuery(Scope.createRoot(state, List.of(expansion)), SqlParser.parseQuery(expansion.getQueryText()))
+                .getColumns().stream().map(Expression::type).toList();
     }
 
     /**

@@ -185,6 +185,7 @@ public final class CatalogStore implements TopicSource {
                 step.hasJoinedRoot() ? Adoption.joinParts(step.getJoinedRoot(), adoptedBlobs) : step.getRoot();
         if (!root.isEmpty()) {
             adoptedBlobs.putAll(image.state.indexBlobs());
+            adoptedBlobs.putAll(StateCodec.deriveUndoBlobs(root, adoptedBlobs, image.state));
             MetadataState state = StateCodec.decodeRoot(root, adoptedBlobs);
             replaceImage(new CatalogImage(state, image.sketches.retainTables(state)));
         }

@@ -1,5 +1,10 @@
 package io.nyala.catalog.state;
 
+import io.nyala.catalog.proto.AdoptionStep;
+import io.nyala.metadata.state.StateCodec;
+import io.nyala.metadata.state.MetadataEditor;
+import io.nyala.metadata.format.FeatureLevel;
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.catalog.proto.CatalogEntry;
@@ -119,6 +124,28 @@ class CatalogStoreTest {
         commit(createRequest(6, writeBeforeWidening));
         assertThat(getStatistics().columnsById().get(1).distinctCount()).isBetween(18_000L, 22_000L);
         assertThat(getStatistics().columnsById().get(1).maximum()).isEqualTo(19_999.0);
+    }
+
+    /** Build 917ad862 stored no comments in the undo entries of any feature level, so its leader had that blob. */
+    @Test
+    void adoptionMayOmitAnUndoDefinitionWithoutItsComments() throws IOException {
+        commit(createRequest(0, new Change.SetExtension(TABLE_ID, -1, ByteString.copyFromUtf8("comment"), null)));
+        Change rename = new Change.RenameColumn(TABLE_ID, 1, "mass");
+        MetadataEditor editor = new MetadataEditor(store.getState());
+        editor.applyChange(new Operation.RaiseFeatureLevel(FeatureLevel.VERIFIED_COMMITS));
+        editor.applyChange(rename);
+        MetadataState adoptedState = editor.finish().state();
+        commit(createRequest(0, rename));
+
+        store.applyEntry(CatalogEntry.newBuilder()
+                .setFormatVersion(CatalogStore.ENTRY_FORMAT_VERSION)
+                .setAdoption(AdoptionStep.newBuilder()
+                        .setBaseChainHash(store.getState().getChainHash())
+                        .setRoot(StateCodec.encodeRoot(adoptedState)))
+                .build());
+
+        assertThat(store.getState().getChainHash()).isEqualTo(adoptedState.getChainHash());
+        assertThat(store.getState().indexBlobs()).containsOnlyKeys(adoptedState.indexBlobs().keySet());
     }
 
     private TableStatistics getStatistics() {

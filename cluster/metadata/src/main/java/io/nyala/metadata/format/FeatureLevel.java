@@ -17,11 +17,14 @@ public final class FeatureLevel {
     /** Adds load labels that are never forgotten, and the other changes that docs/formats.md lists for this level. */
     public static final int PERMANENT_LABELS = 4;
 
+    /** Adds the change of a numeric's scale within a view's nested column, and the other changes that docs/formats.md lists. */
+    public static final int NESTED_VIEW_SCALES = 5;
+
     /** The level of a new cluster, and of one that a release without feature levels has written. */
     public static final int MINIMUM = EXTENSIBLE_FORMATS;
 
     /** The highest level that this release can apply. */
-    public static final int SUPPORTED = PERMANENT_LABELS;
+    public static final int SUPPORTED = NESTED_VIEW_SCALES;
 
     private FeatureLevel() {}
 }

@@ -188,7 +188,7 @@ public final class DefinitionVerifier {
         };
     }
 
-    private static NyalaException createConflict(String subject) {
+    static NyalaException createConflict(String subject) {
         return new NyalaException(SqlState.SERIALIZATION_FAILURE, CONFLICT_PREFIX + subject)
                 .withHint("The transaction might succeed if retried.");
     }

@@ -1,5 +1,6 @@
 package io.nyala.metadata.state;
 
+import io.nyala.vector.type.DataType;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
@@ -312,22 +313,26 @@ record RelationEditor(MetadataState state) {
             if (oldColumn.type().equals(newColumn.type())) {
                 continue;
             }
-            NyalaException error = new NyalaException(
+            // The scale of a computed numeric follows from its expression. A dependent view would round to the old one.
+            int requiredLevel = oldColumn.type().kind() == TypeKind.NUMERIC ? FeatureLevel.PERMANENT_LABELS : FeatureLevel.NESTED_VIEW_SCALES;
+            if (state.featureLevel < requiredLevel || !removeScales(oldColumn.type()).equals(removeScales(newColumn.type()))) {
+                throw new NyalaException(
                     SqlState.INVALID_TABLE_DEFINITION,
                     "cannot change data type of view column \"%s\" from %s to %s"
                             .formatted(oldColumn.name(), oldColumn.type(), newColumn.type()));
-            // The scale of a computed numeric follows from its expression. A dependent view would round to the old one.
-            if (state.featureLevel < FeatureLevel.PERMANENT_LABELS
-                    || oldColumn.type().kind() != TypeKind.NUMERIC
-                    || newColumn.type().kind() != TypeKind.NUMERIC) {
-                throw error;
             }
-            List<ViewMetadata> dependents = findDependentViews(view, oldColumn.id());
-            if (!dependents.isEmpty()) {
-                throw error.withHint("The view \"%s\" uses the column. Drop it first, or cast the column to %s."
-                        .formatted(dependents.getFirst().getName(), oldColumn.type()));
+            // The statement has released the column from each dependent view that it knew.
+            if (!findDependentViews(view, oldColumn.id()).isEmpty()) {
+                throw DefinitionVerifier.createConflict("the views that use view \"" + view.getName() + "\"");
             }
         }
+    }
+
+    private static DataType removeScales(DataType type) {
+        if (type.children().isEmpty()) {
+            return type.kind() == TypeKind.NUMERIC ? DataType.NUMERIC : type;
+        }
+        return type.withChildren(type.children().stream().map(RelationEditor::removeScales).toList());
     }
 
     private static Relation copyRelation(Relation relation, int schemaId, String name, int ownerId) {

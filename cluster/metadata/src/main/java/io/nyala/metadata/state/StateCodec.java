@@ -1,5 +1,7 @@
 package io.nyala.metadata.state;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -67,6 +69,20 @@ public final class StateCodec {
     /** Returns the ids of the blobs that decodeRoot asks for, in the order of MetadataState.forEachBlob. */
     public static List<BlobId> readBlobIds(ByteString root) {
         return readBlobIds(new BinaryReader(root));
+    }
+
+    /**
+     * Returns the blobs of root that blobs lacks, and that are a definition in the undo log of base without its comments. The
+     * writer of an adoption may have had that form in its undo log. See journal/bug-commit-35-adoption-lacks-undo-blob.md.
+     */
+    public static Map<BlobId, Blob> deriveUndoBlobs(ByteString root, Map<BlobId, Blob> blobs, MetadataState base) {
+        Set<BlobId> missingIds = readBlobIds(root).stream().filter(blobId -> !blobs.containsKey(blobId)).collect(Collectors.toSet());
+        return missingIds.isEmpty() ? Map.of() : Blob.indexBlobs(base.undoLog.entriesByVersion().values().stream()
+                .flatMap(List::stream)
+                .filter(entry -> entry.kind() == UndoLog.Kind.COLUMNS_CHANGED)
+                .map(entry -> TableDefinition.decode(entry.blobs().getFirst()).withoutComments().encode())
+                .filter(blob -> missingIds.contains(blob.getId()))
+                .toList());
     }
 
     public static MetadataState decodeRoot(ByteString root, Map<BlobId, Blob> blobs) {

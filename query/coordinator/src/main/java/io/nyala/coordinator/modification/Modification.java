@@ -99,6 +99,7 @@ public final class Modification implements AutoCloseable {
 
     /** Adds the changes to the transaction. Returns false, and adds none, if a file with a changed row has left the table. */
     public boolean tryApply(boolean isProfiled) {
+        context.getTransaction().checkUsedColumns(scope.committedSnapshot(), rows);
         FileChanges changes = findChanges(isProfiled);
         List<Long> fileIds = changes.listFileIds();
         if (changes.hasDuplicates() && statement.isMerge()) {

@@ -1,5 +1,8 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.analyzer.context.ChangedRows;
+import java.util.function.BiConsumer;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
@@ -95,15 +98,29 @@ final class RemovalChecks {
         for (Change change : changes) {
             int changeIndex = changeCount++;
             int tableId = ChangeTargets.getObjectId(change);
-            findBase(firstReadsByTableId, tableId)
-                    .flatMap(base -> base.findTable(tableId))
-                    .ifPresent(readTable -> committedSnapshot
-                            .findTable(tableId)
-                            .ifPresent(table ->
-                                    writeBackChecks.checkColumns(changeIndex, change, isRewrite, readTable, table)));
+            compareWithFirstRead(committedSnapshot, tableId, (readTable, table) ->
+                                    writeBackChecks.checkColumns(changeIndex, change, isRewrite, readTable, table));
             writeBackChecks.checkRemoval(changeIndex, change);
             addChecks(changeIndex, change, committedSnapshot, changedSnapshot);
         }
+    }
+
+    /** Throws if a column that rows reads or assigns has taken the name of another since the first read of its table. */
+    void checkUsedColumns(MetadataSnapshot committedSnapshot, ChangedRows rows) {
+        int tableId = rows.table().getId();
+        Set<Integer> columnIds = new HashSet<>(rows.valuesByColumnId().keySet());
+        rows.dependencies().stream()
+                .filter(dependency -> dependency.relationId() == tableId)
+                .forEach(dependency -> columnIds.addAll(dependency.columnIds()));
+        compareWithFirstRead(committedSnapshot, tableId, (readTable, table) -> WriteBackChecks.checkUsedColumns(columnIds, readTable, table));
+    }
+
+    /** Passes comparison the table as of the transaction's first read and as of committedSnapshot, if both exist. */
+    private void compareWithFirstRead(
+            MetadataSnapshot committedSnapshot, int tableId, BiConsumer<TableMetadata, TableMetadata> comparison) {
+        findBase(firstReadsByTableId, tableId)
+                .flatMap(base -> base.findTable(tableId))
+                .ifPresent(readTable -> committedSnapshot.findTable(tableId).ifPresent(table -> comparison.accept(readTable, table)));
     }
 
     private void addChecks(

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.analyzer.context.ChangedRows;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.common.NyalaException;
@@ -214,6 +215,10 @@ public final class Transaction {
     /** @param readsRows false if statement reads only the columns of the table */
     void recordRead(StatementContext statement, MetadataSnapshot committedSnapshot, int tableId, boolean readsRows) {
         removalChecks.recordRead(statement, committedSnapshot, tableId, readsRows);
+    }
+
+    public void checkUsedColumns(MetadataSnapshot committedSnapshot, ChangedRows rows) {
+        removalChecks.checkUsedColumns(committedSnapshot, rows);
     }
 
     void recordNotice() {

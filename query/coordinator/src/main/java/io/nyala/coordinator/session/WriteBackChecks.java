@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import java.util.Set;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
@@ -46,7 +47,7 @@ final class WriteBackChecks {
         if (!(addsRows || selectsRows) || columns.equals(readColumns)) {
             return;
         }
-        Map<String, Integer> readIdsByName = readColumns.stream().collect(Collectors.toMap(Column::name, Column::id));
+        Map<String, Integer> readIdsByName = indexIdsByName(readTable);
         boolean isShifted = IntStream.range(0, Math.min(columns.size(), readColumns.size()))
                 .anyMatch(index ->
                         columns.get(index).id() != readColumns.get(index).id());
@@ -60,6 +61,17 @@ final class WriteBackChecks {
         }
         if (isShifted && addsRows && !isRewrite) {
             shiftedInsertionsByTableId.putIfAbsent(table.getId(), new Insertion(changeIndex, table.getName()));
+        }
+    }
+
+    /** Throws if one of usedColumnIds has the name that another column had in readTable. */
+    static void checkUsedColumns(Set<Integer> usedColumnIds, TableMetadata readTable, TableMetadata table) {
+        Map<String, Integer> readIdsByName = indexIdsByName(readTable);
+        for (Column column : table.getColumns()) {
+            if (usedColumnIds.contains(column.id())
+                    && readIdsByName.getOrDefault(column.name(), column.id()) != column.id()) {
+                throw createConflict("replacement of column \"%s\" of table \"%s\"".formatted(column.name(), table.getName()));
+            }
         }
     }
 
@@ -81,5 +93,9 @@ final class WriteBackChecks {
     void discardChanges(int changeIndex) {
         shiftedInsertionsByTableId.values().removeIf(insertion -> insertion.changeIndex() >= changeIndex);
         removalIndexesByTableId.values().removeIf(index -> index >= changeIndex);
+    }
+
+    private static Map<String, Integer> indexIdsByName(TableMetadata table) {
+        return table.getColumns().stream().collect(Collectors.toMap(Column::name, Column::id));
     }
 }

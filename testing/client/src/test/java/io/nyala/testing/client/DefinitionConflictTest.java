@@ -79,6 +79,22 @@ class DefinitionConflictTest extends ClientTestBase {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            RENAME w TO pounds; ALTER TABLE plain ADD w int | UPDATE plain SET w = (SELECT w + 1 FROM copy)
+            RENAME w TO pounds; ALTER TABLE plain ADD w int | UPDATE plain SET id = 2 FROM copy WHERE plain.w = copy.w
+            RENAME w TO pounds; ALTER TABLE plain ADD w int | DELETE FROM plain WHERE w IS DISTINCT FROM (SELECT w FROM copy)
+            DROP w, ADD w int | MERGE INTO plain USING copy ON plain.id = copy.id WHEN MATCHED THEN UPDATE SET w = copy.w
+            """)
+    void rowChangeDoesNotUseANewColumnUnderTheNameOfOneThatWasRead(String action, String sql) throws SQLException {
+        execute("CREATE TABLE plain AS SELECT 1 id, 10 w", "BEGIN", "CREATE TEMP TABLE copy AS SELECT * FROM plain");
+        query(other, "ALTER TABLE plain " + action);
+
+        assertFails(sql + "; COMMIT", "40001");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            RENAME w TO pounds; ALTER TABLE plain ADD w int | UPDATE plain SET pounds = copy.w + 1 FROM copy WHERE plain.id = copy.id
+            ADD crates int | UPDATE plain SET crates = w
             ADD crates int | TRUNCATE plain; INSERT INTO plain SELECT * FROM copy
             RENAME w TO pounds | TRUNCATE plain; INSERT INTO plain SELECT * FROM copy
             DROP w | DELETE FROM plain; INSERT INTO plain SELECT id FROM copy

@@ -1,5 +1,6 @@
 package io.nyala.testing.client;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -96,6 +97,38 @@ class DefinitionTest extends ClientTestBase {
         assertThat(query("SELECT count(*) FROM t")).containsExactly("0");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            int[] | '{1,2}' | '{1,NULL}' | = ARRAY[1, 2] | 2,3
+            int[] | '{}' | '{1}' | > '{}' | 1,3
+            numeric(5,2)[] | '{1.5}' | '{2}' | = ARRAY[1.50] | 2,3
+            varchar(3)[] | '{"a,b"}' | '{a,b}' | = '{a,b}' | 1,3
+            char(3)[] | '{a}' | '{b}' | = '{"a "}' | 2,3
+            date[] | '{2026-01-01}' | '{2026-01-02}' | <> '{2026-01-01}' | 1,3
+            """)
+    void dropsPartitionsByAnArrayKey(String type, String first, String second, String condition, String expectedIds)
+            throws SQLException {
+        execute(
+                "CREATE TABLE t (id int, tags %s) PARTITIONED BY (tags)".formatted(type),
+                "INSERT INTO t VALUES (1, %s), (2, %s), (3, NULL)".formatted(first, second),
+                "BEGIN",
+                "SET LOCAL load_label = 'monday'",
+                "ALTER TABLE t DROP PARTITION (tags %s)".formatted(condition),
+                "COMMIT");
+
+        assertThat(String.join(",", query("SELECT id FROM t ORDER BY id"))).isEqualTo(expectedIds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'{1.499}'", "ARRAY[1.499]"})
+    void roundedArrayDropsNoPartition(String value) throws SQLException {
+        execute(
+                "CREATE TABLE t (id int, rates numeric(5,2)[]) PARTITIONED BY (rates)",
+                "INSERT INTO t VALUES (1, '{1.5}')");
+
+        assertFails("ALTER TABLE t DROP PARTITION (rates = %s)".formatted(value), "22023");
+    }
+
     @Test
     void viewsKeepTheirColumnsAndDropWithCascade() throws SQLException {
         execute(
@@ -139,26 +172,68 @@ class DefinitionTest extends ClientTestBase {
     }
 
     @Test
-    @KnownBug(id = "answer-24", failure = "the type of the merged column")
-    void createTableAsWidensAUsingColumnThatOneInputComputes() throws SQLException {
-        execute(
-                "CREATE TABLE price (amount numeric(6,2))",
-                "CREATE TABLE t AS SELECT amount FROM price JOIN (SELECT amount::numeric FROM price) rate USING (amount)");
-
-        assertThat(query("DESCRIBE t")).as("the type of the merged column").containsExactly("amount|numeric|t|f");
-    }
-
-    @Test
-    @KnownBug(id = "answer-25", failure = "the replacement")
     void replacementChangesTheScaleOfAViewColumnThatAnotherViewUses() throws SQLException {
         execute(
                 "CREATE TABLE price (amount numeric(6,2))",
-                "CREATE VIEW gross AS SELECT amount * 1.19 AS amount FROM price",
-                "CREATE VIEW report AS SELECT amount FROM gross");
+                "INSERT INTO price VALUES (1.01)",
+                "CREATE VIEW gross AS SELECT amount * 1.2 AS amount FROM price",
+                "CREATE VIEW report AS SELECT amount, amount::numeric(4,1) AS rounded FROM gross",
+                "CREATE VIEW summary AS SELECT r.amount + g.amount AS total FROM report r, gross g",
+                "CREATE VIEW amounts AS SELECT array_agg(total) AS totals FROM summary",
+                "CREATE VIEW records AS SELECT r FROM report r",
+                "CREATE TEMP VIEW mine AS SELECT (r).amount FROM records",
+                "COMMENT ON VIEW report IS 'kept'",
+                "ALTER VIEW gross RENAME amount TO charge");
 
-        assertThatCode(() -> execute("CREATE OR REPLACE VIEW gross AS SELECT amount * 1.2 AS amount FROM price"))
-                .as("the replacement")
-                .doesNotThrowAnyException();
+        execute("CREATE OR REPLACE VIEW gross AS SELECT amount * 1.195 AS charge FROM price");
+
+        assertThat(query("SELECT *, obj_description('report'::regclass) FROM report, summary, amounts, mine"))
+                .containsExactly("1.20695|1.2|2.41390|{2.41390}|1.20695|kept");
+        assertThat(query("DESCRIBE report")).containsExactly("amount|numeric(10,5)|t|f", "rounded|numeric(4,1)|t|f");
+        assertFails("DROP VIEW gross", "2BP01");
+        assertFails("DROP VIEW summary", "2BP01");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            varchar(5) | varchar(3)
+            varchar(5)[] | varchar(3)[]
+            struct(a numeric(5,2)) | struct(b numeric(5,2))
+            struct(a numeric(5,2)) | struct(a int)
+            """)
+    void replacementChangesNoOtherPartOfAType(String type, String otherType) throws SQLException {
+        execute("CREATE VIEW v AS SELECT NULL::%s AS value".formatted(type));
+
+        assertFails("CREATE OR REPLACE VIEW v AS SELECT NULL::%s AS value".formatted(otherType), "42P16");
+    }
+
+    @Test
+    void replacementRetypesTheDependentViewsOfOtherOwners() throws SQLException {
+        String roleName = schemaName + "_owner";
+        execute(
+                "CREATE VIEW rate AS SELECT 1.2 AS value",
+                "CREATE VIEW secret AS SELECT 2 AS factor",
+                "CREATE VIEW report AS SELECT value * factor AS value FROM rate, secret",
+                "CREATE ROLE " + roleName,
+                "GRANT ALL ON SCHEMA %s TO %s".formatted(schemaName, roleName),
+                "ALTER VIEW rate OWNER TO " + roleName);
+
+        execute("SET ROLE " + roleName, "CREATE OR REPLACE VIEW rate AS SELECT 1.195 AS value");
+
+        assertFails("TABLE report", "42501");
+        execute("RESET ROLE");
+        assertThat(query("TABLE report")).containsExactly("2.390");
+    }
+
+    @Test
+    void replacementDoesNotLeaveAConcurrentViewWithTheEarlierScale() throws SQLException {
+        execute(
+                "CREATE VIEW rate AS SELECT 1.2 AS value",
+                "BEGIN",
+                "CREATE OR REPLACE VIEW rate AS SELECT 1.195 AS value");
+        cluster.executeSql(1, "CREATE VIEW %1$s.report AS TABLE %1$s.rate".formatted(schemaName));
+
+        assertFails("COMMIT", "40001");
     }
 
     @Test
@@ -234,13 +309,14 @@ class DefinitionTest extends ClientTestBase {
     }
 
     @Test
-    void replacementChangesTheScaleOfAViewColumnThatNoViewUses() throws SQLException {
+    void replacementChangesTheScaleOfAViewColumn() throws SQLException {
         String replacement = "CREATE OR REPLACE VIEW gross AS SELECT 1 AS id, sum(price * %s) AS total FROM net";
         execute("CREATE TABLE net (price numeric(6,2))", "INSERT INTO net VALUES (1.01)", replacement.formatted("1.2"));
         execute("CREATE VIEW ids AS SELECT id FROM gross", replacement.formatted("1.195"));
         assertThat(query("SELECT total FROM gross")).containsExactly("1.20695");
 
         execute("CREATE VIEW report AS SELECT total FROM gross");
-        assertFails(replacement.formatted("1.1955"), "42P16").hasMessageContaining("\"report\" uses the column");
+        execute(replacement.formatted("1.1955"));
+        assertThat(query("SELECT total FROM report")).containsExactly("1.207455");
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.testing.client;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -110,6 +111,41 @@ class LoadLabelTest extends ClientTestBase {
         query(labelled, "INSERT INTO v VALUES (" + value + ")");
 
         assertThat(query("SELECT count(*) FROM v")).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO v VALUES ('2026-01-01 12:00+00', 0.1, '{2026-01-01 12:00+00}')",
+                "INSERT INTO v SELECT at, ratio, ARRAY[at] FROM (VALUES (timestamptz '2026-01-01 12:00+00', 0.1)) s (at, ratio)",
+                "ALTER TABLE v DROP PARTITION (at = '2026-01-02 12:00+00')"
+            })
+    void loadOrRemovalIsARepetitionUnderOtherOutputSettings(String sql) throws SQLException {
+        execute("CREATE TABLE v (at timestamptz, ratio float8, times timestamptz[]) PARTITIONED BY (at)");
+        query(labelled, sql);
+        execute("INSERT INTO v (at) VALUES ('2026-01-02 12:00+00')");
+        List<String> expectedRows = query("TABLE v");
+
+        query(labelled, "SET TimeZone = 'Asia/Kolkata'; SET extra_float_digits = 2; SET DateStyle = 'ISO'");
+        query(labelled, sql);
+
+        assertThat(query("TABLE v")).containsExactlyInAnyOrderElementsOf(expectedRows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO v VALUES ('2026-01-01', 1)",
+                "DELETE FROM v WHERE at < '2026-01-01'",
+                "ALTER TABLE v DROP PARTITION (at < '2026-01-01')"
+            })
+    void sameTextWithAnotherMeaningInAnotherTimeZoneIsAnError(String sql) throws SQLException {
+        execute("CREATE TABLE v (at timestamptz, n int) PARTITIONED BY (at)");
+        query(labelled, "SET TimeZone = 'Asia/Kolkata'");
+        query(labelled, sql);
+        query(labelled, "SET TimeZone = 'UTC'");
+
+        assertFails(labelled, sql, "42710");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.statement.definition;
 
+import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.analyzer.Analyzer;
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.analyzer.context.Parameters;
@@ -50,8 +51,7 @@ public record CreateViewCommand(Statement.CreateView create) implements Command 
                         Extension.VIEW_RESOLVED_QUERY, view.bindings().toBytes()));
         if (existing != null && create.isReplace()) {
             checkReplacement(catalog, existing, definition);
-            context.addChange(new Change.CreateView(
-                    existing.getId(), schema.id(), existing.getName(), existing.getOwnerId(), definition));
+            ViewReplacement.replaceView(context, (ViewMetadata) existing, definition);
         } else {
             int viewId = context.allocateObjectId();
             context.addChange(new Change.CreateView(

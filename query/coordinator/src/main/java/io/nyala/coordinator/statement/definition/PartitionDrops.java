@@ -1,5 +1,6 @@
 package io.nyala.coordinator.statement.definition;
 
+import io.nyala.vector.type.TypeKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Notice;
@@ -73,6 +74,12 @@ final class PartitionDrops {
         return new KeyCondition(column.id(), parseComparison(filter.operator()), value);
     }
 
+    private static TypeName createUnconstrainedName(DataType type, int position) {
+        return type.kind() == TypeKind.ARRAY
+                ? TypeName.ofNested("array", List.of(createUnconstrainedName(type.getElementType(), position)), List.of(), position)
+                : new TypeName(type.kind().getCatalogName(), position);
+    }
+
     private static KeyCondition.Comparison parseComparison(String operator) {
         return switch (operator) {
             case "=" -> KeyCondition.Comparison.EQUAL;
@@ -91,7 +98,7 @@ final class PartitionDrops {
         String text = TextFormat.formatValue(column.type(), value, scope.evaluationContext());
         SqlExpression converted = new SqlExpression.TypeCast(
                 new SqlExpression.Constant(SqlExpression.ConstantKind.STRING, text, position),
-                new TypeName(column.type().kind().getCatalogName(), position),
+                createUnconstrainedName(column.type(), position),
                 position);
         SqlExpression comparison = new SqlExpression.Operator("=", expression, converted, position);
         if (!Objects.equals(

@@ -1,0 +1,85 @@
+package io.nyala.coordinator.statement.definition;
+
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.metadata.relation.ViewDefinition.Dependency;
+import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Replaces the definition of a view. A view stores the precision and scale that it derives, and rounds to them, so those of
+ * the dependent views are derived again. See journal/bug-answer-25-view-replacement-scale.md.
+ */
+final class ViewReplacement {
+    private ViewReplacement() {}
+
+    /**
+     * The catalog refuses to retype a column that a view uses. The dependents of this snapshot therefore release their
+     * columns during the change, and one that is created concurrently makes the commit fail.
+     */
+    static void replaceView(StatementContext context, ViewMetadata view, ViewDefinition definition) {
+        List<ViewMetadata> dependents = findDependents(context, view, definition);
+        dependents.forEach(dependent -> addDefinition(context, dependent, releaseColumns(dependent.getDefinition())));
+        addDefinition(context, view, definition);
+        dependents.forEach(dependent -> addDefinition(context, dependent, dependent.getDefinition()));
+        dependents.forEach(dependent -> deriveTypes(context, dependent.getId()));
+    }
+
+    /** Returns the views that use a column whose type differs in definition. */
+    private static List<ViewMetadata> findDependents(
+            StatementContext context, ViewMetadata view, ViewDefinition definition) {
+        Set<Integer> retypedIds = view.getColumns().stream()
+                .filter(column -> !column.type().equals(definition.columns().get(column.id() - 1).type()))
+                .map(Column::id)
+                .collect(Collectors.toSet());
+        if (retypedIds.isEmpty()) {
+            return List.of();
+        }
+        return context.getScope().getSnapshot().getRelations().stream()
+                .filter(ViewMetadata.class::isInstance)
+                .map(ViewMetadata.class::cast)
+                .filter(candidate -> candidate.getDefinition().dependencies().stream()
+                        .anyMatch(dependency -> dependency.relationId() == view.getId()
+                                && dependency.columnIds().stream().anyMatch(retypedIds::contains)))
+                .toList();
+    }
+
+    private static void deriveTypes(StatementContext context, int viewId) {
+        ViewMetadata view = (ViewMetadata) context.getScope().getSnapshot().findRelation(viewId).orElseThrow();
+        ViewDefinition definition = view.getDefinition();
+        List<DataType> types = context.getScope().analyzer().deriveViewTypes(view);
+        List<Column> columns = IntStream.range(0, view.getColumns().size())
+                .mapToObj(index -> retypeColumn(view.getColumns().get(index), types.get(index)))
+                .toList();
+        if (!columns.equals(view.getColumns())) {
+            replaceView(context, view, new ViewDefinition(
+                    definition.sqlText(), columns, definition.searchPath(), definition.dependencies(), definition.extensions()));
+        }
+    }
+
+    private static Column retypeColumn(Column column, DataType derivedType) {
+        return column.type().containsKind(kind -> kind == TypeKind.NUMERIC)
+                ? new Column(column.id(), column.name(), derivedType, column.notNull())
+                : column;
+    }
+
+    private static ViewDefinition releaseColumns(ViewDefinition definition) {
+        List<Dependency> dependencies = definition.dependencies().stream()
+                .map(dependency -> new Dependency(dependency.relationId(), List.of()))
+                .toList();
+        return new ViewDefinition(
+                definition.sqlText(), definition.columns(), definition.searchPath(), dependencies, definition.extensions());
+    }
+
+    private static void addDefinition(StatementContext context, ViewMetadata view, ViewDefinition definition) {
+        context.addChange(
+                new Change.CreateView(view.getId(), view.getSchemaId(), view.getName(), view.getOwnerId(), definition));
+    }
+}
