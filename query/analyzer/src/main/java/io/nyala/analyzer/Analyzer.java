@@ -1,8 +1,5 @@
 package io.nyala.analyzer;
 
-import io.nyala.parser.SqlParser;
-import io.nyala.metadata.relation.ViewMetadata;
-import io.nyala.analyzer.scope.ViewExpansion;
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.analyzer.context.ChangedRows;
@@ -16,12 +13,15 @@ import io.nyala.analyzer.scope.QueryPlan;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.StatementState;
 import io.nyala.analyzer.scope.TypeResolver;
+import io.nyala.analyzer.scope.ViewExpansion;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.evaluator.ConstantFolder;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.Statement;
@@ -69,8 +69,12 @@ public final class Analyzer {
     public List<DataType> deriveViewTypes(ViewMetadata view) {
         ViewExpansion expansion = new ViewExpansion(view, context);
         StatementState state = StatementState.createForPrinting(context, null, QueryAnalyzer::analyzeQuery);
-        return QueryAnalyzer.analyzeQuery(Scope.createRoot(state, List.of(expansion)), SqlParser.parseQuery(expansion.getQueryText()))
-                .getColumns().stream().map(Expression::type).toList();
+        return QueryAnalyzer.analyzeQuery(
+                        Scope.createRoot(state, List.of(expansion)), SqlParser.parseQuery(expansion.getQueryText()))
+                .getColumns()
+                .stream()
+                .map(Expression::type)
+                .toList();
     }
 
     /**

@@ -1,12 +1,9 @@
 package io.nyala.catalog.state;
 
-import io.nyala.catalog.proto.AdoptionStep;
-import io.nyala.metadata.state.StateCodec;
-import io.nyala.metadata.state.MetadataEditor;
-import io.nyala.metadata.format.FeatureLevel;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.nyala.catalog.proto.AdoptionStep;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
@@ -16,11 +13,14 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.ChangeWriter;
+import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.StateCodec;
 import io.nyala.metadata.statistics.ColumnStatistics;
 import io.nyala.metadata.statistics.StatisticsCollector;
 import io.nyala.metadata.statistics.TableStatistics;
@@ -145,7 +145,8 @@ class CatalogStoreTest {
                 .build());
 
         assertThat(store.getState().getChainHash()).isEqualTo(adoptedState.getChainHash());
-        assertThat(store.getState().indexBlobs()).containsOnlyKeys(adoptedState.indexBlobs().keySet());
+        assertThat(store.getState().indexBlobs())
+                .containsOnlyKeys(adoptedState.indexBlobs().keySet());
     }
 
     private TableStatistics getStatistics() {

@@ -1,6 +1,5 @@
 package io.nyala.metadata.state;
 
-import io.nyala.vector.type.DataType;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
@@ -15,6 +14,7 @@ import io.nyala.metadata.relation.RelationHeader;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -314,12 +314,15 @@ record RelationEditor(MetadataState state) {
                 continue;
             }
             // The scale of a computed numeric follows from its expression. A dependent view would round to the old one.
-            int requiredLevel = oldColumn.type().kind() == TypeKind.NUMERIC ? FeatureLevel.PERMANENT_LABELS : FeatureLevel.NESTED_VIEW_SCALES;
-            if (state.featureLevel < requiredLevel || !removeScales(oldColumn.type()).equals(removeScales(newColumn.type()))) {
+            int requiredLevel = oldColumn.type().kind() == TypeKind.NUMERIC
+                    ? FeatureLevel.PERMANENT_LABELS
+                    : FeatureLevel.NESTED_VIEW_SCALES;
+            if (state.featureLevel < requiredLevel
+                    || !removeScales(oldColumn.type()).equals(removeScales(newColumn.type()))) {
                 throw new NyalaException(
-                    SqlState.INVALID_TABLE_DEFINITION,
-                    "cannot change data type of view column \"%s\" from %s to %s"
-                            .formatted(oldColumn.name(), oldColumn.type(), newColumn.type()));
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "cannot change data type of view column \"%s\" from %s to %s"
+                                .formatted(oldColumn.name(), oldColumn.type(), newColumn.type()));
             }
             // The statement has released the column from each dependent view that it knew.
             if (!findDependentViews(view, oldColumn.id()).isEmpty()) {
@@ -332,7 +335,8 @@ record RelationEditor(MetadataState state) {
         if (type.children().isEmpty()) {
             return type.kind() == TypeKind.NUMERIC ? DataType.NUMERIC : type;
         }
-        return type.withChildren(type.children().stream().map(RelationEditor::removeScales).toList());
+        return type.withChildren(
+                type.children().stream().map(RelationEditor::removeScales).toList());
     }
 
     private static Relation copyRelation(Relation relation, int schemaId, String name, int ownerId) {

@@ -1,7 +1,5 @@
 package io.nyala.metadata.state;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -22,7 +20,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Encodes the root of a state: everything except the content of its blobs, which it names by id. Equal states have
@@ -76,13 +76,19 @@ public final class StateCodec {
      * writer of an adoption may have had that form in its undo log. See journal/bug-commit-35-adoption-lacks-undo-blob.md.
      */
     public static Map<BlobId, Blob> deriveUndoBlobs(ByteString root, Map<BlobId, Blob> blobs, MetadataState base) {
-        Set<BlobId> missingIds = readBlobIds(root).stream().filter(blobId -> !blobs.containsKey(blobId)).collect(Collectors.toSet());
-        return missingIds.isEmpty() ? Map.of() : Blob.indexBlobs(base.undoLog.entriesByVersion().values().stream()
-                .flatMap(List::stream)
-                .filter(entry -> entry.kind() == UndoLog.Kind.COLUMNS_CHANGED)
-                .map(entry -> TableDefinition.decode(entry.blobs().getFirst()).withoutComments().encode())
-                .filter(blob -> missingIds.contains(blob.getId()))
-                .toList());
+        Set<BlobId> missingIds = readBlobIds(root).stream()
+                .filter(blobId -> !blobs.containsKey(blobId))
+                .collect(Collectors.toSet());
+        return missingIds.isEmpty()
+                ? Map.of()
+                : Blob.indexBlobs(base.undoLog.entriesByVersion().values().stream()
+                        .flatMap(List::stream)
+                        .filter(entry -> entry.kind() == UndoLog.Kind.COLUMNS_CHANGED)
+                        .map(entry -> TableDefinition.decode(entry.blobs().getFirst())
+                                .withoutComments()
+                                .encode())
+                        .filter(blob -> missingIds.contains(blob.getId()))
+                        .toList());
     }
 
     public static MetadataState decodeRoot(ByteString root, Map<BlobId, Blob> blobs) {

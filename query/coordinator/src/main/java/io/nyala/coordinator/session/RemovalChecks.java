@@ -1,13 +1,12 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.analyzer.context.ChangedRows;
-import java.util.function.BiConsumer;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.DefinitionVerifier;
 import io.nyala.plan.PlanNode;
 import java.util.ArrayDeque;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,8 +98,11 @@ final class RemovalChecks {
         for (Change change : changes) {
             int changeIndex = changeCount++;
             int tableId = ChangeTargets.getObjectId(change);
-            compareWithFirstRead(committedSnapshot, tableId, (readTable, table) ->
-                                    writeBackChecks.checkColumns(changeIndex, change, isRewrite, readTable, table));
+            compareWithFirstRead(
+                    committedSnapshot,
+                    tableId,
+                    (readTable, table) ->
+                            writeBackChecks.checkColumns(changeIndex, change, isRewrite, readTable, table));
             writeBackChecks.checkRemoval(changeIndex, change);
             addChecks(changeIndex, change, committedSnapshot, changedSnapshot);
         }
@@ -112,7 +115,10 @@ final class RemovalChecks {
         rows.dependencies().stream()
                 .filter(dependency -> dependency.relationId() == tableId)
                 .forEach(dependency -> columnIds.addAll(dependency.columnIds()));
-        compareWithFirstRead(committedSnapshot, tableId, (readTable, table) -> WriteBackChecks.checkUsedColumns(columnIds, readTable, table));
+        compareWithFirstRead(
+                committedSnapshot,
+                tableId,
+                (readTable, table) -> WriteBackChecks.checkUsedColumns(columnIds, readTable, table));
     }
 
     /** Passes comparison the table as of the transaction's first read and as of committedSnapshot, if both exist. */
@@ -120,7 +126,8 @@ final class RemovalChecks {
             MetadataSnapshot committedSnapshot, int tableId, BiConsumer<TableMetadata, TableMetadata> comparison) {
         findBase(firstReadsByTableId, tableId)
                 .flatMap(base -> base.findTable(tableId))
-                .ifPresent(readTable -> committedSnapshot.findTable(tableId).ifPresent(table -> comparison.accept(readTable, table)));
+                .ifPresent(readTable ->
+                        committedSnapshot.findTable(tableId).ifPresent(table -> comparison.accept(readTable, table)));
     }
 
     private void addChecks(

@@ -1,8 +1,8 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.analyzer.context.ChangedRows;
 import static java.util.Objects.requireNonNull;
 
+import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;

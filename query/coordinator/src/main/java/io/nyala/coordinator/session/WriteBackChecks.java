@@ -1,6 +1,5 @@
 package io.nyala.coordinator.session;
 
-import java.util.Set;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
@@ -9,6 +8,7 @@ import io.nyala.metadata.relation.TableMetadata;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -70,7 +70,8 @@ final class WriteBackChecks {
         for (Column column : table.getColumns()) {
             if (usedColumnIds.contains(column.id())
                     && readIdsByName.getOrDefault(column.name(), column.id()) != column.id()) {
-                throw createConflict("replacement of column \"%s\" of table \"%s\"".formatted(column.name(), table.getName()));
+                throw createConflict(
+                        "replacement of column \"%s\" of table \"%s\"".formatted(column.name(), table.getName()));
             }
         }
     }

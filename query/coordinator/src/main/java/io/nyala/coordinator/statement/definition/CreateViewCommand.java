@@ -1,6 +1,5 @@
 package io.nyala.coordinator.statement.definition;
 
-import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.analyzer.Analyzer;
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.analyzer.context.Parameters;
@@ -20,6 +19,7 @@ import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
 

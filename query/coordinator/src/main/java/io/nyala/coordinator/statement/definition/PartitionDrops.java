@@ -1,6 +1,5 @@
 package io.nyala.coordinator.statement.definition;
 
-import io.nyala.vector.type.TypeKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Notice;
@@ -18,6 +17,7 @@ import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.TypeName;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.List;
 import java.util.Objects;
 
@@ -76,7 +76,8 @@ final class PartitionDrops {
 
     private static TypeName createUnconstrainedName(DataType type, int position) {
         return type.kind() == TypeKind.ARRAY
-                ? TypeName.ofNested("array", List.of(createUnconstrainedName(type.getElementType(), position)), List.of(), position)
+                ? TypeName.ofNested(
+                        "array", List.of(createUnconstrainedName(type.getElementType(), position)), List.of(), position)
                 : new TypeName(type.kind().getCatalogName(), position);
     }
 

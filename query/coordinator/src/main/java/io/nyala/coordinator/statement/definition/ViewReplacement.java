@@ -36,7 +36,8 @@ final class ViewReplacement {
     private static List<ViewMetadata> findDependents(
             StatementContext context, ViewMetadata view, ViewDefinition definition) {
         Set<Integer> retypedIds = view.getColumns().stream()
-                .filter(column -> !column.type().equals(definition.columns().get(column.id() - 1).type()))
+                .filter(column -> !column.type()
+                        .equals(definition.columns().get(column.id() - 1).type()))
                 .map(Column::id)
                 .collect(Collectors.toSet());
         if (retypedIds.isEmpty()) {
@@ -52,15 +53,23 @@ final class ViewReplacement {
     }
 
     private static void deriveTypes(StatementContext context, int viewId) {
-        ViewMetadata view = (ViewMetadata) context.getScope().getSnapshot().findRelation(viewId).orElseThrow();
+        ViewMetadata view = (ViewMetadata)
+                context.getScope().getSnapshot().findRelation(viewId).orElseThrow();
         ViewDefinition definition = view.getDefinition();
         List<DataType> types = context.getScope().analyzer().deriveViewTypes(view);
         List<Column> columns = IntStream.range(0, view.getColumns().size())
                 .mapToObj(index -> retypeColumn(view.getColumns().get(index), types.get(index)))
                 .toList();
         if (!columns.equals(view.getColumns())) {
-            replaceView(context, view, new ViewDefinition(
-                    definition.sqlText(), columns, definition.searchPath(), definition.dependencies(), definition.extensions()));
+            replaceView(
+                    context,
+                    view,
+                    new ViewDefinition(
+                            definition.sqlText(),
+                            columns,
+                            definition.searchPath(),
+                            definition.dependencies(),
+                            definition.extensions()));
         }
     }
 
@@ -75,7 +84,11 @@ final class ViewReplacement {
                 .map(dependency -> new Dependency(dependency.relationId(), List.of()))
                 .toList();
         return new ViewDefinition(
-                definition.sqlText(), definition.columns(), definition.searchPath(), dependencies, definition.extensions());
+                definition.sqlText(),
+                definition.columns(),
+                definition.searchPath(),
+                dependencies,
+                definition.extensions());
     }
 
     private static void addDefinition(StatementContext context, ViewMetadata view, ViewDefinition definition) {
