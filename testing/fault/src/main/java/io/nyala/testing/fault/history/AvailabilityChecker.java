@@ -6,11 +6,18 @@ import io.nyala.testing.fault.history.Event.Read;
 import io.nyala.testing.fault.history.Event.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Checks durations and errors against the recorded faults: the deadline of P4, P5, and the liveness half of P6. */
 final class AvailabilityChecker {
     private static final long FAILURE_DEADLINE_MILLIS = 15_000;
-    private static final int REPLICA_COUNT = 3;
+    private static final int MIN_HOLDER_COUNT = 2;
+    private static final Pattern MISSING_FILE = Pattern.compile("data file (\\S+) on worker (\\S+): it is missing");
+    private static final Pattern FILE_HOLDERS =
+            Pattern.compile("no usable replica of data file (\\S+) of table .*: it is stored on (.*)");
     /** Below the deletion-grace-period of a LocalRun. */
     private static final long RETENTION_MILLIS = 60_000;
 
@@ -113,15 +120,18 @@ final class AvailabilityChecker {
 
     /**
      * A worker gets a scan of a file that it lacks only if no other replica is confirmed. So XX001 needs both the loss of
-     * that worker's disk and a fault of another worker.
+     * that worker's disk and a fault of another worker. After a retry it means that every holder lacks the file.
      */
     private void checkMissingFile(Call call) {
         List<Fault> overlapping = findFaults(call);
-        boolean isExplained = overlapping.stream()
-                .filter(fault -> fault.kind().isDiskLoss()
-                        && reportsMissingFile(call, fault.nodes().getFirst()))
-                .anyMatch(diskLoss ->
-                        overlapping.stream().anyMatch(other -> !other.equals(diskLoss) && isWorkerFault(other)));
+        boolean isExplained =
+                !FILE_HOLDERS.matcher(String.valueOf(call.error())).find()
+                        && overlapping.stream()
+                                .filter(fault -> fault.kind().isDiskLoss()
+                                        && reportsMissingFile(
+                                                call, fault.nodes().getFirst()))
+                                .anyMatch(diskLoss -> overlapping.stream()
+                                        .anyMatch(other -> !other.equals(diskLoss) && isWorkerFault(other)));
         if (call.hasErrorState("XX001") && !isExplained && !isMissingFromWholeSet(call)) {
             violations.add(Violation.createForCall(
                     "P6",
@@ -130,13 +140,30 @@ final class AvailabilityChecker {
         }
     }
 
-    /** If all members of a replica set have lost their disks, a file is unreadable until a former member has supplied it. */
+    /**
+     * If all holders of a file have lost it with their disks, it is unreadable until another worker has supplied it. The error
+     * after a retry names the holders. Otherwise the named worker and one more must lack the file, since a set may have two.
+     */
     private boolean isMissingFromWholeSet(Call call) {
+        Matcher missing = MISSING_FILE.matcher(String.valueOf(call.error()));
+        if (!call.hasErrorState("XX001") || !missing.find()) {
+            return false;
+        }
+        Matcher holders = FILE_HOLDERS.matcher(String.valueOf(call.error()));
+        if (holders.find()) {
+            return findWorkersWithoutFile(holders.group(1), call)
+                    .containsAll(List.of(holders.group(2).split(", ", -1)));
+        }
+        Set<String> names = findWorkersWithoutFile(missing.group(1), call);
+        return names.contains(missing.group(2)) && names.size() >= MIN_HOLDER_COUNT;
+    }
+
+    private Set<String> findWorkersWithoutFile(String fileName, Call call) {
         return history.getEvents(Event.Restoration.class).stream()
-                .anyMatch(restoration -> restoration.workers().size() >= REPLICA_COUNT
-                        && restoration.workers().stream().anyMatch(name -> reportsMissingFile(call, name))
-                        && call.startMillis() <= restoration.endMillis()
-                        && call.endMillis() >= restoration.startMillis());
+                .filter(restoration -> restoration.startMillis() <= call.endMillis()
+                        && call.startMillis() <= restoration.endMillisByFile().getOrDefault(fileName, -1L))
+                .map(Event.Restoration::worker)
+                .collect(Collectors.toSet());
     }
 
     private static boolean stopsSeveralWorkers(Fault fault) {

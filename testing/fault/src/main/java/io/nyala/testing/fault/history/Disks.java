@@ -58,10 +58,12 @@ final class Disks {
      * worker has stays, because no promise covers its loss. The lock keeps two workers from relying on each other's replica.
      *
      * @param workerNames the workers whose replicas count
+     * @return the names of the data files that the node has lost
      */
-    synchronized void replaceDisk(String name, FaultKind kind, List<String> workerNames)
+    synchronized Set<String> replaceDisk(String name, FaultKind kind, List<String> workerNames)
             throws IOException, InterruptedException {
-        Set<String> lastReplicaNames = listDataFiles(name);
+        Set<String> lostNames = listDataFiles(name);
+        Set<String> lastReplicaNames = new HashSet<>(lostNames);
         for (String worker : workerNames) {
             if (!worker.equals(name) && !ownDisksByNode.containsKey(worker)) {
                 lastReplicaNames.removeAll(listDataFiles(worker));
@@ -83,6 +85,9 @@ final class Disks {
                     directory.resolve(fileName),
                     StandardCopyOption.REPLACE_EXISTING);
         }
+        lostNames.removeAll(listDataFiles(name));
+        lostNames.removeIf(fileName -> !fileName.endsWith(".parquet"));
+        return lostNames;
     }
 
     /** Gives a stopped node the disk that the node of the same name has in the foreign cluster. */
@@ -130,7 +135,7 @@ final class Disks {
     }
 
     /** Returns an empty set for an erased disk. */
-    private Set<String> listDataFiles(String name) throws IOException {
+    Set<String> listDataFiles(String name) throws IOException {
         Path directory = cluster.getDataDirectory(name).resolve(DATA_FILES);
         if (Files.notExists(directory)) {
             return new HashSet<>();

@@ -27,7 +27,7 @@ sealed interface Event {
             long seed,
             boolean hasFaultRecords,
             @Nullable String startTime) implements Event {
-        static final int FORMAT_VERSION = 2;
+        static final int FORMAT_VERSION = 3;
     }
 
     /**
@@ -76,8 +76,12 @@ sealed interface Event {
      */
     record Fault(FaultKind kind, String role, List<String> nodes, long startMillis, long endMillis) implements Event {}
 
-    /** The time after a round's end during which the workers with an old or empty disk were still copying their files. */
-    record Restoration(List<String> workers, long startMillis, long endMillis) implements Event {}
+    /**
+     * The data files that a worker lost with its disk at startMillis, as the injector saw them in its directory.
+     *
+     * @param endMillisByFile when each file was first seen again after the round, or else when all restoration had ended
+     */
+    record Restoration(String worker, long startMillis, Map<String, Long> endMillisByFile) implements Event {}
 
     /** The start messages in one worker's log, and those among them that went to a node that it had marked dead. */
     record Dispatch(String coordinator, long startCount, List<String> startsToDeadNodes) implements Event {}

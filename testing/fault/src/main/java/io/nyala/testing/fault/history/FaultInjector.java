@@ -11,7 +11,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -31,6 +34,9 @@ final class FaultInjector {
 
     private record AppliedFault(PlannedFault plan, long startMillis) {}
 
+    private record DiskLoss(
+            String workerName, long startMillis, Set<String> fileNames, Map<String, Long> endMillisByFile) {}
+
     private final ProxiedCluster cluster;
     private final LocalCluster nodes;
     private final HistoryFile history;
@@ -40,6 +46,7 @@ final class FaultInjector {
     private final List<String> workerNames;
 
     private final Queue<AppliedFault> appliedFaults = new ConcurrentLinkedQueue<>();
+    private final Queue<DiskLoss> diskLosses = new ConcurrentLinkedQueue<>();
 
     /** Copies every disk, as its first old disk. Must run before the clients start. */
     FaultInjector(ProxiedCluster cluster, HistoryFile history) {
@@ -82,15 +89,10 @@ final class FaultInjector {
             nodes.startAllNodes();
             Thread.sleep(RECOVERY_MARGIN);
             endMillis = history.getElapsedMillis();
-            Await.waitUntil(
-                    "every worker has restored its replicas",
-                    () -> workerNames.stream().allMatch(this::hasAllReplicas));
-            List<String> restoredNames = faults.stream()
-                    .filter(fault ->
-                            fault.role().equals("worker") && fault.kind().isDiskLoss())
-                    .map(fault -> fault.nodes().getFirst())
-                    .toList();
-            history.appendEvent(new Event.Restoration(restoredNames, endMillis, history.getElapsedMillis()));
+            Await.waitUntil("every worker has restored its replicas", () -> {
+                recordRestoredFiles();
+                return workerNames.stream().allMatch(this::hasAllReplicas);
+            });
             awaitCatchUp();
             return true;
         } catch (ExecutionException | NyalaException | AssertionError e) {
@@ -106,6 +108,19 @@ final class FaultInjector {
                         endMillis < 0 ? history.getElapsedMillis() : endMillis));
             }
             appliedFaults.clear();
+            for (DiskLoss loss : diskLosses) {
+                loss.fileNames.forEach(name -> loss.endMillisByFile.putIfAbsent(name, history.getElapsedMillis()));
+                history.appendEvent(new Event.Restoration(loss.workerName, loss.startMillis, loss.endMillisByFile));
+            }
+            diskLosses.clear();
+        }
+    }
+
+    private void recordRestoredFiles() throws IOException {
+        for (DiskLoss loss : diskLosses) {
+            Set<String> restoredNames = disks.listDataFiles(loss.workerName);
+            restoredNames.retainAll(loss.fileNames);
+            restoredNames.forEach(name -> loss.endMillisByFile.putIfAbsent(name, history.getElapsedMillis()));
         }
     }
 
@@ -140,7 +155,11 @@ final class FaultInjector {
             case KILL, RESTART, OUTAGE -> nodes.killNodes(fault.nodes().toArray(String[]::new));
             case OLD_DISK, EMPTY_DISK -> {
                 nodes.killNodes(target);
-                disks.replaceDisk(target, fault.kind(), workerNames);
+                long lossMillis = history.getElapsedMillis();
+                Set<String> lostNames = disks.replaceDisk(target, fault.kind(), workerNames);
+                if (!lostNames.isEmpty()) {
+                    diskLosses.add(new DiskLoss(target, lossMillis, lostNames, new TreeMap<>()));
+                }
             }
             case FOREIGN_DISK -> {
                 nodes.killNodes(target);

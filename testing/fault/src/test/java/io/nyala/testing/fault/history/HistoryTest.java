@@ -10,6 +10,7 @@ import io.nyala.testing.fault.history.Event.RowGroup;
 import io.nyala.testing.fault.history.Event.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Adds events to a valid history, in which sync load 1 is acknowledged at 100 ms and a final read shows it. */
@@ -149,13 +150,34 @@ class HistoryTest {
     }
 
     @Test
-    void restorationExcusesOnlyAMissingFileAfterTheLossOfThreeDisks() {
-        Event twoDisks = new Event.Restoration(List.of("worker-2", "worker-3"), 1000, 3000);
-        Event threeDisks = new Event.Restoration(List.of("worker-2", "worker-3", "worker-4"), 1000, 3000);
-        Read read = createFailedRead(1, 10, "XX001 cannot read data file 1.parquet on worker worker-2: it is missing");
-        assertThat(findPromises(twoDisks, read)).containsExactly("P6");
-        assertThat(findPromises(threeDisks, read)).isEmpty();
-        assertThat(findPromises(threeDisks, createFailedRead(1, 10))).containsExactly("P6");
+    void restorationExcusesOnlyAFileThatAllItsHoldersLack() {
+        String missing = "XX001 ERROR: cannot read data file 1.parquet on worker worker-2: it is missing";
+        Read retriedRead = createFailedRead(
+                3,
+                10,
+                missing + "; cannot retry: no usable replica of data file 1.parquet of table t: it is stored on "
+                        + "worker-2, worker-3, worker-4");
+        Event second = createRestoration("worker-2", "1.parquet", 3000);
+        Event third = createRestoration("worker-3", "1.parquet", 3000);
+        assertThat(findPromises(second, third, createRestoration("worker-4", "1.parquet", 3000), retriedRead))
+                .isEmpty();
+        for (Event other : List.of(
+                createRestoration("worker-5", "1.parquet", 3000),
+                createRestoration("worker-4", "2.parquet", 3000),
+                createRestoration("worker-4", "1.parquet", 1500),
+                new Fault(FaultKind.EMPTY_DISK, "worker", List.of("worker-2"), 1000, 3000))) {
+            assertThat(findPromises(second, third, other, createFault("worker", COORDINATOR), retriedRead))
+                    .containsExactly("P6");
+        }
+
+        assertThat(findPromises(second, third, createFailedRead(1, 10, missing)))
+                .isEmpty();
+        assertThat(findPromises(second, createFailedRead(1, 10, missing))).containsExactly("P6");
+        assertThat(findPromises(second, third, createFailedRead(1, 10))).containsExactly("P6");
+    }
+
+    private static Event createRestoration(String workerName, String fileName, long endMillis) {
+        return new Event.Restoration(workerName, 1000, Map.of(fileName, endMillis));
     }
 
     @Test
