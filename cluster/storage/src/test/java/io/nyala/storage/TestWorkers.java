@@ -75,6 +75,7 @@ public final class TestWorkers implements AutoCloseable {
     private final Map<String, WorkerInfo> infosByName = new ConcurrentHashMap<>();
     private final AtomicLong nowNanos = new AtomicLong();
     private final Queue<Runnable> commitHooks = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> copyHooks = new ConcurrentLinkedQueue<>();
     private final List<FileDeletion> deletions = new ArrayList<>();
     private volatile MetadataState state = MetadataState.INITIAL;
     private long lastIncarnation = Long.MAX_VALUE / 2;
@@ -124,7 +125,10 @@ public final class TestWorkers implements AutoCloseable {
                 suspects,
                 pins,
                 new RestoreSource(transport, List.of()),
-                executor);
+                task -> executor.execute(() -> {
+                    Optional.ofNullable(copyHooks.poll()).ifPresent(Runnable::run);
+                    task.run();
+                }));
         copier.registerHandler();
         FileSearch.registerHandler(transport, directory::containsFile);
         new ReplicaServer(directory, suspects::addFile).registerHandlers(transport, executor);
@@ -161,6 +165,22 @@ public final class TestWorkers implements AutoCloseable {
     /** Runs hook when the next commit arrives through a worker, before that commit is applied. */
     public void addCommitHook(Runnable hook) {
         commitHooks.add(hook);
+    }
+
+    /** Runs hook when a worker next starts to copy or verify files. */
+    public void addCopyHook(Runnable hook) {
+        copyHooks.add(hook);
+    }
+
+    /** Ends the grace period of the retired file fileId, and deletes its replicas on the running workers. */
+    public void expireFile(long fileId) {
+        purgeRetired();
+        workersByName
+                .values()
+                .forEach(worker -> callUnchecked(() -> {
+                    worker.directory.deleteFile(fileId);
+                    return fileId;
+                }));
     }
 
     /** Continues from backup as a restored catalog does. */

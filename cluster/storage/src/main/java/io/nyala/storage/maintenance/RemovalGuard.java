@@ -73,7 +73,10 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
                     collectKeepers(
                             listKeepers(removal, set),
                             requiredCount,
-                            name -> copier.requestVerification(name, setFiles, set.workerNames(), areRetired)));
+                            name -> RetainedFiles.requestBatches(
+                                    services.metadata(),
+                                    setFiles,
+                                    batch -> copier.requestVerification(name, batch, set.workerNames(), areRetired))));
         });
         List<String> keeperNames = new ArrayList<>();
         verifications.forEach((set, verification) -> {

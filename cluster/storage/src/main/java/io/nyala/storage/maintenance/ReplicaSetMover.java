@@ -38,7 +38,6 @@ import org.slf4j.LoggerFactory;
 /** Carries out the planner's moves: new members first copy every file of the set, and only then does the set change. */
 final class ReplicaSetMover {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSetMover.class);
-    private static final int BATCH_FILE_COUNT = 256;
     private static final int CONFIRMATION_FILE_COUNT = 1024;
     private static final int CONCURRENT_BATCH_COUNT = 2;
     private static final int CONCURRENT_MOVE_COUNT = 8;
@@ -209,7 +208,8 @@ final class ReplicaSetMover {
             List<FileIdentity> files, String targetName, ReplicaSet set, CopyMode mode) {
         try {
             return files.stream()
-                    .gather(Gatherers.windowFixed(mode == CopyMode.REPAIR ? BATCH_FILE_COUNT : CONFIRMATION_FILE_COUNT))
+                    .gather(Gatherers.windowFixed(
+                            mode == CopyMode.REPAIR ? RetainedFiles.BATCH_FILE_COUNT : CONFIRMATION_FILE_COUNT))
                     .gather(Gatherers.mapConcurrent(
                             CONCURRENT_BATCH_COUNT, batch -> copyBatch(batch, targetName, set, mode)))
                     .flatMap(List::stream)
@@ -223,7 +223,8 @@ final class ReplicaSetMover {
     /** Throws an error of the target, and returns one of the sources. */
     private List<NyalaException> copyBatch(List<FileIdentity> batch, String targetName, ReplicaSet set, CopyMode mode) {
         try {
-            Futures.awaitResult(copier.requestSetCopies(targetName, batch, set, mode));
+            Futures.awaitResult(RetainedFiles.requestBatch(
+                    services.metadata(), batch, files -> copier.requestSetCopies(targetName, files, set, mode)));
             return List.of();
         } catch (NyalaException e) {
             if (!ReplicaCopier.isSourceError(e)) {

@@ -173,6 +173,19 @@ class CommitGuardTest {
     }
 
     @Test
+    void aFileThatExpiresDuringTheVerificationDoesNotFailARemoval() {
+        long expiringId = workers.addFile("a", "b", "c");
+        workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
+        workers.addFile("a", "b", "c");
+        workers.killWorker("c");
+        workers.addCopyHook(() -> workers.expireFile(expiringId));
+
+        removeWorkers("c");
+
+        assertThat(workers.getState().getWorkerLifecycle("c")).isEqualTo(WorkerLifecycle.REMOVED);
+    }
+
+    @Test
     void workersThatAreRemovedTogetherDoNotCountForEachOther() {
         workers.addFile("a", "b");
 

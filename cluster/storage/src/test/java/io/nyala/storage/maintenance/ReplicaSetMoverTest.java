@@ -217,6 +217,20 @@ class ReplicaSetMoverTest {
         assertThat(fileIds).anyMatch(fileId -> workers.findHolders(fileId).contains("f"));
     }
 
+    @Test
+    void aFileThatExpiresDuringAMoveDoesNotFailIt() {
+        long expiringId = workers.addFile("a", "b", "c");
+        workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
+        long fileId = workers.addFile("a", "b", "c");
+        workers.killWorker("c");
+        workers.addCopyHook(() -> workers.expireFile(expiringId));
+
+        createMover(Duration.ZERO).moveReplicaSets();
+
+        assertThat(getMembers()).containsExactly("a", "b", "d");
+        assertThat(workers.findHolders(fileId)).containsExactly("a", "b", "d");
+    }
+
     private void runBalancingRounds() {
         ReplicaSetMover mover = createMover(Duration.ofMinutes(5));
         for (int round = 0; round < 3; round++) {
