@@ -11,11 +11,12 @@ says nothing is computed once and gets the order of a sorted input. The lists ar
 names that end in `_agg`. Going through all declarations showed more cases: `median` of unconstrained `numeric` and of
 `interval`, `percentile_cont` of `interval`, and the choosing aggregates over `bpchar`, whose equal values print differently.
 
-Volatility is still declared by the eight functions that have it, not by the several hundred that do not.
+Volatility has a safe default too: a function is volatile unless it is declared with `declareStable`. The same eight functions are volatile as before.
 
 **Test.** `RepeatedEvaluationTest` takes every registered aggregate over seven types with ties, also as a window function. A
 `WITH` query must equal itself, and if the plan copies it, both row orders must give one result. Before the fix 27 calls failed.
-Its check that parts add up to their total passed on its small table even before the fix; the original script covers that.
+It also takes every registered volatile function. The check that parts add up to their total now covers all of these calls. Its first form, with four calls,
+passed on the small table even before the fix; the original script covers that.
 
 **Cost.** Such a `WITH` query is computed once in full, so each reference's filter no longer reaches its scan. A correlated one
 with two references is now refused with 0A000, like the other nondeterministic ones. Not timed.

@@ -34,7 +34,7 @@ final class ConditionalFunctions {
 
     static {
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "coalesce(anycomparable...) any",
                         "The first argument that is not NULL. Later arguments are not evaluated.")
                 .rewriteCall(arguments -> {
@@ -42,24 +42,23 @@ final class ConditionalFunctions {
                     return new Coalesce(operands, operands.getFirst().type());
                 });
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "nullif(anycomparable, anycomparable) any",
                         "NULL if the arguments are equal, and otherwise the first.")
                 .rewriteCall(arguments -> buildNullIf(arguments.get(0), arguments.get(1)));
         declareExtreme("greatest", "The largest argument that is not NULL.", ComparisonOperator.GREATER);
         declareExtreme("least", "The smallest argument that is not NULL.", ComparisonOperator.LESS);
         FUNCTIONS
-                .declare("num_nulls(any...) int4", "The number of arguments that are NULL.")
+                .declareStable("num_nulls(any...) int4", "The number of arguments that are NULL.")
                 .acceptNulls()
                 .evaluateRows(row -> Collections.frequency(row.getValues(), null));
         FUNCTIONS
-                .declare("num_nonnulls(any...) int4", "The number of arguments that are not NULL.")
+                .declareStable("num_nonnulls(any...) int4", "The number of arguments that are not NULL.")
                 .acceptNulls()
                 .evaluateRows(row -> row.getCount() - Collections.frequency(row.getValues(), null));
         FUNCTIONS
                 .declare("$not_null_violation(text) bool", "Fails a write with the given message.")
                 .markInternal()
-                .markVolatile()
                 .evaluateRows(row -> {
                     throw new NyalaException(SqlState.NOT_NULL_VIOLATION, row.getString(0));
                 });
@@ -71,7 +70,7 @@ final class ConditionalFunctions {
 
     private static void declareCountCheck(String clauseName, SqlState negativeState) {
         FUNCTIONS
-                .declare("$check_" + clauseName + "(int8) int8", "The row count, which must not be negative.")
+                .declareStable("$check_" + clauseName + "(int8) int8", "The row count, which must not be negative.")
                 .markInternal()
                 .evaluateRows(row -> {
                     if (row.getLong(0) < 0) {
@@ -84,7 +83,7 @@ final class ConditionalFunctions {
 
     private static void declareExtreme(String name, String description, ComparisonOperator operator) {
         FUNCTIONS
-                .declare(name + "(anycomparable...) any", description)
+                .declareStable(name + "(anycomparable...) any", description)
                 .markComparing()
                 .acceptNulls()
                 .markInfallible()

@@ -35,21 +35,21 @@ final class ExtensionFunctions {
 
     static {
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "if(bool, anycomparable, anycomparable?) any",
                         "The second argument if the first is true, and otherwise the third or NULL. The other is not evaluated.")
                 .rewriteCall(ExtensionFunctions::buildIf);
         FUNCTIONS
-                .declare("ifnull(anycomparable, anycomparable) any", "As coalesce.")
+                .declareStable("ifnull(anycomparable, anycomparable) any", "As coalesce.")
                 .rewriteCall(arguments -> FunctionCatalog.buildCall("coalesce", arguments.get(0), arguments.get(1)));
         FUNCTIONS
-                .declare("$try_cast(any, any) any", "TRY_CAST to the type of the second argument, which is NULL.")
+                .declareStable("$try_cast(any, any) any", "TRY_CAST to the type of the second argument, which is NULL.")
                 .markInternal()
                 .acceptNulls()
                 .bindKernel(site ->
                         CastKernels.bindTryCast(site.arguments().getFirst(), site.resultType(), site.context()));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "great_circle_distance(float8, float8, float8, float8) float8",
                         "The kilometers between two points, each given as latitude and longitude in degrees, on a sphere of radius 6371.01.")
                 .bindKernel(_ -> ExtensionFunctions::computeDistances);
@@ -63,21 +63,21 @@ final class ExtensionFunctions {
         declareField("isodow day_of_week", "isodow");
         declareField("isoyear year_of_week", "isoyear");
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "date_diff datediff(text, N, N) int8 for timestamp timestamptz",
                         "The number of boundaries of a unit, from microsecond to year, between the second and the third argument. For week, the days divided by 7.")
                 .bindKernel(ExtensionFunctions::bindDifference);
         FUNCTIONS
-                .declare("date_diff datediff(text, date, date) int8", "The same between the starts of two dates.")
+                .declareStable("date_diff datediff(text, date, date) int8", "The same between the starts of two dates.")
                 .rewriteCall(arguments -> FunctionCatalog.buildCall(
                         "date_diff", arguments.get(0), convertDate(arguments.get(1)), convertDate(arguments.get(2))));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "time_bucket(interval, N, N?) N for timestamp timestamptz",
                         "The start of the bucket of the given width, counted in UTC from the third argument, or from Monday 2000-01-03. Months count from the first of the origin's month.")
                 .bindKernel(ExtensionFunctions::bindBucket);
         FUNCTIONS
-                .declare("time_bucket(interval, date, date?) date", "The same for dates.")
+                .declareStable("time_bucket(interval, date, date?) date", "The same for dates.")
                 .rewriteCall(arguments -> new Cast(
                         FunctionCatalog.buildCall(
                                 "time_bucket",
@@ -107,7 +107,7 @@ final class ExtensionFunctions {
     private static void declareField(String names, String field) {
         boolean isTimeField = requireNonNull(DateField.findField(field)).getMicros() > 0;
         FUNCTIONS
-                .declare(
+                .declareStable(
                         names + "(N) int8 for date time timestamp timestamptz interval",
                         "extract(" + field + " FROM value), as an integer.")
                 .rewriteCall(arguments -> {

@@ -28,12 +28,12 @@ final class SeriesFunctions {
 
     static {
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "generate_series(N, N, N?) N for int4 int8",
                         "The values from start to stop, by a step of 1 unless given.")
                 .bindSetFunction(types -> new IntegerSeries(types.getFirst()));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "generate_series(numeric, numeric, numeric?) numeric",
                         "The values from start to stop, by a step of 1 unless given.")
                 .bindSetFunction(BoxedSetFunction.createFactory(NAME, _ -> DataType.NUMERIC, row -> {
@@ -41,7 +41,7 @@ final class SeriesFunctions {
                     return iterateValues(row.getNumeric(0), row.getNumeric(1), step.signum(), step::add);
                 }));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "generate_series(N, N, interval) N for timestamp timestamptz",
                         "The timestamps from start to stop, by a step.")
                 .bindSetFunction(BoxedSetFunction.createFactory(NAME, List::getFirst, row -> {

@@ -29,26 +29,26 @@ final class SessionFunctionFamily {
         declarePrivileges();
         declareConstants();
         FUNCTIONS
-                .declare("pg_typeof(anycomparable) regtype", "The type of the argument.")
+                .declareStable("pg_typeof(anycomparable) regtype", "The type of the argument.")
                 .rewriteCall(arguments ->
                         new Literal((long) arguments.getFirst().type().getOid(), DataType.of(TypeKind.REGTYPE)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "pg_encoding_to_char(int4) name",
                         "The name of an encoding. The only encoding is UTF8, number 6.")
                 .evaluateRows(row -> row.getLong(0) == 6 ? "UTF8" : "");
         FUNCTIONS
-                .declare("pg_char_to_encoding(name) int4", "6 for UTF8, and otherwise -1.")
+                .declareStable("pg_char_to_encoding(name) int4", "6 for UTF8, and otherwise -1.")
                 .evaluateRows(row -> row.getString(0).matches("(?i)utf-?8") ? 6L : -1L);
         FUNCTIONS
-                .declare("$name_byte(name, int4) char", "name[index], counted from 0.")
+                .declareStable("$name_byte(name, int4) char", "name[index], counted from 0.")
                 .evaluateRows(row -> {
                     byte[] bytes = Arrays.copyOf(row.getString(0).getBytes(UTF_8), NAME_BYTES);
                     long index = row.getLong(1);
                     return index < 0 || index >= bytes.length ? null : InternalChars.fromByte(bytes[(int) index]);
                 });
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "pg_options_to_table(text[]) record",
                         "Splits each name=value into option_name and option_value.")
                 .bindSetFunction(types -> new BoxedSetFunction(
@@ -63,7 +63,7 @@ final class SessionFunctionFamily {
                                                 Arrays.copyOf(option.toString().split("=", 2), 2)))
                                         .iterator()));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "pg_get_keywords() record",
                         "The words that are restricted as identifiers: word, catcode and catdesc.")
                 .markSessionDependent()
@@ -90,21 +90,17 @@ final class SessionFunctionFamily {
         declareDelegate("metadata_version() int8", "The metadata version that the statement reads.");
         declareDelegate(
                 "current_setting(text, bool?) text", "The value of a setting. With true, NULL for an unknown name.");
-        declareDelegate(
+        declareVolatileDelegate(
                         "set_config(text, text, bool) text",
                         "Changes a setting, for the transaction only if the third argument is true.")
-                .acceptNulls()
-                .markVolatile();
-        declareDelegate(
-                        "pg_cancel_backend(int4) bool",
-                        "Cancels the running statement of the session with this pid in pg_stat_activity, on any worker.")
-                .markVolatile();
-        declareDelegate(
-                        "pg_terminate_backend(int4) bool",
-                        "Ends the session with this pid, on any worker, and rolls back its transaction.")
-                .markVolatile();
-        declareDelegate("cancel_query(text) bool", "Cancels the query with this id in system.queries.")
-                .markVolatile();
+                .acceptNulls();
+        declareVolatileDelegate(
+                "pg_cancel_backend(int4) bool",
+                "Cancels the running statement of the session with this pid in pg_stat_activity, on any worker.");
+        declareVolatileDelegate(
+                "pg_terminate_backend(int4) bool",
+                "Ends the session with this pid, on any worker, and rolls back its transaction.");
+        declareVolatileDelegate("cancel_query(text) bool", "Cancels the query with this id in system.queries.");
         declareDelegate(
                 "has_load_label(regclass, text) bool",
                 "Whether a load with this label has been committed to the table.");
@@ -175,11 +171,11 @@ final class SessionFunctionFamily {
                 "True: all such objects are in pg_catalog.",
                 true);
         FUNCTIONS
-                .declare("pg_partition_ancestors(regclass) regclass", "No rows: a partition is not a table.")
+                .declareStable("pg_partition_ancestors(regclass) regclass", "No rows: a partition is not a table.")
                 .bindSetFunction(BoxedSetFunction.createFactory(
                         "relid", _ -> DataType.of(TypeKind.REGCLASS), _ -> Collections.emptyIterator()));
         FUNCTIONS
-                .declare("pg_available_extensions() record", "No rows: no extension can be installed.")
+                .declareStable("pg_available_extensions() record", "No rows: no extension can be installed.")
                 .bindSetFunction(types -> new BoxedSetFunction(
                         types,
                         List.of("name", "default_version", "comment"),
@@ -197,6 +193,10 @@ final class SessionFunctionFamily {
     }
 
     private static Declaration declareDelegate(String signature, String description) {
+        return declareVolatileDelegate(signature, description).markStable();
+    }
+
+    private static Declaration declareVolatileDelegate(String signature, String description) {
         Declaration declaration = FUNCTIONS.declare(signature, description).markSessionDependent();
         declaration.bindKernel(
                 site -> new RowKernel(site, declaration.isStrict(), row -> invokeFunction(site.name(), row)));
@@ -204,7 +204,7 @@ final class SessionFunctionFamily {
     }
 
     private static void declareConstant(String signature, String description, @Nullable Object value) {
-        FUNCTIONS.declare(signature, description).markInfallible().evaluateRows(_ -> value);
+        FUNCTIONS.declareStable(signature, description).markInfallible().evaluateRows(_ -> value);
     }
 
     private static @Nullable Object invokeFunction(String name, Row row) {

@@ -9,41 +9,42 @@ final class WindowFunctions {
 
     static {
         FUNCTIONS
-                .declare("row_number() int8", "The number of the row in its partition, from 1.")
+                .declareStable("row_number() int8", "The number of the row in its partition, from 1.")
                 .markWindowFunction();
         FUNCTIONS
-                .declare("rank() int8", "The row number of the first peer of the row.")
+                .declareStable("rank() int8", "The row number of the first peer of the row.")
                 .setOrderDependence(OrderDependence.NONE)
                 .markWindowFunction();
         FUNCTIONS
-                .declare("dense_rank() int8", "The number of the row's peer group.")
+                .declareStable("dense_rank() int8", "The number of the row's peer group.")
                 .setOrderDependence(OrderDependence.NONE)
                 .markWindowFunction();
         FUNCTIONS
-                .declare("percent_rank() float8", "(rank - 1) / (partition rows - 1).")
+                .declareStable("percent_rank() float8", "(rank - 1) / (partition rows - 1).")
                 .setOrderDependence(OrderDependence.NONE)
                 .markWindowFunction();
         FUNCTIONS
-                .declare("cume_dist() float8", "The fraction of the partition's rows up to the last peer of the row.")
+                .declareStable(
+                        "cume_dist() float8", "The fraction of the partition's rows up to the last peer of the row.")
                 .setOrderDependence(OrderDependence.NONE)
                 .markWindowFunction();
         FUNCTIONS
-                .declare("ntile(int4) int4", "The row's bucket, from 1, when the partition is divided evenly.")
+                .declareStable("ntile(int4) int4", "The row's bucket, from 1, when the partition is divided evenly.")
                 .markWindowFunction();
         FUNCTIONS
-                .declare("lag(T, int4?, T?) T", "The value n rows earlier in the partition, or the default.")
+                .declareStable("lag(T, int4?, T?) T", "The value n rows earlier in the partition, or the default.")
                 .markWindowFunction();
         FUNCTIONS
-                .declare("lead(T, int4?, T?) T", "The value n rows later in the partition, or the default.")
+                .declareStable("lead(T, int4?, T?) T", "The value n rows later in the partition, or the default.")
                 .markWindowFunction();
         FUNCTIONS
-                .declare("first_value(T) T", "The value at the first row of the frame.")
+                .declareStable("first_value(T) T", "The value at the first row of the frame.")
                 .markWindowFunction();
         FUNCTIONS
-                .declare("last_value(T) T", "The value at the last row of the frame.")
+                .declareStable("last_value(T) T", "The value at the last row of the frame.")
                 .markWindowFunction();
         FUNCTIONS
-                .declare("nth_value(T, int4) T", "The value at row n of the frame.")
+                .declareStable("nth_value(T, int4) T", "The value at row n of the frame.")
                 .markWindowFunction();
     }
 

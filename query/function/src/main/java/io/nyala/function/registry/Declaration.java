@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The signature, properties and implementation of a function. Unless a method below says otherwise, a function is
- * scalar and strict, returns equal results within a statement, runs on any node, and can fail. An aggregate or window
+ * scalar, strict and volatile, runs on any node, and can fail. An aggregate or window
  * function shows the order of its rows. One that makes a date or a time from text, or from nothing, can read the clock.
  */
 public final class Declaration {
@@ -30,7 +30,7 @@ public final class Declaration {
     private final String description;
     private FunctionKind kind = FunctionKind.SCALAR;
     private boolean isStrict = true;
-    private boolean isVolatile;
+    private boolean isVolatile = true;
     private boolean requiresCoordinator;
     private boolean canFail = true;
     private boolean isInternal;
@@ -55,8 +55,9 @@ public final class Declaration {
         return this;
     }
 
-    public Declaration markVolatile() {
-        isVolatile = true;
+    /** Equal arguments give equal results within a statement, and a call has no side effect. */
+    public Declaration markStable() {
+        isVolatile = false;
         return this;
     }
 

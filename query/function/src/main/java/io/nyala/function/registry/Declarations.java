@@ -34,9 +34,14 @@ public final class Declarations {
         return declaration;
     }
 
-    /** Declares a function of one double precision argument under names, which are separated by spaces. */
+    /** Declares a function that is not volatile, so that its calls can be copied, merged, folded and cached. */
+    public Declaration declareStable(String signature, String description) {
+        return declare(signature, description).markStable();
+    }
+
+    /** Declares a stable function of one double precision argument under names, which are separated by spaces. */
     public Declaration declareFloatFunction(String names, String description, DoubleUnaryOperator function) {
-        Declaration declaration = declare(names + "(float8) float8", description);
+        Declaration declaration = declareStable(names + "(float8) float8", description);
         declaration.bindKernel(_ -> PrimitiveKernels.mapDoubles(function));
         return declaration;
     }

@@ -38,7 +38,7 @@ public final class ApproximateAggregates {
 
     static {
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "approx_count_distinct(any) int8",
                         "The number of distinct values, with a standard error of 0.8% (HyperLogLog).")
                 .markComparing()
@@ -46,7 +46,7 @@ public final class ApproximateAggregates {
                 .bindAggregate(_ -> SketchAccumulator.createFunction(
                         DataType.BIGINT, () -> new DistinctCountSketch(DistinctCountSketch::hashRowLinearly)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         MIXED_DISTINCT_COUNT + "(any) int8",
                         "approx_count_distinct with a hash that mixes all parts of a value.")
                 .markInternal()
@@ -54,7 +54,7 @@ public final class ApproximateAggregates {
                 .bindAggregate(_ -> SketchAccumulator.createFunction(
                         DataType.BIGINT, () -> new DistinctCountSketch(DistinctCountSketch::hashRow)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "approx_percentile(float8, float8) float8",
                         "An input value whose rank is within about 0.7% of the given fraction (KLL sketch). NaN is ignored.")
                 .setOrderDependence(OrderDependence.ARBITRARY)

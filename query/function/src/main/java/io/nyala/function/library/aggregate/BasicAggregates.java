@@ -24,31 +24,31 @@ public final class BasicAggregates {
 
     static {
         FUNCTIONS
-                .declare("count(any?) int8", "The number of rows, or of values that are not NULL.")
+                .declareStable("count(any?) int8", "The number of rows, or of values that are not NULL.")
                 .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(_ -> SimpleAggregate.ofResultState(DataType.BIGINT, _ -> new CountAccumulator()));
         FUNCTIONS
-                .declare("sum(N) int8 for int2 int4", "Sum.")
+                .declareStable("sum(N) int8 for int2 int4", "Sum.")
                 .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(types -> createSum(types.getFirst(), false));
         FUNCTIONS
-                .declare("sum(int8) numeric", "Sum.")
+                .declareStable("sum(int8) numeric", "Sum.")
                 .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(types -> createSum(types.getFirst(), false));
         FUNCTIONS
-                .declare("sum(N) N for numeric float4 float8 interval", "Sum.")
+                .declareStable("sum(N) N for numeric float4 float8 interval", "Sum.")
                 .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(types -> createSum(types.getFirst(), false));
         FUNCTIONS
-                .declare("avg(N) numeric for int2 int4 int8 numeric", "Arithmetic mean.")
+                .declareStable("avg(N) numeric for int2 int4 int8 numeric", "Arithmetic mean.")
                 .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(types -> createSum(types.getFirst(), true));
         FUNCTIONS
-                .declare("avg(N) float8 for float4 float8", "Arithmetic mean.")
+                .declareStable("avg(N) float8 for float4 float8", "Arithmetic mean.")
                 .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(types -> createSum(types.getFirst(), true));
         FUNCTIONS
-                .declare("avg(interval) interval", "Arithmetic mean.")
+                .declareStable("avg(interval) interval", "Arithmetic mean.")
                 .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(types -> createSum(types.getFirst(), true));
         declareFold("min(N) N for " + ORDERED_TYPES, "The least value.", Operation.MIN);
@@ -59,7 +59,7 @@ public final class BasicAggregates {
         declareFold("bit_or(N) N for int2 int4 int8", "Bitwise OR.", Operation.OR);
         declareFold("bit_xor(N) N for int2 int4 int8", "Bitwise exclusive OR.", Operation.XOR);
         FUNCTIONS
-                .declare("any_value(T) T", "An arbitrary value that is not NULL.")
+                .declareStable("any_value(T) T", "An arbitrary value that is not NULL.")
                 .setOrderDependence(OrderDependence.ARBITRARY)
                 .bindAggregate(types -> SimpleAggregate.ofResultState(
                         types.getFirst(), context -> new ChosenValueAccumulator(types.getFirst(), 0, context)));
@@ -78,7 +78,7 @@ public final class BasicAggregates {
 
     private static void declareFold(String signature, String description, Operation operation) {
         FUNCTIONS
-                .declare(signature, description)
+                .declareStable(signature, description)
                 .markComparing()
                 .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
                 .bindAggregate(types -> {

@@ -23,14 +23,14 @@ public final class CollectingAggregates {
 
     static {
         FUNCTIONS
-                .declare("array_agg(T) T[]", "An array of the values, including NULL.")
+                .declareStable("array_agg(T) T[]", "An array of the values, including NULL.")
                 .bindAggregate(types ->
                         new Definition(types, 1, false, CommonTypes.getArrayType(types.getFirst()), (columns, _, _) -> {
                             ValueLimits.checkElementCount(columns[0].size());
                             return ListVector.ofLengths(columns[0], new int[] {columns[0].size()}, null, 1);
                         }));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "string_agg(N, N) N for text bytea",
                         "Concatenates the values that are not NULL, with a delimiter before each but the first.")
                 .bindAggregate(types -> {
@@ -51,7 +51,7 @@ public final class CollectingAggregates {
     private static void declareJsonAggregates(TypeKind kind) {
         String typeName = kind.getCatalogName();
         FUNCTIONS
-                .declare(typeName + "_agg(any) " + typeName, "A JSON array of the values, including NULL.")
+                .declareStable(typeName + "_agg(any) " + typeName, "A JSON array of the values, including NULL.")
                 .bindAggregate(types -> new Definition(
                         types,
                         1,
@@ -67,7 +67,7 @@ public final class CollectingAggregates {
                                         })
                                         + "]")));
         FUNCTIONS
-                .declare(typeName + "_object_agg(any, any) " + typeName, "A JSON object of the keys and values.")
+                .declareStable(typeName + "_object_agg(any, any) " + typeName, "A JSON object of the keys and values.")
                 .bindAggregate(types -> new Definition(
                         types,
                         2,

@@ -24,7 +24,7 @@ public final class ExtensionAggregates {
         declareExtremeRow("max_by arg_max", "greatest", 1);
         declareExtremeRow("min_by arg_min", "least", -1);
         FUNCTIONS
-                .declare("count_if countif(bool) int8", "The number of true values.")
+                .declareStable("count_if countif(bool) int8", "The number of true values.")
                 .rewriteCall(arguments -> new Call(
                         "count",
                         List.of(new Case(
@@ -36,7 +36,7 @@ public final class ExtensionAggregates {
                 .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(types -> FunctionRegistry.getAggregate("count", types));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "median(N) N for float8 numeric interval timestamp timestamptz",
                         "The middle value, or the exact mean of the two middle values.")
                 .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
@@ -47,7 +47,7 @@ public final class ExtensionAggregates {
                         CommonTypes.removeModifiers(types.getFirst()),
                         (columns, _, _) -> OrderedSetAggregates.findMedian(columns[0], types.getFirst())));
         FUNCTIONS
-                .declare("median(date) timestamp", "The same for the starts of dates.")
+                .declareStable("median(date) timestamp", "The same for the starts of dates.")
                 .rewriteCall(arguments -> new Call(
                         "median",
                         List.of(new Cast(arguments.getFirst(), DataType.TIMESTAMP, false)),
@@ -60,7 +60,7 @@ public final class ExtensionAggregates {
 
     private static void declareExtremeRow(String names, String adjective, int direction) {
         FUNCTIONS
-                .declare(
+                .declareStable(
                         names + "(T, any) T",
                         "The first argument in a row with the " + adjective
                                 + " second argument. Rows in which either is NULL are ignored.")

@@ -41,27 +41,28 @@ public final class OrderedSetAggregates {
 
     static {
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "percentile_cont(N, bool, float8) N for float8 interval",
                         "The value at a fraction of the order, interpolated between neighbors.")
                 .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
                 .bindOrderedSetAggregate(types -> createPercentile(types, OrderedSetAggregates::interpolateValue));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "percentile_cont(N, bool, float8[]) N[] for float8 interval",
                         "The same for each fraction of an array.")
                 .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
                 .bindOrderedSetAggregate(types -> createPercentile(types, OrderedSetAggregates::interpolateValue));
         FUNCTIONS
-                .declare("percentile_disc(T, bool, float8) T", "The first value at or after a fraction of the order.")
+                .declareStable(
+                        "percentile_disc(T, bool, float8) T", "The first value at or after a fraction of the order.")
                 .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
                 .bindOrderedSetAggregate(types -> createPercentile(types, OrderedSetAggregates::selectValue));
         FUNCTIONS
-                .declare("percentile_disc(T, bool, float8[]) T[]", "The same for each fraction of an array.")
+                .declareStable("percentile_disc(T, bool, float8[]) T[]", "The same for each fraction of an array.")
                 .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
                 .bindOrderedSetAggregate(types -> createPercentile(types, OrderedSetAggregates::selectValue));
         FUNCTIONS
-                .declare("mode(T, bool) T", "The most frequent value, and the first in the order among several.")
+                .declareStable("mode(T, bool) T", "The most frequent value, and the first in the order among several.")
                 .setOrderDependence(OrderDependence.AMONG_EQUAL_VALUES)
                 .bindOrderedSetAggregate(types -> new Definition(
                         types,

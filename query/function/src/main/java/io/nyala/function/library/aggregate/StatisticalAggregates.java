@@ -41,7 +41,8 @@ public final class StatisticalAggregates {
         declarePair("regr_syy", "The sum of the squared deviations of y.", MomentAccumulator.Moments::yy);
         declarePair("regr_sxy", "The sum of the products of the deviations.", MomentAccumulator.Moments::xy);
         FUNCTIONS
-                .declare("regr_count(float8, float8) int8", "The number of rows in which neither argument is NULL.")
+                .declareStable(
+                        "regr_count(float8, float8) int8", "The number of rows in which neither argument is NULL.")
                 .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(_ -> SimpleAggregate.ofResultState(DataType.BIGINT, _ -> new CountAccumulator()));
     }
@@ -50,12 +51,12 @@ public final class StatisticalAggregates {
 
     private static void declareVariance(String names, String description, boolean isSample, boolean returnsRoot) {
         FUNCTIONS
-                .declare(names + "(N) numeric for int2 int4 int8 numeric", description)
+                .declareStable(names + "(N) numeric for int2 int4 int8 numeric", description)
                 .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(
                         types -> ExactVarianceAccumulator.createFunction(types.getFirst(), isSample, returnsRoot));
         FUNCTIONS
-                .declare(names + "(N) float8 for float4 float8", description)
+                .declareStable(names + "(N) float8 for float4 float8", description)
                 .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(_ -> MomentAccumulator.createFunction(1, sums -> {
                     double divisor = isSample ? sums.count() - 1 : sums.count();
@@ -68,7 +69,7 @@ public final class StatisticalAggregates {
 
     private static void declarePair(String name, String description, MomentAccumulator.Statistic statistic) {
         FUNCTIONS
-                .declare(name + "(float8, float8) float8", description)
+                .declareStable(name + "(float8, float8) float8", description)
                 .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(_ -> MomentAccumulator.createFunction(2, statistic));
     }

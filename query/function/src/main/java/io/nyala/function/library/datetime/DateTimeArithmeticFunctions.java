@@ -32,12 +32,12 @@ public final class DateTimeArithmeticFunctions {
         declareTimestampOperators();
         declareIntervalOperators();
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "age(N, N) interval for timestamp timestamptz",
                         "The first argument minus the second, in years, months and days.")
                 .evaluateRows(row -> Timestamps.computeAge(row.getLong(0), row.getLong(1), row.getZone(0)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "age(N) interval for timestamp timestamptz",
                         "The start of the current date minus the argument.")
                 .rewriteCall(arguments -> FunctionCatalog.buildCall(
@@ -48,14 +48,14 @@ public final class DateTimeArithmeticFunctions {
                                 false),
                         arguments.getFirst()));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "overlaps(N, N, N, N) bool for timestamp timestamptz time",
                         "(start, end) OVERLAPS (start, end): whether two half-open periods share an instant.")
                 .acceptNulls()
                 .evaluateRows(DateTimeArithmeticFunctions::testOverlap);
         for (String parameters : List.of("N, interval, N, interval", "N, interval, N, N", "N, N, N, interval")) {
             FUNCTIONS
-                    .declare(
+                    .declareStable(
                             "overlaps(" + parameters + ") bool for timestamp timestamptz time",
                             "OVERLAPS with a length instead of an end.")
                     .rewriteCall(arguments -> FunctionCatalog.buildCall(
@@ -71,82 +71,83 @@ public final class DateTimeArithmeticFunctions {
 
     private static void declareDateOperators() {
         FUNCTIONS
-                .declare("+(date, int4) date", "Adds days.")
+                .declareStable("+(date, int4) date", "Adds days.")
                 .bindKernel(_ -> PrimitiveKernels.combineLongs((date, days) -> Timestamps.checkDate(date + days)));
         FUNCTIONS
-                .declare("-(date, int4) date", "Subtracts days.")
+                .declareStable("-(date, int4) date", "Subtracts days.")
                 .bindKernel(_ -> PrimitiveKernels.combineLongs((date, days) -> Timestamps.checkDate(date - days)));
         FUNCTIONS
-                .declare("-(date, date) int4", "The difference in days.")
+                .declareStable("-(date, date) int4", "The difference in days.")
                 .bindKernel(_ -> IntegerKernels.bindArithmetic(ArithmeticOperator.SUBTRACT, TypeKind.INTEGER));
         for (String symbol : List.of("+", "-")) {
             FUNCTIONS
-                    .declare(symbol + "(date, interval) timestamp", "Moves the start of the date by the interval.")
+                    .declareStable(
+                            symbol + "(date, interval) timestamp", "Moves the start of the date by the interval.")
                     .rewriteCall(arguments -> FunctionCatalog.buildCall(
                             symbol, new Cast(arguments.get(0), DataType.TIMESTAMP, false), arguments.get(1)));
         }
         FUNCTIONS
-                .declare("+(date, time) timestamp", "Combines a date and a time of day.")
+                .declareStable("+(date, time) timestamp", "Combines a date and a time of day.")
                 .bindKernel(_ -> PrimitiveKernels.combineLongs(
                         (date, time) -> Timestamps.addMicros(Timestamps.convertDate(date), time)));
         FUNCTIONS
-                .declare("+(N, date) any for int4 interval time", "As with the operands exchanged.")
+                .declareStable("+(N, date) any for int4 interval time", "As with the operands exchanged.")
                 .markInternal()
                 .rewriteCall(arguments -> swapOperands("+", arguments));
     }
 
     private static void declareTimestampOperators() {
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "+(N, interval) N for timestamp timestamptz",
                         "Adds the months and days in local time, and then the rest.")
                 .bindKernel(DateTimeArithmeticFunctions::bindIntervalAddition);
         FUNCTIONS
-                .declare("+(time, interval) time", "Adds the interval, wrapping around midnight.")
+                .declareStable("+(time, interval) time", "Adds the interval, wrapping around midnight.")
                 .evaluateRows(row ->
                         Math.floorMod(row.getLong(0) + row.getInterval(1).micros() % MICROS_PER_DAY, MICROS_PER_DAY));
         FUNCTIONS
-                .declare("+(interval, N) N for timestamp timestamptz time", "As with the operands exchanged.")
+                .declareStable("+(interval, N) N for timestamp timestamptz time", "As with the operands exchanged.")
                 .markInternal()
                 .rewriteCall(arguments -> swapOperands("+", arguments));
         FUNCTIONS
-                .declare("-(N, interval) N for timestamp timestamptz time interval", "Adds the negated interval.")
+                .declareStable("-(N, interval) N for timestamp timestamptz time interval", "Adds the negated interval.")
                 .rewriteCall(arguments -> FunctionCatalog.buildCall(
                         "+", arguments.get(0), FunctionCatalog.buildCall("-", arguments.get(1))));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "-(N, N) interval for timestamp timestamptz", "The difference, in days of 24 hours and a time.")
                 .evaluateRows(row -> Timestamps.subtractTimestamps(row.getLong(0), row.getLong(1)));
         FUNCTIONS
-                .declare("-(time, time) interval", "The difference.")
+                .declareStable("-(time, time) interval", "The difference.")
                 .evaluateRows(row -> new Interval(0, 0, row.getLong(0) - row.getLong(1)));
     }
 
     private static void declareIntervalOperators() {
         FUNCTIONS
-                .declare("+(interval, interval) interval", "Sum.")
+                .declareStable("+(interval, interval) interval", "Sum.")
                 .evaluateRows(row -> Intervals.addIntervals(row.getInterval(0), row.getInterval(1)));
         FUNCTIONS
-                .declare("-(interval) interval", "Negation.")
+                .declareStable("-(interval) interval", "Negation.")
                 .evaluateRows(row -> Intervals.negateInterval(row.getInterval(0)));
         FUNCTIONS
-                .declare("*(interval, float8) interval", "Product.")
+                .declareStable("*(interval, float8) interval", "Product.")
                 .evaluateRows(row -> Intervals.multiplyInterval(row.getInterval(0), row.getDouble(1)));
         FUNCTIONS
-                .declare("*(float8, interval) interval", "Product.")
+                .declareStable("*(float8, interval) interval", "Product.")
                 .markInternal()
                 .rewriteCall(arguments -> swapOperands("*", arguments));
         FUNCTIONS
-                .declare("/(interval, float8) interval", "Quotient.")
+                .declareStable("/(interval, float8) interval", "Quotient.")
                 .evaluateRows(row -> Intervals.divideInterval(row.getInterval(0), row.getDouble(1)));
         FUNCTIONS
-                .declare("justify_days(interval) interval", "Converts each 30 days to a month.")
+                .declareStable("justify_days(interval) interval", "Converts each 30 days to a month.")
                 .evaluateRows(row -> Intervals.justifyDays(row.getInterval(0)));
         FUNCTIONS
-                .declare("justify_hours(interval) interval", "Converts each 24 hours to a day.")
+                .declareStable("justify_hours(interval) interval", "Converts each 24 hours to a day.")
                 .evaluateRows(row -> Intervals.justifyHours(row.getInterval(0)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "justify_interval(interval) interval",
                         "Applies both conversions, and gives all fields one sign.")
                 .evaluateRows(row -> Intervals.justifyInterval(row.getInterval(0)));

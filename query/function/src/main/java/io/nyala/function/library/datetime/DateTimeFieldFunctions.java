@@ -42,14 +42,14 @@ public final class DateTimeFieldFunctions {
 
     static {
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "extract(text, N) numeric for date time timestamp timestamptz interval",
                         "extract(field FROM value): a field such as year, dow or epoch.")
                 .deriveResultType(arguments ->
                         getFieldType(arguments.get(0), arguments.get(1).type().kind()))
                 .bindKernel(DateTimeFieldFunctions::bindExtract);
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "$elapsed_seconds(N, N) numeric for timestamp timestamptz",
                         "extract(epoch FROM first - second).")
                 .markInternal()
@@ -59,7 +59,7 @@ public final class DateTimeFieldFunctions {
                             DecimalKernels.widenVector(subtraction.evaluateRows(arguments, rowCount));
                 });
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "date_part(text, N) float8 for time timestamp timestamptz interval",
                         "As extract, in floating point.")
                 .rewriteCall(arguments -> new Cast(
@@ -67,7 +67,7 @@ public final class DateTimeFieldFunctions {
                         DataType.DOUBLE,
                         false));
         FUNCTIONS
-                .declare("date_part(text, date) float8", "A field of the start of the date.")
+                .declareStable("date_part(text, date) float8", "A field of the start of the date.")
                 .rewriteCall(arguments -> FunctionCatalog.buildCall(
                         "date_part", arguments.get(0), new Cast(arguments.get(1), DataType.TIMESTAMP, false)));
         declareTruncation();
@@ -77,32 +77,33 @@ public final class DateTimeFieldFunctions {
 
     private static void declareTruncation() {
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "date_trunc(text, N) N for timestamp timestamptz",
                         "Truncates to a unit such as hour, week or month.")
                 .markClockIndependent()
                 .bindKernel(DateTimeFieldFunctions::bindTruncation);
         FUNCTIONS
-                .declare("date_trunc(text, timestamptz, text) timestamptz", "Truncates in the given time zone.")
+                .declareStable("date_trunc(text, timestamptz, text) timestamptz", "Truncates in the given time zone.")
                 .markClockIndependent()
                 .bindKernel(DateTimeFieldFunctions::bindTruncation);
         FUNCTIONS
-                .declare("date_trunc(text, interval) interval", "Truncates to a unit.")
+                .declareStable("date_trunc(text, interval) interval", "Truncates to a unit.")
                 .evaluateRows(row -> FieldTruncation.truncateInterval(parseField(row), row.getInterval(1)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "date_bin(interval, N, N) N for timestamp timestamptz",
                         "The start of the bin of the given width, aligned with the third argument.")
                 .evaluateRows(row -> Timestamps.binTimestamp(row.getInterval(0), row.getLong(1), row.getLong(2)));
         FUNCTIONS
-                .declare("$round_seconds(N, int4) N for time timestamp timestamptz", "A cast to a precision of 0 to 5.")
+                .declareStable(
+                        "$round_seconds(N, int4) N for time timestamp timestamptz", "A cast to a precision of 0 to 5.")
                 .markInternal()
                 .bindKernel(site -> PrimitiveKernels.combineLongs(
                         site.resultType().kind() == TypeKind.TIME
                                 ? Intervals::roundSeconds
                                 : Timestamps::roundSeconds));
         FUNCTIONS
-                .declare("$round_seconds(interval, int4) interval", "A cast to a precision of 0 to 5.")
+                .declareStable("$round_seconds(interval, int4) interval", "A cast to a precision of 0 to 5.")
                 .markInternal()
                 .evaluateRows(row -> new Interval(
                         row.getInterval(0).months(),

@@ -39,26 +39,26 @@ public final class DateTimeFunctions {
         declareCurrentTime();
         declareConstructors();
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "timezone(text, timestamptz) timestamp", "value AT TIME ZONE zone: the local time in the zone.")
                 .markClockIndependent()
                 .bindKernel(DateTimeFunctions::bindZoneConversion);
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "timezone(text, timestamp) timestamptz",
                         "value AT TIME ZONE zone: the instant of this local time in the zone.")
                 .markClockIndependent()
                 .bindKernel(DateTimeFunctions::bindZoneConversion);
         FUNCTIONS
-                .declare("timezone(interval, timestamptz) timestamp", "The local time at an offset east of UTC.")
+                .declareStable("timezone(interval, timestamptz) timestamp", "The local time at an offset east of UTC.")
                 .evaluateRows(row -> Timestamps.addMicros(row.getLong(1), getOffsetMicros(row)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "timezone(interval, timestamp) timestamptz",
                         "The instant of this local time at an offset east of UTC.")
                 .evaluateRows(row -> Timestamps.addMicros(row.getLong(1), -getOffsetMicros(row)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "isfinite(N) bool for date timestamp timestamptz interval",
                         "True: infinite values are not supported.")
                 .markInfallible()
@@ -69,16 +69,16 @@ public final class DateTimeFunctions {
 
     private static void declareCurrentTime() {
         FUNCTIONS
-                .declare("now current_timestamp transaction_timestamp() timestamptz", "The start of the transaction.")
+                .declareStable(
+                        "now current_timestamp transaction_timestamp() timestamptz", "The start of the transaction.")
                 .markInfallible()
                 .evaluateRows(row -> row.getContext().transactionStartMicros());
         FUNCTIONS
-                .declare("statement_timestamp() timestamptz", "The start of the statement.")
+                .declareStable("statement_timestamp() timestamptz", "The start of the statement.")
                 .markInfallible()
                 .evaluateRows(row -> row.getContext().statementStartMicros());
         FUNCTIONS
                 .declare("clock_timestamp() timestamptz", "The current time on the node that evaluates the call.")
-                .markVolatile()
                 .evaluateRows(_ -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
         declareLocalTime("current_date() date", DataType.DATE);
         declareLocalTime("localtimestamp() timestamp", DataType.TIMESTAMP);
@@ -87,25 +87,25 @@ public final class DateTimeFunctions {
 
     private static void declareLocalTime(String signature, DataType type) {
         FUNCTIONS
-                .declare(signature, "The start of the transaction in the session's time zone.")
+                .declareStable(signature, "The start of the transaction in the session's time zone.")
                 .rewriteCall(_ -> new Cast(FunctionCatalog.buildCall("now"), type, false));
     }
 
     private static void declareConstructors() {
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "make_date(int4, int4, int4) date", "The date of a year, month and day. A negative year is BC.")
                 .evaluateRows(row -> Timestamps.checkDate(buildDate(row)));
         FUNCTIONS
-                .declare("make_time(int4, int4, float8) time", "The time of an hour, minute and second.")
+                .declareStable("make_time(int4, int4, float8) time", "The time of an hour, minute and second.")
                 .evaluateRows(row -> buildTime(row, 0));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "make_timestamp(int4, int4, int4, int4, int4, float8) timestamp",
                         "The timestamp of the fields from year to second.")
                 .evaluateRows(DateTimeFunctions::buildTimestamp);
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "make_timestamptz(int4, int4, int4, int4, int4, float8, text?) timestamptz",
                         "As make_timestamp, in the given or the session's time zone.")
                 .markClockIndependent()
@@ -114,7 +114,7 @@ public final class DateTimeFunctions {
                                 : row.getSessionZone())
                         .toUtc(buildTimestamp(row)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "make_interval(int4?, int4?, int4?, int4?, int4?, int4?, float8?) interval",
                         "The interval of years, months, weeks, days, hours, mins and secs.")
                 .evaluateRows(row -> {
@@ -128,7 +128,7 @@ public final class DateTimeFunctions {
                             micros);
                 });
         FUNCTIONS
-                .declare("to_timestamp(float8) timestamptz", "The instant of a number of seconds since 1970 UTC.")
+                .declareStable("to_timestamp(float8) timestamptz", "The instant of a number of seconds since 1970 UTC.")
                 .bindKernel(_ -> PrimitiveKernels.mapDoublesToLongs(DateTimeFunctions::convertEpoch));
     }
 

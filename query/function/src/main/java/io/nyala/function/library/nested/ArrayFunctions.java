@@ -48,14 +48,14 @@ public final class ArrayFunctions {
 
     private static void declareSyntax() {
         FUNCTIONS
-                .declare("$array(T...) T[]", "ARRAY[elements].")
+                .declareStable("$array(T...) T[]", "ARRAY[elements].")
                 .markInternal()
                 .markInfallible()
                 .acceptNulls()
                 .bindKernel(site -> (arguments, rowCount) ->
                         NestedKernels.buildArrays(site.resultType().getElementType(), arguments, rowCount));
         FUNCTIONS
-                .declare("$row(any...?) record", "ROW(fields).")
+                .declareStable("$row(any...?) record", "ROW(fields).")
                 .markClockIndependent()
                 .markInternal()
                 .markInfallible()
@@ -63,21 +63,21 @@ public final class ArrayFunctions {
                 .deriveResultType(fields -> DataType.ofRecord(CallSite.getTypes(fields)))
                 .bindKernel(_ -> NestedKernels::buildStructs);
         FUNCTIONS
-                .declare("$field(any, int4) any", "(record).field, also for each struct in an array or a map.")
+                .declareStable("$field(any, int4) any", "(record).field, also for each struct in an array or a map.")
                 .markClockIndependent()
                 .markInternal()
                 .markInfallible()
                 .bindKernel(site -> (arguments, _) -> NestedKernels.selectField(
                         arguments[0], site.getType(0), (int) Vectors.getLongs(arguments[1])[0]));
         FUNCTIONS
-                .declare("$subscript(T[], int4) T", "array[index].")
+                .declareStable("$subscript(T[], int4) T", "array[index].")
                 .markClockIndependent()
                 .markInternal()
                 .markInfallible()
                 .bindKernel(site ->
                         (arguments, rowCount) -> NestedKernels.selectElements(site.resultType(), arguments, rowCount));
         FUNCTIONS
-                .declare("$slice(T[], int4, int4) T[]", "array[lower:upper].")
+                .declareStable("$slice(T[], int4, int4) T[]", "array[lower:upper].")
                 .markInternal()
                 .markInfallible()
                 .evaluateRows(row -> {
@@ -86,12 +86,12 @@ public final class ArrayFunctions {
                     return new ArrayList<>(elements.subList(Math.clamp(row.getLong(1) - 1, 0, end), end));
                 });
         FUNCTIONS
-                .declare("$any(any, T[], text, bool) bool", "value operator ANY (array).")
+                .declareStable("$any(any, T[], text, bool) bool", "value operator ANY (array).")
                 .markInternal()
                 .acceptNulls()
                 .bindKernel(QuantifiedKernel::new);
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "$aggregate_elements(T[], text) any",
                         "(SELECT aggregate(element) FROM unnest(array) AS element).")
                 .markInternal()
@@ -101,48 +101,48 @@ public final class ArrayFunctions {
 
     private static void declareMeasures() {
         FUNCTIONS
-                .declare("cardinality(T[]) int4", "The number of elements.")
+                .declareStable("cardinality(T[]) int4", "The number of elements.")
                 .markInfallible()
                 .bindKernel(_ -> NestedKernels::countElements);
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "array_length array_upper(T[], int4) int4",
                         "The number of elements in dimension 1, or NULL if there are none.")
                 .markInfallible()
                 .evaluateRows(row -> hasDimension(row) ? row.getElementCount(0) : null);
         FUNCTIONS
-                .declare("array_lower(T[], int4) int4", "1 for dimension 1, or NULL for an empty array.")
+                .declareStable("array_lower(T[], int4) int4", "1 for dimension 1, or NULL for an empty array.")
                 .markInfallible()
                 .evaluateRows(row -> hasDimension(row) ? 1 : null);
         FUNCTIONS
-                .declare("array_ndims(T[]) int4", "1, or NULL for an empty array.")
+                .declareStable("array_ndims(T[]) int4", "1, or NULL for an empty array.")
                 .markInfallible()
                 .evaluateRows(row -> hasDimension(row) ? 1 : null);
         FUNCTIONS
-                .declare("array_dims(T[]) text", "The bounds as text.")
+                .declareStable("array_dims(T[]) text", "The bounds as text.")
                 .markInfallible()
                 .evaluateRows(row -> hasDimension(row) ? "[1:" + row.getList(0).size() + "]" : null);
     }
 
     private static void declareEditing() {
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "array_fill(T, int4[]) T[]",
                         "An array of one value, with the length that the second argument holds.")
                 .acceptNulls()
                 .evaluateRows(ArrayFunctions::fillArray);
         FUNCTIONS
-                .declare("array_cat ||(T[], T[]) T[]", "Concatenation. NULL counts as an empty array.")
+                .declareStable("array_cat ||(T[], T[]) T[]", "Concatenation. NULL counts as an empty array.")
                 .acceptNulls()
                 .evaluateRows(row -> row.findValue(0) == null && row.findValue(1) == null
                         ? null
                         : concatenateLists(row.findValue(0), row.findValue(1)));
         FUNCTIONS
-                .declare("array_append ||(T[], T) T[]", "Appends an element.")
+                .declareStable("array_append ||(T[], T) T[]", "Appends an element.")
                 .acceptNulls()
                 .evaluateRows(row -> concatenateLists(row.findValue(0), Collections.singletonList(row.findValue(1))));
         FUNCTIONS
-                .declare("array_prepend ||(T, T[]) T[]", "Prepends an element.")
+                .declareStable("array_prepend ||(T, T[]) T[]", "Prepends an element.")
                 .acceptNulls()
                 .evaluateRows(row -> concatenateLists(Collections.singletonList(row.findValue(0)), row.findValue(1)));
         declareOnArray(
@@ -160,7 +160,7 @@ public final class ArrayFunctions {
                                 .toList())
                 .markComparing();
         FUNCTIONS
-                .declare("trim_array(T[], int4) T[]", "Removes the last n elements.")
+                .declareStable("trim_array(T[], int4) T[]", "Removes the last n elements.")
                 .evaluateRows(row -> {
                     List<?> elements = row.getList(0);
                     if (row.getInt(1) < 0 || row.getInt(1) > elements.size()) {
@@ -187,19 +187,20 @@ public final class ArrayFunctions {
 
     private static void declareSearches() {
         FUNCTIONS
-                .declare("width_bucket(T, T[]) int4", "The number of ascending thresholds that are at most the value.")
+                .declareStable(
+                        "width_bucket(T, T[]) int4", "The number of ascending thresholds that are at most the value.")
                 .markComparing()
                 .evaluateRows(ArrayFunctions::findBucket);
         FUNCTIONS
-                .declare("@>(T[], T[]) bool", "Whether the first array contains every element of the second.")
+                .declareStable("@>(T[], T[]) bool", "Whether the first array contains every element of the second.")
                 .markComparing()
                 .evaluateRows(row -> row.getList(1).stream().allMatch(createMemberTest(row.getList(0))));
         FUNCTIONS
-                .declare("<@(T[], T[]) bool", "Whether the second array contains every element of the first.")
+                .declareStable("<@(T[], T[]) bool", "Whether the second array contains every element of the first.")
                 .markComparing()
                 .evaluateRows(row -> row.getList(0).stream().allMatch(createMemberTest(row.getList(1))));
         FUNCTIONS
-                .declare("&&(T[], T[]) bool", "Whether the arrays have an element in common.")
+                .declareStable("&&(T[], T[]) bool", "Whether the arrays have an element in common.")
                 .markComparing()
                 .evaluateRows(row -> row.getList(0).stream().anyMatch(createMemberTest(row.getList(1))));
         declareOnArray(
@@ -224,13 +225,13 @@ public final class ArrayFunctions {
 
     private static void declareExpansion() {
         FUNCTIONS
-                .declare("unnest(T[]) T", "One row per element.")
+                .declareStable("unnest(T[]) T", "One row per element.")
                 .bindSetFunction(BoxedSetFunction.createFactory(
                         "unnest",
                         types -> types.getFirst().getElementType(),
                         row -> row.getList(0).iterator()));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "generate_subscripts(T[], int4, bool?) int4",
                         "The indexes of dimension 1, optionally in reverse order.")
                 .bindSetFunction(BoxedSetFunction.createFactory("generate_subscripts", _ -> DataType.INTEGER, row -> {
@@ -241,7 +242,7 @@ public final class ArrayFunctions {
                             .iterator();
                 }));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "_pg_expandarray(T[]) record", "One row per element, with the element as x and its index as n.")
                 .bindSetFunction(types -> new BoxedSetFunction(
                         types,
@@ -258,7 +259,8 @@ public final class ArrayFunctions {
 
     /** Declares a function that is NULL if its first argument is, and accepts NULL in the others. */
     private static Declaration declareOnArray(String signature, String description, RowFunction function) {
-        Declaration declaration = FUNCTIONS.declare(signature, description).acceptNulls();
+        Declaration declaration =
+                FUNCTIONS.declareStable(signature, description).acceptNulls();
         declaration.evaluateRows(row -> row.findValue(0) == null ? null : function.evaluateRow(row));
         return declaration;
     }

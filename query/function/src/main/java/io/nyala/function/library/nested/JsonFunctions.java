@@ -32,16 +32,18 @@ public final class JsonFunctions {
             declareExpansions(kind);
         }
         FUNCTIONS
-                .declare("row_to_json(record) json", "The record as a JSON object.")
+                .declareStable("row_to_json(record) json", "The record as a JSON object.")
                 .evaluateRows(row -> formatArgument(row, 0));
-        FUNCTIONS.declare("array_to_json(T[]) json", "The array as JSON.").evaluateRows(row -> formatArgument(row, 0));
+        FUNCTIONS
+                .declareStable("array_to_json(T[]) json", "The array as JSON.")
+                .evaluateRows(row -> formatArgument(row, 0));
     }
 
     private JsonFunctions() {}
 
     /** Declares the function of signature, with kind in place of each "json". */
     private static Declaration declareFunction(TypeKind kind, String signature, String description) {
-        return FUNCTIONS.declare(signature.replace("json", kind.getCatalogName()), description);
+        return FUNCTIONS.declareStable(signature.replace("json", kind.getCatalogName()), description);
     }
 
     /** Returns json as a value of kind. */

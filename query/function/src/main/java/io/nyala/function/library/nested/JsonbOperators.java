@@ -22,25 +22,25 @@ public final class JsonbOperators {
 
     static {
         FUNCTIONS
-                .declare("@>(jsonb, jsonb) bool", "Whether the first value contains the second.")
+                .declareStable("@>(jsonb, jsonb) bool", "Whether the first value contains the second.")
                 .evaluateRows(row -> JsonbText.containsValue(row.getString(0), row.getString(1)));
         FUNCTIONS
-                .declare("<@(jsonb, jsonb) bool", "Whether the second value contains the first.")
+                .declareStable("<@(jsonb, jsonb) bool", "Whether the second value contains the first.")
                 .evaluateRows(row -> JsonbText.containsValue(row.getString(1), row.getString(0)));
         FUNCTIONS
-                .declare("?(jsonb, text) bool", "Whether the text is a key or a string element.")
+                .declareStable("?(jsonb, text) bool", "Whether the text is a key or a string element.")
                 .evaluateRows(row -> listNames(row.getString(0)).containsAll(getNameArguments(row)));
         FUNCTIONS
-                .declare("?&(jsonb, text[]) bool", "As ?, for all of the texts.")
+                .declareStable("?&(jsonb, text[]) bool", "As ?, for all of the texts.")
                 .evaluateRows(row -> listNames(row.getString(0)).containsAll(getNameArguments(row)));
         FUNCTIONS
-                .declare("?|(jsonb, text[]) bool", "As ?, for any of the texts.")
+                .declareStable("?|(jsonb, text[]) bool", "As ?, for any of the texts.")
                 .evaluateRows(row -> listNames(row.getString(0)).stream().anyMatch(getNameArguments(row)::contains));
         FUNCTIONS
-                .declare("||(jsonb, jsonb) jsonb", "Merges two objects, or concatenates other values as arrays.")
+                .declareStable("||(jsonb, jsonb) jsonb", "Merges two objects, or concatenates other values as arrays.")
                 .evaluateRows(row -> concatenateValues(row.getString(0), row.getString(1)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "-(jsonb, N) jsonb for text text[] int4",
                         "Removes keys or string elements, or the element at an index from 0.")
                 .evaluateRows(JsonbOperators::removeMembers);

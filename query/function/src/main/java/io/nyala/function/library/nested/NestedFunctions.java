@@ -41,15 +41,15 @@ public final class NestedFunctions {
 
     private static void declareConstructors() {
         FUNCTIONS
-                .declare("named_struct(any...) struct", "A struct from alternating constant names and values.")
+                .declareStable("named_struct(any...) struct", "A struct from alternating constant names and values.")
                 .rewriteCall(NestedFunctions::buildStruct);
         FUNCTIONS
-                .declare("map(any, any) anymap", "A map from an array of keys and an array of values.")
+                .declareStable("map(any, any) anymap", "A map from an array of keys and an array of values.")
                 .deriveResultType(arguments ->
                         DataType.ofMap(getElementType(arguments.getFirst()), getElementType(arguments.getLast())))
                 .bindKernel(_ -> NestedFunctions::zipArrays);
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "map_from_entries(T[]) anymap",
                         "A map from an array of rows or structs, each with a key and a value.")
                 .deriveResultType(arguments -> {
@@ -65,30 +65,30 @@ public final class NestedFunctions {
 
     private static void declareLookups() {
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "element_at(anymap, anycomparable) any",
                         "The value of a key, or NULL. Also written `map[key]`.")
                 .rewriteCall(arguments -> buildLookup(arguments.getFirst(), arguments.getLast()));
         FUNCTIONS
-                .declare("$map_value(anymap, any) any", "map[key], with a key of the map's key type.")
+                .declareStable("$map_value(anymap, any) any", "map[key], with a key of the map's key type.")
                 .markClockIndependent()
                 .markInternal()
                 .markInfallible()
                 .bindKernel(site ->
                         (arguments, rowCount) -> NestedKernels.lookUpKeys(site.resultType(), arguments, rowCount));
         FUNCTIONS
-                .declare("map_contains_key(anymap, anycomparable) bool", "Whether the map has the key.")
+                .declareStable("map_contains_key(anymap, anycomparable) bool", "Whether the map has the key.")
                 .rewriteCall(arguments -> QuantifiedComparisons.resolveOperator(
                         "=", arguments.getLast(), FunctionCatalog.buildCall("map_keys", arguments.getFirst()), false));
     }
 
     private static void declareContents() {
         FUNCTIONS
-                .declare("cardinality(anymap) int4", "The number of entries.")
+                .declareStable("cardinality(anymap) int4", "The number of entries.")
                 .markInfallible()
                 .bindKernel(_ -> NestedKernels::countElements);
         FUNCTIONS
-                .declare("map_entries(anymap) any", "An array of structs with the fields key and value.")
+                .declareStable("map_entries(anymap) any", "An array of structs with the fields key and value.")
                 .markInfallible()
                 .deriveResultType(arguments ->
                         DataType.ofArray(arguments.getFirst().type().getElementType()))
@@ -96,7 +96,7 @@ public final class NestedFunctions {
         declareSide("map_keys(anymap) any", "An array of the keys.", 0);
         declareSide("map_values(anymap) any", "An array of the values.", 1);
         FUNCTIONS
-                .declare("unnest(anymap) record", "One row per entry, with the columns key and value.")
+                .declareStable("unnest(anymap) record", "One row per entry, with the columns key and value.")
                 .bindSetFunction(types -> {
                     DataType entryType = types.getFirst().getElementType();
                     return new BoxedSetFunction(
@@ -110,7 +110,7 @@ public final class NestedFunctions {
 
     private static void declareSide(String signature, String description, int fieldIndex) {
         FUNCTIONS
-                .declare(signature, description)
+                .declareStable(signature, description)
                 .markInfallible()
                 .deriveResultType(arguments -> DataType.ofArray(
                         arguments.getFirst().type().getElementType().getChildType(fieldIndex)))

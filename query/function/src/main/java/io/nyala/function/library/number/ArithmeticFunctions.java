@@ -43,41 +43,43 @@ public final class ArithmeticFunctions {
 
     private static void declareIntegerOperators() {
         FUNCTIONS
-                .declare("+(N, N) N for int2 int4 int8", "Sum.")
+                .declareStable("+(N, N) N for int2 int4 int8", "Sum.")
                 .bindKernel(site -> IntegerKernels.bindArithmetic(
                         ArithmeticOperator.ADD, site.resultType().kind()));
         FUNCTIONS
-                .declare("-(N, N) N for int2 int4 int8", "Difference.")
+                .declareStable("-(N, N) N for int2 int4 int8", "Difference.")
                 .bindKernel(site -> IntegerKernels.bindArithmetic(
                         ArithmeticOperator.SUBTRACT, site.resultType().kind()));
         FUNCTIONS
-                .declare("*(N, N) N for int2 int4 int8", "Product.")
+                .declareStable("*(N, N) N for int2 int4 int8", "Product.")
                 .bindKernel(site -> IntegerKernels.bindArithmetic(
                         ArithmeticOperator.MULTIPLY, site.resultType().kind()));
         FUNCTIONS
-                .declare("/(N, N) N for int2 int4 int8", "Quotient, truncated toward zero.")
+                .declareStable("/(N, N) N for int2 int4 int8", "Quotient, truncated toward zero.")
                 .bindKernel(
                         site -> IntegerKernels.bindDivision(site.resultType().kind(), false));
         FUNCTIONS
-                .declare("% mod(N, N) N for int2 int4 int8", "Remainder, with the sign of the dividend.")
+                .declareStable("% mod(N, N) N for int2 int4 int8", "Remainder, with the sign of the dividend.")
                 .bindKernel(
                         site -> IntegerKernels.bindDivision(site.resultType().kind(), true));
         FUNCTIONS
-                .declare("+(N) N for int2 int4 int8 float4 float8 numeric", "The operand.")
+                .declareStable("+(N) N for int2 int4 int8 float4 float8 numeric", "The operand.")
                 .rewriteCall(List::getFirst);
         FUNCTIONS
-                .declare("-(N) N for int2 int4 int8", "Negation.")
+                .declareStable("-(N) N for int2 int4 int8", "Negation.")
                 .rewriteCall(arguments -> FunctionCatalog.buildCall(
                         "-", new Literal(0L, arguments.getFirst().type()), arguments.getFirst()));
-        FUNCTIONS.declare("abs @(N) N for int2 int4 int8", "Absolute value.").bindKernel(site -> {
-            TypeKind kind = site.resultType().kind();
-            return PrimitiveKernels.mapLongs(value -> {
-                if (value == Long.MIN_VALUE) {
-                    throw Integers.createRangeError(kind);
-                }
-                return Integers.checkRange(Math.abs(value), kind);
-            });
-        });
+        FUNCTIONS
+                .declareStable("abs @(N) N for int2 int4 int8", "Absolute value.")
+                .bindKernel(site -> {
+                    TypeKind kind = site.resultType().kind();
+                    return PrimitiveKernels.mapLongs(value -> {
+                        if (value == Long.MIN_VALUE) {
+                            throw Integers.createRangeError(kind);
+                        }
+                        return Integers.checkRange(Math.abs(value), kind);
+                    });
+                });
     }
 
     private static void declareFloatOperators() {
@@ -87,61 +89,61 @@ public final class ArithmeticFunctions {
             Function<CallSite, ScalarKernel> factory = site ->
                     FloatKernels.bindArithmetic(symbol, site.resultType().kind());
             FUNCTIONS
-                    .declare(symbol + "(N, N) N for float4 float8", descriptions.get(index))
+                    .declareStable(symbol + "(N, N) N for float4 float8", descriptions.get(index))
                     .bindKernel(factory);
             FUNCTIONS
-                    .declare(symbol + "(float4, float8) float8", descriptions.get(index))
+                    .declareStable(symbol + "(float4, float8) float8", descriptions.get(index))
                     .markInternal()
                     .bindKernel(factory);
             FUNCTIONS
-                    .declare(symbol + "(float8, float4) float8", descriptions.get(index))
+                    .declareStable(symbol + "(float8, float4) float8", descriptions.get(index))
                     .markInternal()
                     .bindKernel(factory);
         }
         FUNCTIONS
-                .declare("-(N) N for float4 float8", "Negation.")
+                .declareStable("-(N) N for float4 float8", "Negation.")
                 .markInfallible()
                 .bindKernel(_ -> PrimitiveKernels.mapDoubles(value -> -value));
         FUNCTIONS
-                .declare("abs @(N) N for float4 float8", "Absolute value.")
+                .declareStable("abs @(N) N for float4 float8", "Absolute value.")
                 .markInfallible()
                 .bindKernel(_ -> PrimitiveKernels.mapDoubles(Math::abs));
     }
 
     private static void declareNumericOperators() {
         FUNCTIONS
-                .declare("+(numeric, numeric) numeric", "Sum, with the larger scale.")
+                .declareStable("+(numeric, numeric) numeric", "Sum, with the larger scale.")
                 .rewriteCall(arguments -> buildAddition("+", arguments))
                 .bindKernel(site -> DecimalKernels.bindArithmetic(ArithmeticOperator.ADD, site));
         FUNCTIONS
-                .declare("-(numeric, numeric) numeric", "Difference, with the larger scale.")
+                .declareStable("-(numeric, numeric) numeric", "Difference, with the larger scale.")
                 .rewriteCall(arguments -> buildAddition("-", arguments))
                 .bindKernel(site -> DecimalKernels.bindArithmetic(ArithmeticOperator.SUBTRACT, site));
         FUNCTIONS
-                .declare("*(numeric, numeric) numeric", "Product, with the sum of the scales.")
+                .declareStable("*(numeric, numeric) numeric", "Product, with the sum of the scales.")
                 .deriveResultType(arguments ->
                         getProductType(arguments.get(0).type(), arguments.get(1).type()))
                 .bindKernel(site -> DecimalKernels.bindArithmetic(ArithmeticOperator.MULTIPLY, site));
         FUNCTIONS
-                .declare("/(numeric, numeric) numeric", "Quotient, with at least 16 significant digits.")
+                .declareStable("/(numeric, numeric) numeric", "Quotient, with at least 16 significant digits.")
                 .bindKernel(site -> DecimalKernels.bindDivision(site, -1));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "$round_quotient(numeric, numeric, int4) numeric", "round(first / second, n) for a constant n.")
                 .markInternal()
                 .bindKernel(site ->
                         DecimalKernels.bindDivision(site, Math.toIntExact((Long) requireNonNull(site.findLiteral(2)))));
         FUNCTIONS
-                .declare("% mod(numeric, numeric) numeric", "Remainder, with the sign of the dividend.")
+                .declareStable("% mod(numeric, numeric) numeric", "Remainder, with the sign of the dividend.")
                 .rewriteCall(ArithmeticFunctions::buildRemainder)
                 .bindKernel(DecimalKernels::bindRemainder);
         FUNCTIONS
-                .declare("-(numeric) numeric", "Negation.")
+                .declareStable("-(numeric) numeric", "Negation.")
                 .deriveResultType(arguments -> arguments.getFirst().type())
                 .markInfallible()
                 .bindKernel(site -> bindSignChange(site, value -> -value, BigDecimal::negate));
         FUNCTIONS
-                .declare("abs @(numeric) numeric", "Absolute value.")
+                .declareStable("abs @(numeric) numeric", "Absolute value.")
                 .deriveResultType(arguments -> arguments.getFirst().type())
                 .markInfallible()
                 .bindKernel(site -> bindSignChange(site, Math::abs, BigDecimal::abs));
@@ -149,23 +151,23 @@ public final class ArithmeticFunctions {
 
     private static void declareBitOperators() {
         FUNCTIONS
-                .declare("&(N, N) N for int2 int4 int8", "Bitwise AND.")
+                .declareStable("&(N, N) N for int2 int4 int8", "Bitwise AND.")
                 .markInfallible()
                 .bindKernel(_ -> PrimitiveKernels.combineLongs((left, right) -> left & right));
         FUNCTIONS
-                .declare("|(N, N) N for int2 int4 int8", "Bitwise OR.")
+                .declareStable("|(N, N) N for int2 int4 int8", "Bitwise OR.")
                 .markInfallible()
                 .bindKernel(_ -> PrimitiveKernels.combineLongs((left, right) -> left | right));
         FUNCTIONS
-                .declare("#(N, N) N for int2 int4 int8", "Bitwise exclusive OR.")
+                .declareStable("#(N, N) N for int2 int4 int8", "Bitwise exclusive OR.")
                 .markInfallible()
                 .bindKernel(_ -> PrimitiveKernels.combineLongs((left, right) -> left ^ right));
         FUNCTIONS
-                .declare("~(N) N for int2 int4 int8", "Bitwise NOT.")
+                .declareStable("~(N) N for int2 int4 int8", "Bitwise NOT.")
                 .markInfallible()
                 .bindKernel(_ -> PrimitiveKernels.mapLongs(value -> ~value));
         FUNCTIONS
-                .declare("<<(N, int4) N for int2 int4 int8", "Left shift.")
+                .declareStable("<<(N, int4) N for int2 int4 int8", "Left shift.")
                 .markInfallible()
                 .bindKernel(site -> PrimitiveKernels.combineLongs(
                         switch (site.resultType().kind()) {
@@ -174,7 +176,7 @@ public final class ArithmeticFunctions {
                             default -> (value, count) -> value << count;
                         }));
         FUNCTIONS
-                .declare(">>(N, int4) N for int2 int4 int8", "Arithmetic right shift.")
+                .declareStable(">>(N, int4) N for int2 int4 int8", "Arithmetic right shift.")
                 .markInfallible()
                 .bindKernel(site -> {
                     int countMask = site.resultType().kind() == TypeKind.BIGINT ? 63 : 31;

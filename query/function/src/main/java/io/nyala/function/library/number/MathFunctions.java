@@ -27,18 +27,19 @@ public final class MathFunctions {
     static {
         declareFloatPowers();
         declareNumericPowers();
-        FUNCTIONS.declare("pi() float8", "The constant pi.").rewriteCall(_ -> new Literal(Math.PI, DataType.DOUBLE));
+        FUNCTIONS
+                .declareStable("pi() float8", "The constant pi.")
+                .rewriteCall(_ -> new Literal(Math.PI, DataType.DOUBLE));
         FUNCTIONS
                 .declare("random() float8", "A random value that is at least 0 and less than 1.")
-                .markVolatile()
                 .markInfallible()
                 .bindKernel(_ -> MathFunctions::generateRandomValues);
         FUNCTIONS
-                .declare("div(numeric, numeric) numeric", "Quotient, truncated to an integer.")
+                .declareStable("div(numeric, numeric) numeric", "Quotient, truncated to an integer.")
                 .evaluateRows(row -> Decimals.normalizeValue(
                         row.getNumeric(0).divide(Decimals.checkDivisor(row.getNumeric(1)), 0, RoundingMode.DOWN)));
         FUNCTIONS
-                .declare("factorial(int8) numeric", "Factorial.")
+                .declareStable("factorial(int8) numeric", "Factorial.")
                 .evaluateRows(row -> DecimalMath.computeFactorial(row.getLong(0)));
         declareDivisibility(
                 "gcd", "Greatest common divisor.", ArithmeticUtils::gcd, DecimalMath::computeGreatestCommonDivisor);
@@ -70,41 +71,41 @@ public final class MathFunctions {
             return Math.log10(value);
         });
         FUNCTIONS
-                .declare("power pow ^(float8, float8) float8", "The first argument raised to the second.")
+                .declareStable("power pow ^(float8, float8) float8", "The first argument raised to the second.")
                 .bindKernel(_ -> PrimitiveKernels.combineDoubles(MathFunctions::computePower));
     }
 
     private static void declareNumericPowers() {
         FUNCTIONS
-                .declare("sqrt(numeric) numeric", "Square root.")
+                .declareStable("sqrt(numeric) numeric", "Square root.")
                 .evaluateRows(row -> DecimalMath.computeSquareRoot(row.getNumeric(0)));
         FUNCTIONS
-                .declare("exp(numeric) numeric", "e raised to the argument.")
+                .declareStable("exp(numeric) numeric", "e raised to the argument.")
                 .evaluateRows(row -> DecimalMath.computeExponential(row.getNumeric(0)));
         FUNCTIONS
-                .declare("ln(numeric) numeric", "Natural logarithm.")
+                .declareStable("ln(numeric) numeric", "Natural logarithm.")
                 .evaluateRows(row -> DecimalMath.computeNaturalLogarithm(row.getNumeric(0)));
         FUNCTIONS
-                .declare("log log10(numeric) numeric", "Base 10 logarithm.")
+                .declareStable("log log10(numeric) numeric", "Base 10 logarithm.")
                 .evaluateRows(row -> DecimalMath.computeLogarithm(BigDecimal.TEN, row.getNumeric(0)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "log(numeric, numeric) numeric",
                         "The logarithm of the second argument to the base of the first.")
                 .evaluateRows(row -> DecimalMath.computeLogarithm(row.getNumeric(0), row.getNumeric(1)));
         FUNCTIONS
-                .declare("power pow ^(numeric, numeric) numeric", "The first argument raised to the second.")
+                .declareStable("power pow ^(numeric, numeric) numeric", "The first argument raised to the second.")
                 .evaluateRows(row -> DecimalMath.computePower(row.getNumeric(0), row.getNumeric(1)));
     }
 
     private static void declareDivisibility(
             String name, String description, LongBinaryOperator longFunction, BinaryOperator<BigDecimal> function) {
         FUNCTIONS
-                .declare(name + "(N, N) N for int4 int8", description)
+                .declareStable(name + "(N, N) N for int4 int8", description)
                 .bindKernel(site -> PrimitiveKernels.combineLongs((left, right) -> Integers.applyChecked(
                         longFunction, left, right, site.resultType().kind())));
         FUNCTIONS
-                .declare(name + "(numeric, numeric) numeric", description)
+                .declareStable(name + "(numeric, numeric) numeric", description)
                 .evaluateRows(row -> function.apply(row.getNumeric(0), row.getNumeric(1)));
     }
 

@@ -46,7 +46,7 @@ public final class RoundingFunctions {
         declareRounding(
                 "round(numeric, int4?) numeric", "Rounds to n decimals, half away from zero.", RoundingMode.HALF_UP);
         FUNCTIONS
-                .declare("round(float8, int4) float8", "Rounds to n decimals, half away from zero.")
+                .declareStable("round(float8, int4) float8", "Rounds to n decimals, half away from zero.")
                 .markFallback()
                 .markInfallible()
                 .bindKernel(_ -> RoundingFunctions::roundDoubles);
@@ -54,7 +54,7 @@ public final class RoundingFunctions {
         declareRounding("floor(numeric) numeric", "Rounds down.", RoundingMode.FLOOR);
         declareRounding("ceil ceiling(numeric) numeric", "Rounds up.", RoundingMode.CEILING);
         FUNCTIONS
-                .declare("sign(numeric) numeric", "-1, 0 or 1.")
+                .declareStable("sign(numeric) numeric", "-1, 0 or 1.")
                 .deriveResultType(_ -> DataType.ofNumeric(1, 0))
                 .bindKernel(site -> site.getType(0).getPhysicalType() == PhysicalType.LONG
                         ? PrimitiveKernels.mapLongs(Long::signum)
@@ -63,32 +63,34 @@ public final class RoundingFunctions {
                                 true,
                                 row -> BigDecimal.valueOf(row.getNumeric(0).signum())));
         FUNCTIONS
-                .declare("scale(numeric) int4", "The number of decimals.")
+                .declareStable("scale(numeric) int4", "The number of decimals.")
                 .evaluateRows(row -> row.getNumeric(0).scale());
         FUNCTIONS
-                .declare("$with_scale(numeric, int4) numeric", "The same value with n decimals, which must suffice.")
+                .declareStable(
+                        "$with_scale(numeric, int4) numeric", "The same value with n decimals, which must suffice.")
                 .markInternal()
                 .markInfallible()
                 .evaluateRows(row -> row.getNumeric(0).setScale((int) row.getLong(1), RoundingMode.DOWN));
         FUNCTIONS
-                .declare("$mask_scale(numeric, int4) int4", "The second argument, or NULL where the first is NULL.")
+                .declareStable(
+                        "$mask_scale(numeric, int4) int4", "The second argument, or NULL where the first is NULL.")
                 .markInternal()
                 .markInfallible()
                 .acceptNulls()
                 .bindKernel(_ -> RoundingFunctions::maskScales);
         FUNCTIONS
-                .declare("$fit_numeric(numeric, int4, int4) numeric", "A cast to any precision and scale.")
+                .declareStable("$fit_numeric(numeric, int4, int4) numeric", "A cast to any precision and scale.")
                 .markInternal()
                 .evaluateRows(row -> fitNumeric(row.getNumeric(0), row.getInt(1), row.getInt(2)));
         FUNCTIONS
-                .declare("min_scale(numeric) int4", "The number of decimals without trailing zeros.")
+                .declareStable("min_scale(numeric) int4", "The number of decimals without trailing zeros.")
                 .evaluateRows(row ->
                         Math.max(0, row.getNumeric(0).stripTrailingZeros().scale()));
         FUNCTIONS
-                .declare("trim_scale(numeric) numeric", "Removes trailing zero decimals.")
+                .declareStable("trim_scale(numeric) numeric", "Removes trailing zero decimals.")
                 .evaluateRows(row -> Decimals.normalizeValue(row.getNumeric(0).stripTrailingZeros()));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "width_bucket(N, N, N, int4) int4 for float8 numeric",
                         "The number of the value's bucket among n equal buckets between two bounds; 0 or n + 1 outside.")
                 .evaluateRows(RoundingFunctions::findBucket);
@@ -98,7 +100,7 @@ public final class RoundingFunctions {
 
     private static void declareRounding(String signature, String description, RoundingMode mode) {
         FUNCTIONS
-                .declare(signature, description)
+                .declareStable(signature, description)
                 .deriveResultType(RoundingFunctions::getRoundedType)
                 .bindKernel(site -> bindRounding(site, mode));
     }

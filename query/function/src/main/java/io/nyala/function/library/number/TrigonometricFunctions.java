@@ -54,7 +54,7 @@ public final class TrigonometricFunctions {
         declarePartialFunction("acos", "Inverse cosine, in radians.", Math::acos);
         FUNCTIONS.declareFloatFunction("atan", "Inverse tangent, in radians.", Math::atan);
         FUNCTIONS
-                .declare("atan2(float8, float8) float8", "Inverse tangent of y / x, in radians.")
+                .declareStable("atan2(float8, float8) float8", "Inverse tangent of y / x, in radians.")
                 .bindKernel(_ -> PrimitiveKernels.combineDoubles(Math::atan2));
         FUNCTIONS.declareFloatFunction("sinh", "Hyperbolic sine.", Math::sinh);
         FUNCTIONS.declareFloatFunction("cosh", "Hyperbolic cosine.", Math::cosh);
@@ -85,7 +85,7 @@ public final class TrigonometricFunctions {
         FUNCTIONS.declareFloatFunction(
                 "atand", "Inverse tangent, in degrees.", value -> Math.atan(value) / Math.atan(1) * 45);
         FUNCTIONS
-                .declare("atan2d(float8, float8) float8", "Inverse tangent of y / x, in degrees.")
+                .declareStable("atan2d(float8, float8) float8", "Inverse tangent of y / x, in degrees.")
                 .bindKernel(_ -> PrimitiveKernels.combineDoubles((y, x) -> Math.atan2(y, x) / Math.atan(1) * 45));
     }
 

@@ -27,29 +27,28 @@ public final class BinaryFunctions {
 
     static {
         FUNCTIONS
-                .declare("md5(N) text for text bytea", "The MD5 hash, in hexadecimal.")
+                .declareStable("md5(N) text for text bytea", "The MD5 hash, in hexadecimal.")
                 .evaluateRows(row -> HexFormat.of().formatHex(computeDigest(row, "MD5")));
         for (String bitCount : List.of("224", "256", "384", "512")) {
             FUNCTIONS
-                    .declare("sha" + bitCount + "(bytea) bytea", "The SHA-" + bitCount + " hash.")
+                    .declareStable("sha" + bitCount + "(bytea) bytea", "The SHA-" + bitCount + " hash.")
                     .evaluateRows(row -> ByteString.copyFrom(computeDigest(row, "SHA-" + bitCount)));
         }
         FUNCTIONS
-                .declare("encode(bytea, text) text", "The bytes in the format hex, base64 or escape.")
+                .declareStable("encode(bytea, text) text", "The bytes in the format hex, base64 or escape.")
                 .evaluateRows(row -> encodeBytes(row.getBytes(0), row.getString(1)));
         FUNCTIONS
-                .declare("decode(text, text) bytea", "The inverse of encode.")
+                .declareStable("decode(text, text) bytea", "The inverse of encode.")
                 .evaluateRows(row -> decodeText(row.getString(0), row.getString(1)));
         FUNCTIONS
-                .declare("convert_to(text, name) bytea", "The bytes of the text. The encoding must be UTF8.")
+                .declareStable("convert_to(text, name) bytea", "The bytes of the text. The encoding must be UTF8.")
                 .evaluateRows(row -> checkEncoding(row));
         FUNCTIONS
-                .declare("convert_from(bytea, name) text", "The text of the bytes. The encoding must be UTF8.")
+                .declareStable("convert_from(bytea, name) text", "The text of the bytes. The encoding must be UTF8.")
                 .evaluateRows(row -> decodeUtf8(checkEncoding(row)));
 
         FUNCTIONS
                 .declare("gen_random_uuid() uuid", "A random version 4 UUID.")
-                .markVolatile()
                 .evaluateRows(_ -> UUID.randomUUID().toString());
     }
 

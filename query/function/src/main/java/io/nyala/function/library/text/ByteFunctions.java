@@ -22,17 +22,18 @@ public final class ByteFunctions {
     static {
         declareRanges();
         FUNCTIONS
-                .declare("get_byte(bytea, int4) int4", "The byte at an index, from 0.")
+                .declareStable("get_byte(bytea, int4) int4", "The byte at an index, from 0.")
                 .evaluateRows(row -> row.getData(0)[row.getStart(0) + findByte(row, 1)] & 0xFF);
         FUNCTIONS
-                .declare("set_byte(bytea, int4, int4) bytea", "Replaces the byte at an index.")
+                .declareStable("set_byte(bytea, int4, int4) bytea", "Replaces the byte at an index.")
                 .evaluateRows(row -> replaceBits(row, findByte(row, 1), 0xFF, row.getInt(2)));
         FUNCTIONS
-                .declare("get_bit(bytea, int8) int4", "The bit at an index, from the lowest bit of the first byte.")
+                .declareStable(
+                        "get_bit(bytea, int8) int4", "The bit at an index, from the lowest bit of the first byte.")
                 .evaluateRows(row ->
                         row.getData(0)[row.getStart(0) + findByte(row, Byte.SIZE)] >> (row.getInt(1) & 7) & 1);
         FUNCTIONS
-                .declare("set_bit(bytea, int8, int4) bytea", "Replaces the bit at an index.")
+                .declareStable("set_bit(bytea, int8, int4) bytea", "Replaces the bit at an index.")
                 .evaluateRows(row -> {
                     int index = findByte(row, Byte.SIZE);
                     if (row.getInt(2) != 0 && row.getInt(2) != 1) {
@@ -41,10 +42,11 @@ public final class ByteFunctions {
                     return replaceBits(row, index, 1 << (row.getInt(1) & 7), -row.getInt(2));
                 });
         FUNCTIONS
-                .declare("bit_count(bytea) int8", "The number of bits that are set.")
+                .declareStable("bit_count(bytea) int8", "The number of bits that are set.")
                 .evaluateRows(row -> BitSet.valueOf(row.getBytes(0)).cardinality());
         FUNCTIONS
-                .declare("$parse_bits(text, int4, int4) int8", "text::bit(length) as a signed integer of a width.")
+                .declareStable(
+                        "$parse_bits(text, int4, int4) int8", "text::bit(length) as a signed integer of a width.")
                 .markInternal()
                 .evaluateRows(row -> parseBits(row.getString(0), row.getInt(1), row.getInt(2)));
     }
@@ -74,7 +76,8 @@ public final class ByteFunctions {
 
     private static void declareRanges() {
         FUNCTIONS
-                .declare("substring substr(bytea, int4, int4?) bytea", "The bytes from a position, up to a count.")
+                .declareStable(
+                        "substring substr(bytea, int4, int4?) bytea", "The bytes from a position, up to a count.")
                 .writeRows((row, output) -> {
                     checkLength(row.getInt(2, 0));
                     appendRange(
@@ -85,7 +88,7 @@ public final class ByteFunctions {
                     return true;
                 });
         FUNCTIONS
-                .declare("position(bytea, bytea) int4", "position(second IN first): the position, or 0.")
+                .declareStable("position(bytea, bytea) int4", "position(second IN first): the position, or 0.")
                 .markInfallible()
                 .evaluateRows(row -> {
                     int index = Utf8.findBytes(
@@ -98,7 +101,8 @@ public final class ByteFunctions {
                     return index < 0 ? 0 : index - row.getStart(0) + 1;
                 });
         FUNCTIONS
-                .declare("overlay(bytea, bytea, int4, int4?) bytea", "overlay(bytes PLACING new FROM start FOR count).")
+                .declareStable(
+                        "overlay(bytea, bytea, int4, int4?) bytea", "overlay(bytes PLACING new FROM start FOR count).")
                 .writeRows((row, output) -> {
                     checkLength(row.getLong(2) - 1);
                     long end = Integers.checkRange(row.getLong(2) + row.getInt(3, row.getLength(1)), TypeKind.INTEGER);
@@ -114,7 +118,7 @@ public final class ByteFunctions {
 
     private static void declareTrim(String name, String sides, boolean trimsLeft, boolean trimsRight) {
         FUNCTIONS
-                .declare(name + "(bytea, bytea) bytea", "Removes the given bytes from " + sides + ".")
+                .declareStable(name + "(bytea, bytea) bytea", "Removes the given bytes from " + sides + ".")
                 .writeRows((row, output) -> {
                     BitSet members = new BitSet();
                     for (byte member : row.getBytes(1)) {

@@ -30,7 +30,7 @@ public final class FormattingFunctions {
 
     static {
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "to_char(N, text) text for timestamp timestamptz",
                         "Formats by a template such as YYYY-MM-DD HH24:MI.")
                 .evaluateRows(row -> row.getString(1).isEmpty()
@@ -40,31 +40,31 @@ public final class FormattingFunctions {
                                 row.getLong(0),
                                 row.getType(0).kind() == TypeKind.TIMESTAMPTZ ? row.getSessionZone() : null));
         FUNCTIONS
-                .declare("to_char(interval, text) text", "Formats by a template such as HH24:MI:SS.")
+                .declareStable("to_char(interval, text) text", "Formats by a template such as HH24:MI:SS.")
                 .evaluateRows(row -> row.getString(1).isEmpty()
                         ? null
                         : DateFormatter.formatInterval(getDateTemplate(row), row.getInterval(0)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "to_char(N, text) text for int4 int8 float4 float8 numeric",
                         "Formats by a template such as FM999,990.00.")
                 .evaluateRows(FormattingFunctions::formatNumber);
         FUNCTIONS
-                .declare("to_date(text, text) date", "Parses by a template.")
+                .declareStable("to_date(text, text) date", "Parses by a template.")
                 .markClockIndependent()
                 .evaluateRows(row -> new DateScanner(getDateTemplate(row), row.getString(0)).getDate());
         FUNCTIONS
-                .declare("to_timestamp(text, text) timestamptz", "Parses by a template.")
+                .declareStable("to_timestamp(text, text) timestamptz", "Parses by a template.")
                 .markClockIndependent()
                 .evaluateRows(row ->
                         new DateScanner(getDateTemplate(row), row.getString(0)).getTimestamp(row.getSessionZone()));
         FUNCTIONS
-                .declare("to_number(text, text) numeric", "Parses by a template.")
+                .declareStable("to_number(text, text) numeric", "Parses by a template.")
                 .evaluateRows(row -> row.getString(1).isEmpty()
                         ? null
                         : getNumberTemplate(row).parseNumber(row.getString(0)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "format(text, any...?) text",
                         "Substitutes %s by a value, %I by an identifier and %L by a literal.")
                 .acceptNulls()
@@ -72,10 +72,10 @@ public final class FormattingFunctions {
                         ? null
                         : row.compileCached(row.getString(0), FormatString::new).formatArguments(row));
         FUNCTIONS
-                .declare("pg_size_pretty(N) text for int8 numeric", "A byte count with a unit.")
+                .declareStable("pg_size_pretty(N) text for int8 numeric", "A byte count with a unit.")
                 .evaluateRows(row -> formatSize(new BigDecimal(row.formatValue(0))));
         FUNCTIONS
-                .declare("pg_size_bytes(text) int8", "The inverse of pg_size_pretty.")
+                .declareStable("pg_size_bytes(text) int8", "The inverse of pg_size_pretty.")
                 .evaluateRows(row -> parseSize(row.getString(0)));
     }
 

@@ -28,23 +28,23 @@ public final class LikeFunctions {
 
     static {
         FUNCTIONS
-                .declare("~~(text, text) bool", "LIKE: % matches any text and _ any character.")
+                .declareStable("~~(text, text) bool", "LIKE: % matches any text and _ any character.")
                 .bindKernel(LikeFunctions::bindLike);
         FUNCTIONS
-                .declare("~~(bpchar, text) bool", "LIKE on the text with its padding.")
+                .declareStable("~~(bpchar, text) bool", "LIKE on the text with its padding.")
                 .rewriteCall(arguments ->
                         FunctionCatalog.buildCall("~~", restorePadding(arguments.get(0)), arguments.get(1)));
         FUNCTIONS
-                .declare("!~~(N, text) bool for text bpchar", "NOT LIKE.")
+                .declareStable("!~~(N, text) bool for text bpchar", "NOT LIKE.")
                 .rewriteCall(arguments -> new Not(FunctionCatalog.buildCall("~~", arguments.get(0), arguments.get(1))));
         FUNCTIONS
-                .declare("~~*(N, text) bool for text bpchar", "ILIKE: LIKE in any letter case.")
+                .declareStable("~~*(N, text) bool for text bpchar", "ILIKE: LIKE in any letter case.")
                 .rewriteCall(LikeFunctions::buildCaseInsensitiveLike);
         FUNCTIONS
-                .declare("!~~*(N, text) bool for text bpchar", "NOT ILIKE.")
+                .declareStable("!~~*(N, text) bool for text bpchar", "NOT ILIKE.")
                 .rewriteCall(arguments -> new Not(buildCaseInsensitiveLike(arguments)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "like_escape(text, text) text",
                         "Converts a pattern with the given escape character to one with backslash.")
                 .evaluateRows(row -> convertEscapes(row.getString(0), row.getString(1)));

@@ -39,10 +39,11 @@ public final class RegexFunctions {
     static {
         declareOperators();
         FUNCTIONS
-                .declare("regexp_like(text, text, text?) bool", "Whether the pattern matches, with optional flags.")
+                .declareStable(
+                        "regexp_like(text, text, text?) bool", "Whether the pattern matches, with optional flags.")
                 .bindKernel(RegexFunctions::bindTest);
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "regexp_match(text, text, text?) text[]",
                         "The groups of the first match, or the match if there are none.")
                 .evaluateRows(row -> {
@@ -50,13 +51,13 @@ public final class RegexFunctions {
                     return matcher.findMatch(row.getStart(0)) ? getGroups(matcher, row) : null;
                 });
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "regexp_matches(text, text, text?) text[]",
                         "As regexp_match, with one row per match if the flags include g.")
                 .bindSetFunction(BoxedSetFunction.createFactory(
                         "regexp_matches", _ -> TEXT_ARRAY, RegexFunctions::iterateMatches));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "substring(text, text) text",
                         "The first group of the first match, or the match if there is none.")
                 .writeRows((row, output) -> {
@@ -65,7 +66,7 @@ public final class RegexFunctions {
                             && appendGroup(matcher, Math.min(1, matcher.getGroupCount()), row, output);
                 });
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "substring(text, text, text) text",
                         "substring(text SIMILAR pattern ESCAPE escape): the part between the escaped double quotes.")
                 .rewriteCall(arguments -> FunctionCatalog.buildCall(
@@ -81,13 +82,13 @@ public final class RegexFunctions {
 
     private static void declareReplacement() {
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "regexp_replace(text, text, text, text?) text",
                         "Replaces the first match, or all with the flag g. \\1 to \\9 and \\& insert groups.")
                 .writeRows((row, output) -> replaceMatches(
                         row, row.getStart(0), row.getString(3, "").indexOf('g') >= 0 ? 0 : 1, 3, output));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "regexp_replace(text, text, text, int4, int4?, text?) text",
                         "Replaces match n from a position, or all if n is 0, with flags.")
                 .writeRows((row, output) -> replaceMatches(
@@ -100,7 +101,7 @@ public final class RegexFunctions {
 
     private static void declareOccurrences() {
         FUNCTIONS
-                .declare("regexp_count(text, text, int4?, text?) int4", "The number of matches from a position.")
+                .declareStable("regexp_count(text, text, int4?, text?) int4", "The number of matches from a position.")
                 .evaluateRows(row -> {
                     int start = getSearchStart(row, 2);
                     RegexMatcher matcher = prepareMatcher(row, 3, false);
@@ -111,7 +112,7 @@ public final class RegexFunctions {
                     return count;
                 });
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "regexp_substr(text, text, int4?, int4?, text?, int4?) text",
                         "Match n from a position, with flags; optionally one of its groups.")
                 .writeRows((row, output) -> {
@@ -120,7 +121,7 @@ public final class RegexFunctions {
                     return group >= 0 && appendGroup(matcher, group, row, output);
                 });
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "regexp_instr(text, text, int4?, int4?, int4?, text?, int4?) int4",
                         "The position at which match n starts (0) or after which it ends (1), or 0.")
                 .evaluateRows(RegexFunctions::findPosition);
@@ -128,10 +129,10 @@ public final class RegexFunctions {
 
     private static void declareSplitting() {
         FUNCTIONS
-                .declare("regexp_split_to_array(text, text, text?) text[]", "Splits at the matches.")
+                .declareStable("regexp_split_to_array(text, text, text?) text[]", "Splits at the matches.")
                 .evaluateRows(RegexFunctions::splitText);
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "regexp_split_to_table(text, text, text?) text",
                         "Splits at the matches, with one row per field.")
                 .bindSetFunction(BoxedSetFunction.createFactory(
@@ -139,7 +140,7 @@ public final class RegexFunctions {
                         _ -> DataType.TEXT,
                         row -> splitText(row).iterator()));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "similar_to_escape(text, text?) text", "Converts a SIMILAR TO pattern to a regular expression.")
                 .evaluateRows(row -> SimilarPatterns.convertSimilarPattern(
                         row.getString(0), LikeFunctions.parseEscapeCharacter(row.getString(1, "\\"))));
@@ -152,7 +153,7 @@ public final class RegexFunctions {
             String description = (isNegated ? "Whether the pattern does not match" : "Whether the pattern matches")
                     + (ignoresCase ? ", in any letter case." : ".");
             FUNCTIONS
-                    .declare(symbol + "(N, text) bool for text bpchar", description)
+                    .declareStable(symbol + "(N, text) bool for text bpchar", description)
                     .rewriteCall(arguments -> {
                         Expression test = FunctionCatalog.buildCall(
                                 "regexp_like",

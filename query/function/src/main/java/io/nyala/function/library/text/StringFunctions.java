@@ -21,39 +21,39 @@ public final class StringFunctions {
 
     static {
         FUNCTIONS
-                .declare("||(N, N) N for text bytea", "Concatenation.")
+                .declareStable("||(N, N) N for text bytea", "Concatenation.")
                 .rewriteCall(StringFunctions::buildConcatenation);
         FUNCTIONS
-                .declare("||(text, anynonarray) text", "Concatenation with the text of another value.")
+                .declareStable("||(text, anynonarray) text", "Concatenation with the text of another value.")
                 .rewriteCall(StringFunctions::buildConcatenation);
         FUNCTIONS
-                .declare("||(anynonarray, text) text", "Concatenation with the text of another value.")
+                .declareStable("||(anynonarray, text) text", "Concatenation with the text of another value.")
                 .rewriteCall(StringFunctions::buildConcatenation);
         FUNCTIONS
-                .declare("$concat(N...) N for text bytea", "A chain of || operators.")
+                .declareStable("$concat(N...) N for text bytea", "A chain of || operators.")
                 .markInternal()
                 .bindKernel(_ -> (arguments, rowCount) -> StringKernels.concatenateValues(arguments, rowCount, true));
         FUNCTIONS
-                .declare("$pad(bpchar) text", "The text with its trailing spaces.")
+                .declareStable("$pad(bpchar) text", "The text with its trailing spaces.")
                 .markInternal()
                 .markInfallible()
                 .bindKernel(site ->
                         (arguments, _) -> ColumnText.formatVector(site.getType(0), arguments[0], site.context()));
         FUNCTIONS
-                .declare("$unpad(T) T", "The value without the trailing spaces of its bpchar parts.")
+                .declareStable("$unpad(T) T", "The value without the trailing spaces of its bpchar parts.")
                 .markInternal()
                 .markInfallible()
                 .bindKernel(site -> (arguments, _) -> Padding.removeVectorPadding(arguments[0], site.resultType()));
         declareMeasures();
         declareSlices();
         FUNCTIONS
-                .declare("lower(text) text", "The text in lower case.")
+                .declareStable("lower(text) text", "The text in lower case.")
                 .bindKernel(_ -> (arguments, rowCount) -> StringKernels.convertCase(arguments, rowCount, false));
         FUNCTIONS
-                .declare("upper(text) text", "The text in upper case.")
+                .declareStable("upper(text) text", "The text in upper case.")
                 .bindKernel(_ -> (arguments, rowCount) -> StringKernels.convertCase(arguments, rowCount, true));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "replace(text, text, text) text",
                         "Replaces each occurrence of the second argument by the third.")
                 .bindKernel(_ -> StringKernels::replaceOccurrences);
@@ -63,69 +63,70 @@ public final class StringFunctions {
 
     private static void declareMeasures() {
         FUNCTIONS
-                .declare("length char_length character_length(text) int4", "The number of characters.")
+                .declareStable("length char_length character_length(text) int4", "The number of characters.")
                 .markInfallible()
                 .bindKernel(_ -> StringKernels::countCharacters);
         FUNCTIONS
-                .declare("length(bytea) int4", "The number of bytes.")
+                .declareStable("length(bytea) int4", "The number of bytes.")
                 .markInfallible()
                 .bindKernel(_ -> StringKernels::countBytes);
         FUNCTIONS
-                .declare("octet_length(N) int4 for text bytea", "The number of bytes.")
+                .declareStable("octet_length(N) int4 for text bytea", "The number of bytes.")
                 .markInfallible()
                 .bindKernel(_ -> StringKernels::countBytes);
         FUNCTIONS
-                .declare("octet_length(bpchar) int4", "The number of bytes, with the padding.")
+                .declareStable("octet_length(bpchar) int4", "The number of bytes, with the padding.")
                 .rewriteCall(arguments ->
                         FunctionCatalog.buildCall("octet_length", LikeFunctions.restorePadding(arguments.getFirst())));
         FUNCTIONS
-                .declare("bit_length(N) int4 for text bytea", "The number of bits.")
+                .declareStable("bit_length(N) int4 for text bytea", "The number of bits.")
                 .rewriteCall(arguments -> FunctionCatalog.buildCall(
                         "*",
                         FunctionCatalog.buildCall("octet_length", arguments.getFirst()),
                         new Literal(8L, DataType.INTEGER)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "strpos position(text, text) int4",
                         "The position of the second argument in the first, or 0. Also position(second IN first).")
                 .markInfallible()
                 .bindKernel(_ -> StringKernels::findPositions);
         FUNCTIONS
-                .declare("starts_with ^@(text, text) bool", "Whether the first argument starts with the second.")
+                .declareStable("starts_with ^@(text, text) bool", "Whether the first argument starts with the second.")
                 .markInfallible()
                 .bindKernel(_ -> StringKernels::testPrefixes);
     }
 
     private static void declareSlices() {
         FUNCTIONS
-                .declare("substring substr(text, int4, int4?) text", "The characters from a position, up to a count.")
+                .declareStable(
+                        "substring substr(text, int4, int4?) text", "The characters from a position, up to a count.")
                 .bindKernel(_ -> SliceKernels::extractSubstrings);
         FUNCTIONS
-                .declare("left(text, int4) text", "The first n characters, or all but the last -n.")
+                .declareStable("left(text, int4) text", "The first n characters, or all but the last -n.")
                 .markInfallible()
                 .bindKernel(_ -> (arguments, rowCount) -> SliceKernels.extractSides(arguments, rowCount, true));
         FUNCTIONS
-                .declare("right(text, int4) text", "The last n characters, or all but the first -n.")
+                .declareStable("right(text, int4) text", "The last n characters, or all but the first -n.")
                 .markInfallible()
                 .bindKernel(_ -> (arguments, rowCount) -> SliceKernels.extractSides(arguments, rowCount, false));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "btrim(text, text?) text",
                         "Removes spaces, or the given characters, from both ends. Also trim.")
                 .markInfallible()
                 .bindKernel(_ -> (arguments, rowCount) -> SliceKernels.trimCharacters(arguments, rowCount, true, true));
         FUNCTIONS
-                .declare("ltrim(text, text?) text", "Removes spaces, or the given characters, from the start.")
+                .declareStable("ltrim(text, text?) text", "Removes spaces, or the given characters, from the start.")
                 .markInfallible()
                 .bindKernel(
                         _ -> (arguments, rowCount) -> SliceKernels.trimCharacters(arguments, rowCount, true, false));
         FUNCTIONS
-                .declare("rtrim(text, text?) text", "Removes spaces, or the given characters, from the end.")
+                .declareStable("rtrim(text, text?) text", "Removes spaces, or the given characters, from the end.")
                 .markInfallible()
                 .bindKernel(
                         _ -> (arguments, rowCount) -> SliceKernels.trimCharacters(arguments, rowCount, false, true));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "split_part(text, text, int4) text",
                         "Field n between delimiters, counted from the end if n is negative.")
                 .bindKernel(_ -> SliceKernels::extractFields);

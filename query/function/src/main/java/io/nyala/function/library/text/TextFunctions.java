@@ -47,46 +47,46 @@ public final class TextFunctions {
         declareConcatenation();
         declareEditing();
         FUNCTIONS
-                .declare("ascii(text) int4", "The code point of the first character.")
+                .declareStable("ascii(text) int4", "The code point of the first character.")
                 .evaluateRows(
                         row -> row.getString(0).isEmpty() ? 0 : row.getString(0).codePointAt(0));
         FUNCTIONS
-                .declare("chr(int4) text", "The character with this code point.")
+                .declareStable("chr(int4) text", "The character with this code point.")
                 .evaluateRows(row -> convertCodePoint(row.getInt(0)));
         FUNCTIONS
-                .declare("to_hex(N) text for int4 int8", "The number in hexadecimal.")
+                .declareStable("to_hex(N) text for int4 int8", "The number in hexadecimal.")
                 .evaluateRows(row -> row.getType(0).kind() == TypeKind.INTEGER
                         ? Integer.toHexString(row.getInt(0))
                         : Long.toHexString(row.getLong(0)));
         FUNCTIONS
-                .declare("quote_ident(text) text", "The text as an SQL identifier, quoted if necessary.")
+                .declareStable("quote_ident(text) text", "The text as an SQL identifier, quoted if necessary.")
                 .evaluateRows(row -> SqlQuoting.quoteIdentifier(row.getString(0)));
         FUNCTIONS
-                .declare("quote_literal(any) text", "The value as an SQL string literal.")
+                .declareStable("quote_literal(any) text", "The value as an SQL string literal.")
                 .evaluateRows(TextFunctions::quoteValue);
         FUNCTIONS
-                .declare("quote_nullable(any) text", "As quote_literal, but the word NULL for NULL.")
+                .declareStable("quote_nullable(any) text", "As quote_literal, but the word NULL for NULL.")
                 .acceptNulls()
                 .evaluateRows(TextFunctions::quoteValue);
         FUNCTIONS
-                .declare("normalize(text, text?) text", "The text in the Unicode form NFC, NFD, NFKC or NFKD.")
+                .declareStable("normalize(text, text?) text", "The text in the Unicode form NFC, NFD, NFKC or NFKD.")
                 .evaluateRows(row -> NormalForms.normalizeText(row.getString(0), row.getString(1, "NFC")));
         FUNCTIONS
-                .declare("is_normalized(text, text?) bool", "text IS form NORMALIZED.")
+                .declareStable("is_normalized(text, text?) bool", "text IS form NORMALIZED.")
                 .evaluateRows(row -> NormalForms.isNormalized(row.getString(0), row.getString(1, "NFC")));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "unistr(text) text",
                         "Replaces the escapes \\XXXX, \\+XXXXXX, \\uXXXX and \\UXXXXXXXX by their characters.")
                 .evaluateRows(row -> UnicodeEscapes.replaceEscapes(row.getString(0)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "string_to_array(text, text, text?) text[]",
                         "Splits at a delimiter, or into characters if it is NULL. Fields equal to the third argument become NULL.")
                 .acceptNulls()
                 .bindKernel(_ -> SliceKernels::splitToArrays);
         FUNCTIONS
-                .declare("string_to_table(text, text, text?) text", "As string_to_array, with one row per field.")
+                .declareStable("string_to_table(text, text, text?) text", "As string_to_array, with one row per field.")
                 .bindSetFunction(types -> new BoxedSetFunction(
                         types,
                         List.of("string_to_table"),
@@ -100,16 +100,16 @@ public final class TextFunctions {
 
     private static void declareConcatenation() {
         FUNCTIONS
-                .declare("concat(any...) text", "Concatenates the text of the arguments that are not NULL.")
+                .declareStable("concat(any...) text", "Concatenates the text of the arguments that are not NULL.")
                 .acceptNulls()
                 .bindKernel(site -> (arguments, rowCount) ->
                         StringKernels.concatenateValues(formatArguments(site, arguments), rowCount, false));
         FUNCTIONS
-                .declare("concat_ws(text, any...) text", "As concat, with the first argument as the separator.")
+                .declareStable("concat_ws(text, any...) text", "As concat, with the first argument as the separator.")
                 .acceptNulls()
                 .bindKernel(site ->
                         (arguments, rowCount) -> StringKernels.joinValues(formatArguments(site, arguments), rowCount));
-        FUNCTIONS.declare("repeat(text, int4) text", "The text n times.").writeRows((row, output) -> {
+        FUNCTIONS.declareStable("repeat(text, int4) text", "The text n times.").writeRows((row, output) -> {
             appendCopies(row.getData(0), row.getStart(0), row.getLength(0), Math.max(0, row.getInt(1)), output);
             return true;
         });
@@ -130,24 +130,25 @@ public final class TextFunctions {
 
     private static void declareEditing() {
         FUNCTIONS
-                .declare("lpad(text, int4, text?) text", "Fills on the left, or truncates, to n characters.")
+                .declareStable("lpad(text, int4, text?) text", "Fills on the left, or truncates, to n characters.")
                 .writeRows((row, output) -> padText(row, true, output));
         FUNCTIONS
-                .declare("rpad(text, int4, text?) text", "Fills on the right, or truncates, to n characters.")
+                .declareStable("rpad(text, int4, text?) text", "Fills on the right, or truncates, to n characters.")
                 .writeRows((row, output) -> padText(row, false, output));
         FUNCTIONS
-                .declare("reverse(text) text", "The characters in reverse order.")
+                .declareStable("reverse(text) text", "The characters in reverse order.")
                 .writeRows(TextFunctions::reverseCharacters);
         FUNCTIONS
-                .declare("initcap(text) text", "Each word with an upper-case first letter and the rest in lower case.")
+                .declareStable(
+                        "initcap(text) text", "Each word with an upper-case first letter and the rest in lower case.")
                 .evaluateRows(row -> capitalizeWords(row.getString(0)));
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "translate(text, text, text) text",
                         "Replaces each character of the second argument by that at the same position of the third, or removes it.")
                 .evaluateRows(TextFunctions::translateCharacters);
         FUNCTIONS
-                .declare(
+                .declareStable(
                         "overlay(text, text, int4, int4?) text",
                         "overlay(text PLACING new FROM start FOR count): replaces a substring.")
                 .evaluateRows(TextFunctions::overlayText);

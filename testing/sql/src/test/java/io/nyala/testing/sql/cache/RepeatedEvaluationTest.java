@@ -25,6 +25,16 @@ class RepeatedEvaluationTest extends CacheTestBase {
 
     private static final List<String> COLUMNS = List.of("id", "flag", "word", "ratio", "amount", "span", "code");
 
+    /** The last four name a setting of the transaction, and sessions and a query that do not exist. */
+    private static final List<String> VOLATILE_CALLS = List.of(
+            "random()",
+            "gen_random_uuid()",
+            "clock_timestamp()",
+            "set_config('test.word', word, true)",
+            "pg_cancel_backend(0)",
+            "pg_terminate_backend(0)",
+            "cancel_query(word)");
+
     @Test
     void everyAggregateOfAWithQueryEqualsItself() throws SQLException {
         execute(CREATE_READINGS);
@@ -53,7 +63,15 @@ class RepeatedEvaluationTest extends CacheTestBase {
     void volatileFunctionsOfAWithQueryEqualThemselves() throws SQLException {
         execute(CREATE_READINGS);
         SoftAssertions softly = new SoftAssertions();
-        for (String call : List.of("random()", "gen_random_uuid()", "clock_timestamp()")) {
+        BuiltInLibrary library = new BuiltInLibrary();
+        assertThat(library.getNames())
+                .filteredOn(name -> !name.startsWith("$")
+                        && library.findOverloads(name).stream()
+                                .anyMatch(overload -> overload.declaration().isVolatile()))
+                .containsExactlyInAnyOrderElementsOf(VOLATILE_CALLS.stream()
+                        .map(call -> call.substring(0, call.indexOf('(')))
+                        .toList());
+        for (String call : VOLATILE_CALLS) {
             checkEqualsItself(softly, "SELECT id AS device, " + call + " AS value FROM %s");
         }
         softly.assertAll();
@@ -145,7 +163,7 @@ class RepeatedEvaluationTest extends CacheTestBase {
 
     /**
      * The references have different filters, so that the planner would specialize copies. Copies are allowed only if the
-     * rows arrive in any order with the same result.
+     * rows arrive in any order with the same result. The hashes of two parts must also add up to those of the whole.
      */
     private void checkEqualsItself(SoftAssertions softly, String queryFormat) throws SQLException {
         String query = queryFormat.formatted("readings");
@@ -153,6 +171,11 @@ class RepeatedEvaluationTest extends CacheTestBase {
                 WITH result AS (%s)
                 SELECT device, value::text FROM result WHERE device < 10 EXCEPT SELECT device, value::text FROM result""".formatted(query);
         softly.assertThat(execute(sql)).as(sql).isEqualTo("[]");
+        String remainder = """
+                WITH result AS (SELECT device, ('x' || left(md5(coalesce(value::text, '')), 8))::bit(32)::int AS hash FROM (%s) call)
+                SELECT (SELECT sum(hash) FROM result WHERE device < 10) + (SELECT sum(hash) FROM result WHERE device >= 10)
+                    - (SELECT sum(hash) FROM result)""".formatted(query);
+        softly.assertThat(execute(remainder)).as(remainder).isEqualTo("[[0]]");
         if (!execute("EXPLAIN " + sql).contains("Shared Scan")) {
             String format = "SELECT md5(string_agg(device || value::text, ',' ORDER BY device)) FROM (%s) result";
             String ascending = queryFormat.formatted("(SELECT * FROM readings ORDER BY id LIMIT 9999) sorted");
