@@ -11,6 +11,6 @@ parsed the literal as a number while it tested whether `||(T[], T)` applies.
 **Fix.** An untyped array counts as an element of unknown scale and length. Testing an overload parses no literal. `= ANY` of an untyped
 array also removes the modifiers of struct fields.
 
-**Test.** The last three queries of `select/numeric_scale.slt`; the first two hold the expressions that failed in the tester's script.
+**Test.** The last three queries of `select/numeric_scale.slt`; all three fail with the fix reverted.
 
 **Cost.** Such a call computes in unconstrained `numeric`.

@@ -12,6 +12,6 @@ latter, from 2^52 on, and a model tester of values found that `round(381.9000000
 A decimal tie that no double holds still rounds either way: 553810.825 is slightly less as a double, and gives 553810.82, where the test's
 reference function would give 553810.83. That is unchanged from earlier releases, and `docs/differences.md` says so.
 
-**Test.** `FunctionDifferentialTest.roundingAFloatMatches`. It has both values that were seen to be wrong.
+**Test.** `FunctionDifferentialTest.roundingAFloatMatches`. With the fix reverted, it fails for both values that were seen to be wrong.
 
 **Cost.** Rounding to 15 to 17 significant digits is slower.

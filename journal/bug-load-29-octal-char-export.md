@@ -9,6 +9,6 @@
 
 **Fix.** Both ask `InternalChars`, which has moved to `core/vector` for that.
 
-**Test.** `ExportTest.loadsAnExportedCharAbove127`, which failed before the fix.
+**Test.** `ExportTest.loadsAnExportedCharAbove127`. With the fix reverted, the load of the export fails.
 
 **Cost.** None.

@@ -7,6 +7,6 @@ shortened them only afterwards.
 
 **Fix.** `StatisticsCollector` shortens text and `bytea` bounds to the 16 characters that the catalog keeps. They serve only estimates.
 
-**Test.** `StatementLimitsTest.storesAValueBelowTheLimitAlone`, which failed before the fix.
+**Test.** `StatementLimitsTest.storesAValueBelowTheLimitAlone`. With the fix reverted, it fails with "the commit has 34000202 bytes of metadata".
 
 **Cost.** None.

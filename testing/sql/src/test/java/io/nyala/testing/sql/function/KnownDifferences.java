@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -13,6 +14,7 @@ final class KnownDifferences {
     private static final Map<String, String> EQUAL_VALUES = Map.of("-0", "0", "30 days", "1 mon", "24:00:00", "1 day");
     private static final Pattern FIXED_SCALE_OVERFLOW = Pattern.compile("numeric\\(38,(\\d+)\\)");
     private static final Pattern NUMBER_LITERAL = Pattern.compile("'(-?[\\d.]+(e-?\\d+)?)'");
+    private static final Set<String> OUT_OF_RANGE_STATES = Set.of("22003", "22008");
 
     private KnownDifferences() {}
 
@@ -44,15 +46,16 @@ final class KnownDifferences {
                                     ".*\"(date_trunc|timezone|extract|date_part)\".*")) // A constant unit or zone is
                     // always checked.
                     || actual.errorMessage().contains("initial position must not be null")
-                    || sql.matches(
-                            ".*\"(make_interval|width_bucket)\".*'-?(\\de\\d\\d+|NaN|Infinity)'.*"); // PostgreSQL
-            // overflows
-            // silently.
+                    // PostgreSQL overflows silently.
+                    || (OUT_OF_RANGE_STATES.contains(actual.sqlState())
+                            && sql.matches(".*\"(make_interval|width_bucket)\".*'-?(\\de\\d\\d+|NaN|Infinity)'.*"));
         }
         return (sql.matches("SELECT (min|max|mode|percentile_(disc|cont))\\(.*")
                         && unifyEqualValues(sql, expected).equals(unifyEqualValues(sql, actual)))
                 // In these two, PostgreSQL overflows, or rounds up into the next bucket.
-                || (sql.contains("\"right\"") && sql.contains("'-2147483648'"))
+                || (sql.contains("\"right\"")
+                        && sql.contains("'-2147483648'")
+                        && actual.rows().equals(List.of(List.of(""))))
                 || isExactBucket(sql, actual);
     }
 
