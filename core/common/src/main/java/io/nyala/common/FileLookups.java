@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Optional;
 
-/** Replaces Files.exists and Files.isDirectory, which return false after any I/O error. These methods throw it. */
+/** Replaces Files.exists, isDirectory and isSymbolicLink, which return false after any I/O error. These methods throw it. */
 public final class FileLookups {
     private FileLookups() {}
 
@@ -18,6 +18,12 @@ public final class FileLookups {
 
     public static boolean isDirectory(Path path) throws IOException {
         return findAttributes(path).filter(BasicFileAttributes::isDirectory).isPresent();
+    }
+
+    public static boolean isSymbolicLink(Path path) throws IOException {
+        return findAttributes(path, LinkOption.NOFOLLOW_LINKS)
+                .filter(BasicFileAttributes::isSymbolicLink)
+                .isPresent();
     }
 
     private static Optional<BasicFileAttributes> findAttributes(Path path, LinkOption... options) throws IOException {

@@ -1,5 +1,6 @@
 package io.nyala.rpc;
 
+import io.nyala.common.ChecksummedText;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
@@ -12,7 +13,6 @@ import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +26,6 @@ public final class ClusterIdentity {
     public static final String FILE_NAME = "cluster-id";
 
     private static final Logger LOG = LoggerFactory.getLogger(ClusterIdentity.class);
-    private static final String CHECKSUM_PREFIX = "crc32c ";
     private static final String FILE_PREFIX = "format-version 2\ncluster-id ";
     private static final Pattern FILE_PATTERN = Pattern.compile(FILE_PREFIX + "([0-9a-f]{16})\n");
     private static final Pattern UNCHECKED_FILE_PATTERN =
@@ -81,12 +80,11 @@ public final class ClusterIdentity {
     /** Returns UNKNOWN if file is damaged. */
     private static long readFile(Path file) throws IOException {
         String content = Files.readString(file, StandardCharsets.ISO_8859_1);
-        String lines = content.substring(0, Math.max(0, content.lastIndexOf(CHECKSUM_PREFIX)));
-        boolean hasValidChecksum = appendChecksum(lines).equals(content);
-        Matcher match = hasValidChecksum ? FILE_PATTERN.matcher(lines) : UNCHECKED_FILE_PATTERN.matcher(content);
+        String lines = ChecksummedText.findVerifiedLines(content).orElse(null);
+        Matcher match = lines != null ? FILE_PATTERN.matcher(lines) : UNCHECKED_FILE_PATTERN.matcher(content);
         if (match.matches()) {
             return HexFormat.fromHexDigitsToLong(match.group(1));
-        } else if (hasValidChecksum) {
+        } else if (lines != null) {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "%s has %s, and this release reads versions 1 and 2"
@@ -96,16 +94,12 @@ public final class ClusterIdentity {
         return UNKNOWN;
     }
 
-    static String appendChecksum(String lines) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(lines.getBytes(StandardCharsets.ISO_8859_1));
-        return lines + CHECKSUM_PREFIX + HexFormat.of().toHexDigits((int) checksum.getValue()) + "\n";
-    }
-
     private void writeFile(Path file) {
         try {
             DurableFiles.replaceFile(
-                    file, appendChecksum(FILE_PREFIX + formatId(getId()) + "\n").getBytes(StandardCharsets.UTF_8));
+                    file,
+                    ChecksummedText.appendChecksum(FILE_PREFIX + formatId(getId()) + "\n")
+                            .getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
             LOG.error("Cannot write {}; the next start tries again: {}", file, e.toString());
         }

@@ -3,6 +3,7 @@ package io.nyala.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.common.ChecksummedText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +45,7 @@ class ClusterIdentityTest {
     void intactFileOfALaterVersionIsRefused() throws IOException {
         Files.writeString(
                 directory.resolve(ClusterIdentity.FILE_NAME),
-                ClusterIdentity.appendChecksum("format-version 3\ncluster-id 0123456789abcdef\n"));
+                ChecksummedText.appendChecksum("format-version 3\ncluster-id 0123456789abcdef\n"));
         assertThatThrownBy(this::bindIdentity).hasMessageContaining("format-version 3");
     }
 

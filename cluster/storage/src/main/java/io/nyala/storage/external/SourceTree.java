@@ -74,7 +74,7 @@ public final class SourceTree {
                                 || MARKER_NAME.matcher(name.toString()).matches())) {
                     return false;
                 } else if (options.contains(FileVisitOption.FOLLOW_LINKS)
-                        && Files.isSymbolicLink(path)
+                        && FileLookups.isSymbolicLink(path)
                         && FileLookups.exists(path)) {
                     TableFormats.checkAncestors(path);
                 }
