@@ -18,4 +18,7 @@ of nested values.
 **Test.** `ToolSupportTest.dumpRestoresUnboundedCharactersJsonNullsAndViewsOnViews` failed before the fix.
 The original script passes.
 
+**Quoted names.** The same tester saw `pg_dump --quote-all-identifiers` fail. The setting was unknown, and the restore then refused the quoted names of the table options.
+`ToolSupportTest.dumpWithAllIdentifiersQuotedRestores` failed for each of the two. The setting does not change how the server prints names, which are valid either way.
+
 **Cost.** The text of a nested value with a JSON null has a tab more.

@@ -117,11 +117,11 @@ final class CreateTableParser {
     /** Parses the form in which pg_dump writes PARTITIONED BY, SORT BY, and the types that the catalog lists as json. */
     private void parseOptions() {
         do {
-            if (tokens.acceptSequence("partitioned_by", "=")) {
+            if (acceptOption("partitioned_by")) {
                 partitionColumns = parseOptionColumns();
-            } else if (tokens.acceptSequence("sort_by", "=")) {
+            } else if (acceptOption("sort_by")) {
                 sortColumns = parseOptionColumns();
-            } else if (tokens.acceptSequence("nested_types", "=")) {
+            } else if (acceptOption("nested_types")) {
                 nestedColumns = parseQuotedList(DefinitionParser::parseColumn);
             } else {
                 throw tokens.createUnsupportedError(
@@ -129,6 +129,16 @@ final class CreateTableParser {
             }
         } while (tokens.acceptToken(","));
         tokens.expectTokens(")");
+    }
+
+    /** Consumes name, which may be quoted, and the equals sign after it. */
+    private boolean acceptOption(String name) {
+        if (!tokens.peekToken().isLabel() || !tokens.peekToken().text().equals(name)) {
+            return false;
+        }
+        tokens.readLabel();
+        tokens.expectTokens("=");
+        return true;
     }
 
     private List<String> parseOptionColumns() {

@@ -1,5 +1,6 @@
 package io.nyala.testing.client;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.Await;
@@ -78,6 +79,25 @@ class ToolSupportTest extends ClientTestBase {
                 .containsExactly("NO|{NO}|NO|f|t|f|t|f|t");
         execute("REVOKE SELECT ON t FROM " + analyst);
         assertFails("TABLE outer_view", "42501");
+    }
+
+    @Test
+    void dumpWithAllIdentifiersQuotedRestores() throws Exception {
+        execute(
+                "CREATE TABLE t (id int, day date, gps struct(lat float8), \"Note\" text) PARTITIONED BY (day) SORT BY (id)",
+                "INSERT INTO t VALUES (1, '2026-01-01', named_struct('lat', 1.5), 'a')",
+                "COMMENT ON COLUMN t.id IS 'key'",
+                "CREATE VIEW v AS SELECT gps.lat, \"Note\" FROM t",
+                "GRANT SELECT ON v TO PUBLIC");
+        List<String> expectedDump = dumpSchema();
+        List<String> quotedDump = dumpSchema("--quote-all-identifiers");
+        execute("DROP SCHEMA " + schemaName + " CASCADE");
+
+        ProcessResult restore =
+                runClient(String.join("\n", quotedDump), "psql", "--no-psqlrc", "--set=ON_ERROR_STOP=on");
+
+        assertThat(restore.exitStatus()).as(restore.output()).isZero();
+        assertThat(dumpSchema()).isEqualTo(expectedDump);
     }
 
     @Test
@@ -199,8 +219,11 @@ class ToolSupportTest extends ClientTestBase {
     }
 
     /** Omits the lines with a key that differs for each dump. */
-    private List<String> dumpSchema() throws Exception {
-        ProcessResult dump = runClient("", "pg_dump", "--schema=" + schemaName);
+    private List<String> dumpSchema(String... options) throws Exception {
+        ProcessResult dump = runClient(
+                "",
+                Stream.concat(Stream.of("pg_dump", "--schema=" + schemaName), Stream.of(options))
+                        .toArray(String[]::new));
         assertThat(dump.exitStatus()).as(dump.output()).isZero();
         return dump.output()
                 .lines()
