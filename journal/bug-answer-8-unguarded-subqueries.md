@@ -18,7 +18,10 @@ above the domain now stops it. A volatile guard in a recursive term was refused,
 The same tester found that the guard was lost in the `ON` of an outer join, behind a volatile `COALESCE`, and for a `sum` that overflows. Those are fixed, except for a guard
 that uses both sides of a `FULL JOIN`.
 
+**A third model tester** saw a volatile guard that uses both sides of a `FULL JOIN` refused with 0A000, since it had become a value that is computed below the join. The join now evaluates it,
+as in `6b86ebf`. The last two cases of `subquery/guards.slt` fail without that.
+
 **Tests.** `subquery/guards.slt`, which also runs on PostgreSQL. Before the fix it did not end, at the recursive case. A model tester's 588
 generated queries all equal PostgreSQL 15's results; `6b86ebf` fails 67 of them.
 
-**Cost.** Such a subquery reads its outer query once or twice more. A volatile guard that uses both sides of a `FULL JOIN` is refused. Not timed.
+**Cost.** Such a subquery reads its outer query once or twice more. Not timed.

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 /** The values that a SELECT computes: its outputs, followed by the hidden values that only sorting needs. */
 public final class SelectList {
     private record Target(
-            String name, Expression value, @Nullable ColumnOrigin origin, int position) {}
+            String name, Expression value, @Nullable ColumnOrigin origin, boolean isComputed, int position) {}
 
     private final Scope scope;
     private final List<Target> targets = new ArrayList<>();
@@ -91,7 +91,7 @@ public final class SelectList {
                     position,
                     "target lists can have at most " + AnalyzerLimits.MAX_RESULT_COLUMNS + " entries");
         }
-        targets.add(new Target(name, scope.useField(field), field.origin(), position));
+        targets.add(new Target(name, scope.useField(field), field.origin(), field.isComputed(), position));
     }
 
     int getOutputCount() {
@@ -130,7 +130,7 @@ public final class SelectList {
         Target target = targets.get(index);
         Expression key = scope.resolveUnknown(target.value());
         TypeResolver.checkComparable(key);
-        targets.set(index, new Target(target.name(), key, target.origin(), target.position()));
+        targets.set(index, new Target(target.name(), key, target.origin(), target.isComputed(), target.position()));
         return key;
     }
 
@@ -211,8 +211,11 @@ public final class SelectList {
     /** Returns all values, hidden ones included, after rewriter. An untyped one becomes text. */
     public List<Expression> rewriteValues(UnaryOperator<Expression> rewriter) {
         return IntStream.range(0, targets.size())
-                .mapToObj(index ->
-                        requireNonNullElseGet(keyValues.get(index), () -> rewriteTarget(targets.get(index), rewriter)))
+                .mapToObj(index -> {
+                    Target target = targets.get(index);
+                    Expression value = requireNonNullElseGet(keyValues.get(index), () -> rewriteTarget(target, rewriter));
+                    return target.isComputed() ? ExpressionBinder.markComputed(value) : value;
+                })
                 .toList();
     }
 

@@ -92,7 +92,7 @@ public final class ExpressionBinder {
 
     /**
      * price::numeric and +price bind to the column itself, but are another grouping key, and pass no modifiers to a new
-     * table. They become a COALESCE of one operand, which the optimizer removes.
+     * table.
      */
     private static Expression keepComputed(SqlExpression syntax, Expression value) {
         boolean isComputed = value instanceof Column
@@ -102,7 +102,12 @@ public final class ExpressionBinder {
                     case Operator _ -> value.type().kind() != TypeKind.BOOLEAN;
                     default -> false;
                 };
-        return isComputed ? new Expression.Coalesce(List.of(value), value.type()) : value;
+        return isComputed ? markComputed(value) : value;
+    }
+
+    /** Returns a COALESCE of one operand, which is none of the StoredColumns, and which the optimizer removes. */
+    public static Expression markComputed(Expression value) {
+        return new Expression.Coalesce(List.of(value), value.type());
     }
 
     public static List<Expression> bindExpressions(Scope scope, List<SqlExpression> syntaxes) {

@@ -1,5 +1,9 @@
 package io.nyala.analyzer.query;
 
+import io.nyala.analyzer.scope.DeferredExpression;
+import io.nyala.vector.type.TypeKind;
+import io.nyala.plan.StoredColumns;
+import java.util.Map;
 import static io.nyala.analyzer.expression.ExpressionBinder.bindCondition;
 import static io.nyala.analyzer.scope.Errors.createError;
 
@@ -74,7 +78,7 @@ public final class JoinAnalyzer {
         Scope scope = outerScope.createChild(left.namespace().concatenate(right.namespace()), Clause.JOIN_CONDITION);
         JoinClause clause = join.isNatural() || !join.usingColumns().isEmpty()
                 ? Errors.runAtPosition(
-                        join.position(), () -> bindUsing(scope, join, left.namespace(), right.namespace()))
+                        join.position(), () -> bindUsing(scope, join, left, right))
                 : new JoinClause(
                         join.condition() == null ? Literal.TRUE : bindCondition(scope, join.condition(), "JOIN/ON"),
                         scope.namespace().fields());
@@ -132,7 +136,9 @@ public final class JoinAnalyzer {
     }
 
     /** The merged columns come first, followed by the other columns of each side. */
-    private static JoinClause bindUsing(Scope scope, JoinedTable join, Namespace left, Namespace right) {
+    private static JoinClause bindUsing(Scope scope, JoinedTable join, FromItem leftItem, FromItem rightItem) {
+        Namespace left = leftItem.namespace();
+        Namespace right = rightItem.namespace();
         List<String> names = join.usingColumns();
         if (join.isNatural()) {
             Set<String> rightNames = Namespace.removeHidden(right.fields()).stream()
@@ -161,8 +167,8 @@ public final class JoinAnalyzer {
                     TypeCoercion.buildComparison(ComparisonOperator.EQUAL, leftField.value(), rightField.value()));
             fields.add(
                     switch (join.type()) {
-                        case INNER, LEFT, SEMI, ANTI -> createMergedField(leftField, values.getFirst());
-                        case RIGHT -> createMergedField(rightField, values.getLast());
+                        case INNER, LEFT, SEMI, ANTI -> createMergedField(leftField, values.getFirst(), rightField, rightItem.plan());
+                        case RIGHT -> createMergedField(rightField, values.getLast(), leftField, leftItem.plan());
                         case FULL ->
                             new Field(
                                     name, new Coalesce(values, values.getFirst().type()), null);
@@ -174,8 +180,16 @@ public final class JoinAnalyzer {
         return new JoinClause(Expressions.combineConjuncts(conditions), fields);
     }
 
-    private static Field createMergedField(Field source, Expression value) {
-        return value.equals(source.value()) ? source : new Field(source.name(), value, null);
+    /** A new table keeps the modifiers of a numeric only if both inputs have declared the same ones. */
+    private static Field createMergedField(Field source, Expression value, Field other, PlanNode otherPlan) {
+        if (!value.equals(source.value())) {
+            return new Field(source.name(), value, null);
+        }
+        boolean isComputed = value.type().containsKind(kind -> kind == TypeKind.NUMERIC)
+                && (other.isComputed()
+                        || !other.value().type().equals(value.type())
+                        || !new StoredColumns(otherPlan).containsColumn(other.value()));
+        return isComputed ? source.withComputed(true) : source;
     }
 
     private static Field resolveUsingField(Namespace namespace, String name, String side) {
@@ -228,6 +242,9 @@ public final class JoinAnalyzer {
             return !Collections.disjoint(columns, left.namespace().getColumns())
                     && !Collections.disjoint(columns, right.namespace().getColumns());
         };
+        if (kind == JoinKind.FULL) {
+            condition = inlineGuards(scope, condition, usesBothSides);
+        }
         for (Expression placeholder :
                 listGuardedPlaceholders(scope, condition, kind == JoinKind.FULL ? usesBothSides : _ -> false)) {
             Set<Column> columns = scope.state().getPlaceholders().getReferencedColumns(List.of(placeholder));
@@ -239,7 +256,8 @@ public final class JoinAnalyzer {
             if (kind == JoinKind.FULL) {
                 throw new NyalaException(
                         SqlState.FEATURE_NOT_SUPPORTED,
-                        "a subquery that refers to both sides of a FULL JOIN is not supported in its condition");
+                        "a subquery, or a volatile operand of several comparisons, that refers to both sides of a FULL"
+                                + " JOIN is not supported in its condition");
             }
             PlanNode padded =
                     DeferredPlanner.planFilter(scope, (kind == JoinKind.LEFT ? right : left).plan(), condition);
@@ -251,6 +269,34 @@ public final class JoinAnalyzer {
         return isLateral
                 ? new DependentJoin(kind, leftPlan, rightPlan, condition, null)
                 : new Join(kind, leftPlan, rightPlan, List.of(), condition, null);
+    }
+
+    /**
+     * A volatile guard is a shared value only for the sake of its subqueries. One that uses both sides of a FULL JOIN
+     * guards none of them, so the join can evaluate it, provided that it has a single use.
+     */
+    private static Expression inlineGuards(Scope scope, Expression condition, Predicate<Expression> usesBothSides) {
+        Placeholders placeholders = scope.state().getPlaceholders();
+        for (Column column : listPlaceholders(scope, condition)) {
+            if (placeholders.findPending(column) instanceof DeferredExpression.SharedValue shared
+                    && usesBothSides.test(column)
+                    && countUses(condition, column) == 1) {
+                Expression inlined = Expressions.replaceColumns(condition, Map.of(column, shared.value()));
+                if (!placeholders.listPending(List.of(inlined)).contains(column)) {
+                    placeholders.removePending(shared);
+                    return inlineGuards(scope, inlined, usesBothSides);
+                }
+            }
+        }
+        return condition;
+    }
+
+    private static int countUses(Expression expression, Column column) {
+        return expression.equals(column)
+                ? 1
+                : expression.getChildren().stream()
+                        .mapToInt(child -> countUses(child, column))
+                        .sum();
     }
 
     /** Returns the placeholders of expression, each within its outermost CASE or COALESCE that isUnsupported does not match. */

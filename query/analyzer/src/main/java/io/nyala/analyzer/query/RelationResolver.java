@@ -191,7 +191,8 @@ public final class RelationResolver {
                         field.name(),
                         field.value(),
                         field.origin(),
-                        field.name().equals(VirtualTable.TABLE_OID_COLUMN)))
+                        field.name().equals(VirtualTable.TABLE_OID_COLUMN),
+ false))
                 .toList();
         List<Field> fields = view == null ? currentFields : view.bindSystemFields(schemaName, name, currentFields);
         SourceMap sourceMap = scope.findSourceMap();

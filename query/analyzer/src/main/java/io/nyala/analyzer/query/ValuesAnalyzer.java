@@ -1,6 +1,8 @@
 package io.nyala.analyzer.query;
 
-import static io.nyala.analyzer.expression.ExpressionBinder.bindExpressions;
+import io.nyala.analyzer.expression.NameBinder;
+import io.nyala.analyzer.expression.ExpressionBinder;
+import java.util.stream.Collectors;
 import static io.nyala.analyzer.scope.Errors.createError;
 
 import io.nyala.analyzer.context.AnalyzerLimits;
@@ -38,7 +40,7 @@ public final class ValuesAnalyzer {
         int columnCount = getColumnCount(values);
         List<List<Expression>> rows = new ArrayList<>(values.rows().size());
         for (List<SqlExpression> row : values.rows()) {
-            rows.add(bindExpressions(scope, row));
+            rows.add(row.stream().map(syntax -> bindValue(scope, syntax)).collect(Collectors.toCollection(ArrayList::new)));
         }
         List<Column> columns = new ArrayList<>();
         for (int index = 0; index < columnCount; index++) {
@@ -49,6 +51,15 @@ public final class ValuesAnalyzer {
             columns.add(scope.allocateColumn("column" + (index + 1), type));
         }
         return QueryPlan.ofColumns(planRows(scope, columns, rows), columns);
+    }
+
+    private static Expression bindValue(Scope scope, SqlExpression syntax) {
+        Expression value = ExpressionBinder.bindExpression(scope, syntax);
+        return syntax instanceof SqlExpression.ColumnReference reference
+                        && !NameBinder.selectsField(scope, reference)
+                        && NameBinder.resolveReference(scope, reference).isComputed()
+                ? ExpressionBinder.markComputed(value)
+                : value;
     }
 
     public static int getColumnCount(ValuesList values) {

@@ -24,11 +24,22 @@ public record Namespace(List<NamedItem> items, List<Field> fields) {
     /**
      * @param value a column, or an expression of columns for the merged column of a USING join
      * @param isHidden whether only its name selects the field
+     * @param isComputed whether this is a merged column of USING whose type modifiers only one input has declared. Its
+     *     value stays that input's column, so that the two match as keys, and is marked only as an output of a query
      */
     public record Field(
-            String name, Expression value, @Nullable ColumnOrigin origin, boolean isHidden) {
+            String name, Expression value, @Nullable ColumnOrigin origin, boolean isHidden, boolean isComputed) {
         public Field(String name, Expression value, @Nullable ColumnOrigin origin) {
-            this(name, value, origin, false);
+            this(name, value, origin, false, false);
+        }
+
+        public Field withComputed(boolean newIsComputed) {
+            return new Field(name, value, origin, isHidden, newIsComputed);
+        }
+
+        /** Whether both are one field, or a merged column of USING and the input column that is its value. */
+        public boolean isSameColumn(Field other) {
+            return withComputed(other.isComputed).equals(other);
         }
     }
 

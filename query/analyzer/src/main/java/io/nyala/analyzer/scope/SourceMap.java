@@ -64,7 +64,7 @@ public final class SourceMap {
                             ? star.qualifier().getLast()
                             : namespace.items().stream()
                                     .filter(item -> namespace.items().size() > 1
-                                            && item.fields().contains(field))
+                                            && item.fields().stream().anyMatch(field::isSameColumn))
                                     .map(Namespace.NamedItem::name)
                                     .findFirst()
                                     .orElse(""));

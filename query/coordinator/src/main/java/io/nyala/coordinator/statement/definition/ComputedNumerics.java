@@ -1,5 +1,6 @@
 package io.nyala.coordinator.statement.definition;
 
+import io.nyala.plan.StoredColumns;
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.function.CoercionContext;
 import io.nyala.function.cast.TypeCoercion;
@@ -10,10 +11,7 @@ import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +23,7 @@ final class ComputedNumerics {
 
     /** Returns source, the analysis of query, with each computed numeric column cast to unconstrained numeric. */
     static AnalyzedQuery removeTypeModifiers(Query query, AnalyzedQuery source, ColumnAllocator allocator) {
-        Set<Expression> storedColumns = new HashSet<>();
-        collectStoredColumns(source.root(), storedColumns);
+        StoredColumns storedColumns = new StoredColumns(source.root());
         List<AnalyzedQuery.ResultColumn> columns = new ArrayList<>();
         List<Expression> expressions = new ArrayList<>();
         for (AnalyzedQuery.ResultColumn column : source.columns()) {
@@ -34,7 +31,7 @@ final class ComputedNumerics {
                     findSelectItem(query, columns.size(), source.columns().size())
                                     instanceof SqlExpression.TypeCast cast
                             ? !cast.type().modifiers().isEmpty()
-                            : storedColumns.contains(column.column());
+                            : storedColumns.containsColumn(column.column());
             DataType type = isDeclared
                     ? column.column().type()
                     : removeNumericModifiers(column.column().type());
@@ -76,21 +73,5 @@ final class ComputedNumerics {
             return leadingItems.get(columnIndex);
         }
         return indexFromEnd < trailingItems.size() ? trailingItems.get(indexFromEnd) : null;
-    }
-
-    /** Adds the columns in and below node whose values are those of table columns, unchanged. */
-    private static void collectStoredColumns(PlanNode node, Set<Expression> storedColumns) {
-        node.getInputs().forEach(input -> collectStoredColumns(input, storedColumns));
-        List<? extends List<? extends Expression>> sources = switch (node) {
-            case PlanNode.Project project -> List.of(project.expressions());
-            case PlanNode.UnionAll union -> union.inputColumns();
-            default -> List.of();
-        };
-        if (node instanceof PlanNode.TableScan || !sources.isEmpty()) {
-            List<Expression.Column> outputs = node.getOutputColumns();
-            IntStream.range(0, outputs.size())
-                    .filter(index -> sources.stream().allMatch(source -> storedColumns.contains(source.get(index))))
-                    .forEach(index -> storedColumns.add(outputs.get(index)));
-        }
     }
 }
