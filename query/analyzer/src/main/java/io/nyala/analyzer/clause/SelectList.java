@@ -213,7 +213,8 @@ public final class SelectList {
         return IntStream.range(0, targets.size())
                 .mapToObj(index -> {
                     Target target = targets.get(index);
-                    Expression value = requireNonNullElseGet(keyValues.get(index), () -> rewriteTarget(target, rewriter));
+                    Expression value =
+                            requireNonNullElseGet(keyValues.get(index), () -> rewriteTarget(target, rewriter));
                     return target.isComputed() ? ExpressionBinder.markComputed(value) : value;
                 })
                 .toList();

@@ -128,7 +128,8 @@ public final class NameBinder {
         String name = reference.parts().getLast();
         Field qualifiedField = reference.parts().size() > 1 ? findReferencedField(scope, reference) : null;
         List<Field> matches = fields.stream()
-                .filter(field -> qualifiedField == null ? field.name().equals(name) : field.isSameColumn(qualifiedField))
+                .filter(field ->
+                        qualifiedField == null ? field.name().equals(name) : field.isSameColumn(qualifiedField))
                 .toList();
         if (matches.isEmpty()) {
             throw createUndefinedColumnError(scope, "\"" + String.join(".", reference.parts()) + "\" in EXCLUDE", name);

@@ -113,7 +113,9 @@ public final class FromAnalyzer {
         }
         for (int index = 0; index < names.size(); index++) {
             Field field = fields.get(index);
-            fields.set(index, new Field(names.get(index), scope.useField(field), field.origin(), false, field.isComputed()));
+            fields.set(
+                    index,
+                    new Field(names.get(index), scope.useField(field), field.origin(), false, field.isComputed()));
         }
         // Column aliases do not change the row type of a table or view.
         List<Namespace.NamedItem> items = item.namespace().items();

@@ -1,15 +1,12 @@
 package io.nyala.analyzer.query;
 
-import io.nyala.analyzer.scope.DeferredExpression;
-import io.nyala.vector.type.TypeKind;
-import io.nyala.plan.StoredColumns;
-import java.util.Map;
 import static io.nyala.analyzer.expression.ExpressionBinder.bindCondition;
 import static io.nyala.analyzer.scope.Errors.createError;
 
 import io.nyala.analyzer.expression.DeferredPlanner;
 import io.nyala.analyzer.expression.ProjectionBuilder;
 import io.nyala.analyzer.scope.Clause;
+import io.nyala.analyzer.scope.DeferredExpression;
 import io.nyala.analyzer.scope.Errors;
 import io.nyala.analyzer.scope.FromItem;
 import io.nyala.analyzer.scope.Namespace;
@@ -40,11 +37,14 @@ import io.nyala.plan.PlanNode.DependentJoin;
 import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.Unnest;
+import io.nyala.plan.StoredColumns;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -77,8 +77,7 @@ public final class JoinAnalyzer {
 
         Scope scope = outerScope.createChild(left.namespace().concatenate(right.namespace()), Clause.JOIN_CONDITION);
         JoinClause clause = join.isNatural() || !join.usingColumns().isEmpty()
-                ? Errors.runAtPosition(
-                        join.position(), () -> bindUsing(scope, join, left, right))
+                ? Errors.runAtPosition(join.position(), () -> bindUsing(scope, join, left, right))
                 : new JoinClause(
                         join.condition() == null ? Literal.TRUE : bindCondition(scope, join.condition(), "JOIN/ON"),
                         scope.namespace().fields());
@@ -167,7 +166,8 @@ public final class JoinAnalyzer {
                     TypeCoercion.buildComparison(ComparisonOperator.EQUAL, leftField.value(), rightField.value()));
             fields.add(
                     switch (join.type()) {
-                        case INNER, LEFT, SEMI, ANTI -> createMergedField(leftField, values.getFirst(), rightField, rightItem.plan());
+                        case INNER, LEFT, SEMI, ANTI ->
+                            createMergedField(leftField, values.getFirst(), rightField, rightItem.plan());
                         case RIGHT -> createMergedField(rightField, values.getLast(), leftField, leftItem.plan());
                         case FULL ->
                             new Field(

@@ -192,7 +192,7 @@ public final class RelationResolver {
                         field.value(),
                         field.origin(),
                         field.name().equals(VirtualTable.TABLE_OID_COLUMN),
- false))
+                        false))
                 .toList();
         List<Field> fields = view == null ? currentFields : view.bindSystemFields(schemaName, name, currentFields);
         SourceMap sourceMap = scope.findSourceMap();

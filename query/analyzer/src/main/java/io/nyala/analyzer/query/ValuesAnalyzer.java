@@ -1,12 +1,11 @@
 package io.nyala.analyzer.query;
 
-import io.nyala.analyzer.expression.NameBinder;
-import io.nyala.analyzer.expression.ExpressionBinder;
-import java.util.stream.Collectors;
 import static io.nyala.analyzer.scope.Errors.createError;
 
 import io.nyala.analyzer.context.AnalyzerLimits;
 import io.nyala.analyzer.expression.DeferredPlanner;
+import io.nyala.analyzer.expression.ExpressionBinder;
+import io.nyala.analyzer.expression.NameBinder;
 import io.nyala.analyzer.scope.Clause;
 import io.nyala.analyzer.scope.Namespace;
 import io.nyala.analyzer.scope.QueryPlan;
@@ -30,6 +29,7 @@ import io.nyala.plan.PlanNode.Values;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Analyzes VALUES lists. */
 public final class ValuesAnalyzer {
@@ -40,7 +40,9 @@ public final class ValuesAnalyzer {
         int columnCount = getColumnCount(values);
         List<List<Expression>> rows = new ArrayList<>(values.rows().size());
         for (List<SqlExpression> row : values.rows()) {
-            rows.add(row.stream().map(syntax -> bindValue(scope, syntax)).collect(Collectors.toCollection(ArrayList::new)));
+            rows.add(row.stream()
+                    .map(syntax -> bindValue(scope, syntax))
+                    .collect(Collectors.toCollection(ArrayList::new)));
         }
         List<Column> columns = new ArrayList<>();
         for (int index = 0; index < columnCount; index++) {

@@ -72,7 +72,10 @@ public enum Setting {
     ROW_SECURITY("row_security", "on", BOOLEAN, "Has no effect, because there are no row policies."),
     SYNCHRONIZE_SEQSCANS("synchronize_seqscans", "on", BOOLEAN, "Has no effect. pg_dump sets it."),
     QUOTE_ALL_IDENTIFIERS(
-            "quote_all_identifiers", "off", BOOLEAN, "Has no effect. pg_dump sets it, and quotes the names that it prints itself."),
+            "quote_all_identifiers",
+            "off",
+            BOOLEAN,
+            "Has no effect. pg_dump sets it, and quotes the names that it prints itself."),
     CHECK_FUNCTION_BODIES("check_function_bodies", "on", BOOLEAN, "Has no effect. A dump sets it."),
     XMLOPTION("xmloption", "content", ofChoice("content", "document"), "Has no effect. A dump sets it."),
     DEFAULT_TABLESPACE("default_tablespace", "", ofFixedValue("", ""), "Accepts its default only."),

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.statement.definition;
 
-import io.nyala.plan.StoredColumns;
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.function.CoercionContext;
 import io.nyala.function.cast.TypeCoercion;
@@ -9,6 +8,7 @@ import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.StoredColumns;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
