@@ -20,6 +20,7 @@ final class StatementRunner {
     private static final int FETCH_ROW_COUNT = 10_000;
     private static final int TEXT_FORMAT = 0;
     private static final Pattern QUERY_START = Pattern.compile("(?i)\\(|(select|with|values|table)\\b");
+    private static final Pattern COMMIT_START = Pattern.compile("(?i)(commit|end)\\b");
     private static final Pattern COPY_OUTPUT = Pattern.compile("(?is)copy\\b.*\\bto\\s+stdout\\b");
 
     private final BaseConnection connection;
@@ -132,6 +133,7 @@ final class StatementRunner {
         try (Statement statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);
             statement.setFetchSize(FETCH_ROW_COUNT);
+            boolean hadFailed = getTransactionState() == TransactionState.FAILED;
             boolean hasRows;
             try {
                 hasRows = statement.execute(sql);
@@ -146,7 +148,9 @@ final class StatementRunner {
                 errorOutput.println("notice: " + notice.getMessage());
             }
             errorOutput.flush();
-            if (hasRows) {
+            if (hadFailed && COMMIT_START.matcher(sql).lookingAt()) {
+                throw new SQLException("the transaction was rolled back, because one of its statements had failed");
+            } else if (hasRows) {
                 format.printRows(statement.getResultSet(), output);
             } else if (format == OutputFormat.ALIGNED) {
                 long rowCount = statement.getLargeUpdateCount();

@@ -123,6 +123,18 @@ class SqlShellTest extends ClientTestBase {
         assertThat(query("TABLE t ORDER BY id")).containsExactly("1", "3");
     }
 
+    @Test
+    void theInteractiveShellReportsACommitThatRolledBack() throws Exception {
+        String input = """
+                BEGIN;
+                SELECT absent;
+                /* end */ COMMIT;
+                quit;
+                """;
+        ProcessResult result = runScript(input, "NYALA_HISTORY=/dev/null TERM=dumb script -qec \"${*@Q}\" /dev/null");
+        assertThat(result.output()).containsOnlyOnce("OK").containsOnlyOnce("error: the transaction was rolled back");
+    }
+
     private ProcessResult runProcess(String redirection, String... arguments) throws Exception {
         return runScript("", "exec \"$@\" " + redirection, arguments);
     }
