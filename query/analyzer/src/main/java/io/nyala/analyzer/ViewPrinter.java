@@ -15,10 +15,8 @@ import io.nyala.analyzer.scope.SourceMap.RelationUse;
 import io.nyala.analyzer.scope.StatementState;
 import io.nyala.analyzer.scope.ViewExpansion;
 import io.nyala.common.NyalaException;
-import io.nyala.function.expression.Expression.Cast;
-import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expression;
 import io.nyala.function.text.SqlQuoting;
-import io.nyala.function.text.ValueText;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.parser.PortableText;
@@ -28,13 +26,16 @@ import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.SqlExpression.ColumnReference;
+import io.nyala.parser.ast.SqlExpression.FieldAccess;
 import io.nyala.parser.ast.SqlExpression.Star;
+import io.nyala.parser.ast.TableReference.Alias;
 import io.nyala.parser.ast.TableReference.NamedRelation;
 import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -50,12 +51,25 @@ public final class ViewPrinter {
         RENAMED,
         /** Also lists the columns of each asterisk. */
         EXPANDED,
+        /** Like EXPANDED, but gives each relation the known names as column aliases, which leave its whole row as it is. */
+        ALIASED,
+        /** ALIASED for the relations whose whole row is used, and WRAPPED for the others. */
+        MIXED,
         /** Replaces each relation by a subquery with the columns that the text knows. No name can conflict. */
-        WRAPPED
+        WRAPPED;
+
+        /** Whether the FROM clause provides the names that the text knows. */
+        boolean keepsNames() {
+            return this != RENAMED && this != EXPANDED;
+        }
     }
 
     /** Replaces the text up to endIndex. */
     private record Edit(int endIndex, String replacement) {}
+
+    /** Starts the definition of a view that no text can express, so that its restore fails and names the cause. */
+    private static final String UNPRINTABLE_PREFIX =
+            "'no text equals this view: a literal has several types, or the table of a whole row has changed' ";
 
     private final AnalysisContext context;
     private final Predicate<Relation> isVisible;
@@ -66,6 +80,7 @@ public final class ViewPrinter {
     private final List<SourceToken> tokens;
     private final Map<Integer, Integer> tokenIndexesByPosition = new HashMap<>();
     private final Map<Integer, Edit> editsByStartIndex = new TreeMap<>();
+    private int unusedNameCount;
 
     private ViewPrinter(AnalysisContext context, Predicate<Relation> isVisible, ViewMetadata view) {
         this.context = context;
@@ -108,21 +123,40 @@ public final class ViewPrinter {
                 || names.equals(expected.getFields().stream().map(Field::name).toList())) {
             return result;
         }
-        return "SELECT * FROM (%s) AS %s (%s)"
-                .formatted(
-                        result,
-                        quoteIdentifier(view.getName()),
-                        names.stream().map(SqlQuoting::quoteIdentifier).collect(Collectors.joining(", ")));
+        return "SELECT * FROM (%s) AS %s".formatted(result, formatAlias(view.getName(), names));
     }
 
     private String findEquivalentText(QueryPlan expected) {
-        for (Style style : List.of(Style.RENAMED, Style.EXPANDED)) {
-            String candidate = editText(style);
-            if (hasPlan(candidate, expected)) {
-                return candidate;
+        boolean usesWholeRows = sourceMap.relations.stream().anyMatch(this::hasWholeRowUse);
+        for (Style style : usesWholeRows
+                ? List.of(Style.RENAMED, Style.EXPANDED, Style.ALIASED)
+                : List.of(Style.RENAMED, Style.EXPANDED)) {
+            for (boolean keepsLocalTimes : sourceMap.literalCasts.isEmpty() ? List.of(false) : List.of(false, true)) {
+                String candidate = editText(style, keepsLocalTimes);
+                if (hasPlan(candidate, expected)) {
+                    return candidate;
+                }
             }
         }
-        return editText(Style.WRAPPED);
+        // The whole row of a wrapped relation has the fields that the text selects, but is another value.
+        String result = editText(usesWholeRows && sourceMap.records.isEmpty() ? Style.MIXED : Style.WRAPPED, true);
+        return (!usesWholeRows && sourceMap.literalCasts.isEmpty()) || hasValues(result, expected)
+                ? result
+                : UNPRINTABLE_PREFIX + text;
+    }
+
+    private boolean hasWholeRowUse(RelationUse use) {
+        return sourceMap.wholeRows.contains(use.rowFields());
+    }
+
+    private boolean hasValues(String candidate, QueryPlan expected) {
+        try {
+            return PlanValues.collectValues(analyzeQuery(SqlParser.parseQuery(candidate), List.of()))
+                    .containsValues(PlanValues.collectValues(expected));
+        } catch (NyalaException _) {
+            // Whoever runs the text gets the same error.
+            return true;
+        }
     }
 
     private QueryPlan analyzeQuery(Query syntax, List<ViewExpansion> views) {
@@ -153,11 +187,19 @@ public final class ViewPrinter {
         }
     }
 
-    private String editText(Style style) {
+    private String editText(Style style, boolean keepsLocalTimes) {
         editsByStartIndex.clear();
-        sourceMap.literalCasts.forEach(this::editLiteral);
+        sourceMap.literalCasts.forEach((position, casts) -> replaceTokens(
+                getTokenIndex(position),
+                1,
+                SqlQuoting.quoteLiteral(
+                        new ViewLiteral(casts, expansion.getLiteralBinder(), context.evaluationContext())
+                                .formatValue(keepsLocalTimes))));
         sourceMap.relations.forEach(use -> editRelation(use, style));
-        if (style == Style.WRAPPED) {
+        if (style == Style.ALIASED) {
+            sourceMap.records.forEach(this::editFieldAccess);
+        }
+        if (style.keepsNames()) {
             sourceMap.changedSystemTables.forEach(use -> wrapRelation(
                     use.syntax(), use.schemaName() + "." + use.syntax().name().getName(), use.fields()));
         }
@@ -174,12 +216,6 @@ public final class ViewPrinter {
         return result.append(text, copiedIndex, text.length()).toString();
     }
 
-    private void editLiteral(int position, Cast cast) {
-        Literal literal = (Literal) expansion.getLiteralBinder().bindExpression(cast);
-        String value = ValueText.formatValue(cast.type(), requireNonNull(literal.value()), context.evaluationContext());
-        replaceTokens(getTokenIndex(position), 1, SqlQuoting.quoteLiteral(value));
-    }
-
     private void editRelation(RelationUse use, Style style) {
         QualifiedName written = use.syntax().name();
         Relation relation = use.relation();
@@ -187,7 +223,9 @@ public final class ViewPrinter {
         int tokenCount = 2 * written.parts().size() - 1;
         String schemaName = context.snapshot().getSchemaName(relation);
         String qualifiedName = quoteIdentifier(schemaName) + "." + quoteIdentifier(relation.getName());
-        if (style == Style.WRAPPED) {
+        if (style == Style.ALIASED || (style == Style.MIXED && hasWholeRowUse(use))) {
+            aliasRelation(use, qualifiedName);
+        } else if (style.keepsNames()) {
             wrapRelation(use.syntax(), qualifiedName, use.fields());
         } else if (written.getQualifier() == null && isVisible.test(relation)) {
             if (!written.getName().equals(relation.getName())) {
@@ -196,6 +234,67 @@ public final class ViewPrinter {
         } else if (!schemaName.equals(written.getQualifier())
                 || !written.getName().equals(relation.getName())) {
             replaceTokens(firstIndex, tokenCount, qualifiedName);
+        }
+    }
+
+    private void aliasRelation(RelationUse use, String qualifiedName) {
+        Alias alias = use.syntax().alias();
+        QualifiedName written = use.syntax().name();
+        List<String> writtenNames = alias == null ? List.of() : alias.columnNames();
+        List<Expression> knownColumns = use.fields().stream().map(Field::value).toList();
+        List<String> names = new ArrayList<>();
+        for (Field field : use.rowFields()) {
+            int index = knownColumns.indexOf(field.value());
+            names.add(
+                    index < 0
+                            ? createUnusedName()
+                            : index < writtenNames.size()
+                                    ? writtenNames.get(index)
+                                    : use.fields().get(index).name());
+        }
+        int firstIndex = getTokenIndex(written.position());
+        int endIndex = alias == null
+                ? firstIndex + 2 * written.parts().size() - 1
+                : getTokenIndex(alias.position()) + (writtenNames.isEmpty() ? 1 : 2 * writtenNames.size() + 2);
+        replaceTokens(
+                firstIndex,
+                endIndex - firstIndex,
+                qualifiedName + " AS " + formatAlias(alias == null ? written.getName() : alias.name(), names));
+    }
+
+    /** Returns a name that neither the text nor its relations know, and that no earlier call has returned. */
+    private String createUnusedName() {
+        String name = "added_" + ++unusedNameCount;
+        boolean isUsed = text.toLowerCase(Locale.ROOT).contains(name)
+                || sourceMap.relations.stream()
+                        .flatMap(use -> use.fields().stream())
+                        .anyMatch(field -> field.name().equals(name));
+        return isUsed ? createUnusedName() : name;
+    }
+
+    private static String formatAlias(String name, List<String> columnNames) {
+        return columnNames.stream()
+                .map(SqlQuoting::quoteIdentifier)
+                .collect(Collectors.joining(", ", quoteIdentifier(name) + " (", ")"));
+    }
+
+    /** A whole row has the current names and columns of its relation, whatever aliases the relation has. */
+    private void editFieldAccess(SourceMap.RecordUse use) {
+        FieldAccess access = use.syntax();
+        String fieldName = access.fieldName();
+        int dotIndex = getTokenIndex(access.position());
+        if (fieldName != null) {
+            String name = quoteIdentifier(requireNonNull(use.currentNames().get(fieldName)));
+            replaceTokens(dotIndex + 1, 1, isResultItem(access) ? name + " AS " + quoteIdentifier(fieldName) : name);
+        } else if (access.row() instanceof ColumnReference row) {
+            String prefix =
+                    row.parts().stream().map(SqlQuoting::quoteIdentifier).collect(Collectors.joining(".", ", (", ")."));
+            replaceTokens(
+                    dotIndex + 1,
+                    1,
+                    use.currentNames().entrySet().stream()
+                            .map(entry -> quoteIdentifier(entry.getValue()) + " AS " + quoteIdentifier(entry.getKey()))
+                            .collect(Collectors.joining(prefix)));
         }
     }
 
@@ -219,7 +318,7 @@ public final class ViewPrinter {
         List<String> parts = reference.parts();
         String qualifier = parts.size() > 1 ? parts.get(parts.size() - 2) : "";
         String name = formatColumn(qualifier, field, style);
-        boolean isChanged = style == Style.WRAPPED
+        boolean isChanged = style.keepsNames()
                 ? parts.size() > 2
                 : !getCurrentName(field).equals(field.name())
                         || !getCurrentQualifier(qualifier).equals(qualifier)
@@ -228,7 +327,7 @@ public final class ViewPrinter {
             replaceTokens(
                     getTokenIndex(reference.position()),
                     2 * parts.size() - 1,
-                    style != Style.WRAPPED && isResultItem(reference) ? addAlias(name, field) : name);
+                    !style.keepsNames() && isResultItem(reference) ? addAlias(name, field) : name);
         }
     }
 
@@ -243,7 +342,7 @@ public final class ViewPrinter {
         List<String> items = new ArrayList<>();
         for (Field field : use.fields()) {
             String name = formatColumn(use.qualifiers().get(items.size()), field, style);
-            items.add(style != Style.WRAPPED && isResultItem(star) ? addAlias(name, field) : name);
+            items.add(!style.keepsNames() && isResultItem(star) ? addAlias(name, field) : name);
         }
         if (!star.excludedColumns().isEmpty()) {
             ColumnReference last = star.excludedColumns().getLast();
@@ -256,7 +355,7 @@ public final class ViewPrinter {
     }
 
     private String formatColumn(String qualifier, Field field, Style style) {
-        boolean keepsNames = style == Style.WRAPPED;
+        boolean keepsNames = style.keepsNames();
         return (qualifier.isEmpty()
                         ? ""
                         : quoteIdentifier(keepsNames ? qualifier : getCurrentQualifier(qualifier)) + ".")

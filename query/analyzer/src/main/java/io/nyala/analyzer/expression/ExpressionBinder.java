@@ -348,9 +348,15 @@ public final class ExpressionBinder {
         for (int index = 0; index < row.type().children().size(); index++) {
             fields.add(new Field(row.type().getFieldName(index), FunctionRegistry.buildFieldAccess(row, index), null));
         }
-        return scope.views().isEmpty() || row.type().isNested()
-                ? fields
-                : scope.views().getLast().bindRecordFields(fields);
+        if (scope.views().isEmpty() || row.type().isNested()) {
+            return fields;
+        }
+        List<Field> knownFields = scope.views().getLast().bindRecordFields(fields);
+        SourceMap sourceMap = scope.findSourceMap();
+        if (sourceMap != null) {
+            sourceMap.recordFieldAccess(access, knownFields, fields);
+        }
+        return knownFields;
     }
 
     private static Expression bindFieldAccess(Scope scope, FieldAccess access) {

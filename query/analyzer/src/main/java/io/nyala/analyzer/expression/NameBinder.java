@@ -158,6 +158,10 @@ public final class NameBinder {
         if (!scope.views().isEmpty()) {
             scope.views().getLast().recordWholeRow(item.rowFields());
         }
+        SourceMap sourceMap = scope.findSourceMap();
+        if (sourceMap != null) {
+            sourceMap.wholeRows.add(item.rowFields());
+        }
         Expression row = FunctionRegistry.buildNamedRow(
                 item.rowFields().stream().map(Field::name).toList(),
                 item.rowFields().stream().map(scope::useField).toList());

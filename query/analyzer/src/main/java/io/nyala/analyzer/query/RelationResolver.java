@@ -230,7 +230,7 @@ public final class RelationResolver {
         List<Field> fields = view == null || bound == null ? rowFields : view.bindRelationFields(bound, rowFields);
         SourceMap sourceMap = scope.findSourceMap();
         if (sourceMap != null) {
-            sourceMap.relations.add(new SourceMap.RelationUse(syntax, relation, fields));
+            sourceMap.relations.add(new SourceMap.RelationUse(syntax, relation, fields, rowFields));
         }
         return new FromItem(plan, Namespace.ofItem(syntax.name().getName(), schemaName, fields, rowFields));
     }

@@ -1,25 +1,33 @@
 package io.nyala.analyzer.scope;
 
+import static java.util.Objects.requireNonNull;
+
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Cast;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.SqlExpression.ColumnReference;
+import io.nyala.parser.ast.SqlExpression.FieldAccess;
 import io.nyala.parser.ast.SqlExpression.Star;
 import io.nyala.parser.ast.TableReference.NamedRelation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** What each name and string literal in the text of one view resolved to. ViewPrinter edits the text from it. */
 public final class SourceMap {
-    /** @param fields the columns that the text knows, under the names that it knows */
-    public record RelationUse(NamedRelation syntax, Relation relation, List<Field> fields) {}
+    /**
+     * @param fields the columns that the text knows, under the names that it knows
+     * @param rowFields all columns, under their current names
+     */
+    public record RelationUse(NamedRelation syntax, Relation relation, List<Field> fields, List<Field> rowFields) {}
 
     /** @param fields the columns that the table had when the view was defined */
     public record SystemTableUse(NamedRelation syntax, String schemaName, List<Field> fields) {}
@@ -27,13 +35,21 @@ public final class SourceMap {
     /** @param qualifiers the name of the FROM item of each of fields, or "" if it has none */
     public record StarUse(List<Field> fields, List<String> qualifiers) {}
 
+    /** @param currentNames the current name of each field that the text knows, by the name that it knows */
+    public record RecordUse(FieldAccess syntax, Map<String, String> currentNames) {}
+
     public final List<RelationUse> relations = new ArrayList<>();
     public final List<SystemTableUse> changedSystemTables = new ArrayList<>();
     public final Map<ColumnReference, Field> columns = new HashMap<>();
     public final Map<Star, StarUse> stars = new HashMap<>();
 
-    /** The cast of each string literal that LiteralBinder binds, by the literal's position. */
-    public final Map<Integer, Cast> literalCasts = new HashMap<>();
+    /** The NamedItem.rowFields of each item whose whole row is used. */
+    public final Set<List<Field>> wholeRows = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    public final List<RecordUse> records = new ArrayList<>();
+
+    /** The casts of each string literal that LiteralBinder binds, by the literal's position. */
+    public final Map<Integer, Set<Cast>> literalCasts = new HashMap<>();
 
     private final IdentityHashMap<Expression, Integer> literalPositions = new IdentityHashMap<>();
     private final Set<Expression> visitedExpressions = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -50,10 +66,20 @@ public final class SourceMap {
             Cast cast = LiteralBinder.findLiteralCast(expression);
             Integer position = cast == null ? null : literalPositions.get(cast.operand());
             if (cast != null && position != null) {
-                literalCasts.put(position, cast);
+                literalCasts
+                        .computeIfAbsent(position, _ -> new LinkedHashSet<>())
+                        .add(cast);
             }
             expression.getChildren().forEach(this::findLiteralCasts);
         }
+    }
+
+    public void recordFieldAccess(FieldAccess access, List<Field> knownFields, List<Field> currentFields) {
+        Map<Expression, String> namesByValue = new IdentityHashMap<>();
+        currentFields.forEach(field -> namesByValue.put(field.value(), field.name()));
+        Map<String, String> currentNames = new LinkedHashMap<>();
+        knownFields.forEach(field -> currentNames.put(field.name(), requireNonNull(namesByValue.get(field.value()))));
+        records.add(new RecordUse(access, currentNames));
     }
 
     public void recordStar(Star star, List<Field> fields, Namespace namespace) {

@@ -1,6 +1,7 @@
 package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -11,6 +12,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Renames below views, their shown definitions, and prepared statements of the protocol. */
 class ViewBindingTest extends ClientTestBase {
@@ -78,6 +82,75 @@ class ViewBindingTest extends ClientTestBase {
                     .containsExactlyInAnyOrderElementsOf(expectedRows.get(index));
             assertThat(query(definition)).as(definition).containsExactlyInAnyOrderElementsOf(expectedRows.get(index));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT to_json(t)::text FROM t",
+                "SELECT row_to_json(t.*)::text, t.a FROM t WHERE b > 100",
+                "SELECT t::text, * FROM t NATURAL JOIN u",
+                "SELECT to_json(q)::text, x, b FROM ONLY t q (x, y)",
+                "SELECT to_json(t)::text, (t).a, (t).b + 1 AS next FROM t",
+                "SELECT to_json(t)::text, (t).* FROM t",
+                "SELECT to_json(t)::text, to_json(u)::text AS other, c FROM t LEFT JOIN u USING (id)",
+                "SELECT to_json(t)::text, s.* FROM t, (TABLE u) s",
+                "SELECT (r).a, (r).id FROM (SELECT t AS r FROM t) s",
+                "SELECT (r).* FROM (SELECT t AS r FROM t) s",
+                "SELECT a FROM (SELECT (t).a FROM t) s",
+                "SELECT (r).a, to_json(r)::text, c FROM (SELECT t AS r FROM t) s, u",
+                "SELECT ((array_agg(t ORDER BY id))[1]).* FROM t",
+                "SELECT to_json(j)::text FROM (t JOIN u USING (id)) j"
+            })
+    void shownDefinitionKeepsWholeRowsAfterChangesOfTheirTable(String sql) throws SQLException {
+        execute(
+                "CREATE VIEW v AS " + sql,
+                "ALTER TABLE t RENAME a TO spare",
+                "ALTER TABLE t RENAME b TO a",
+                "ALTER TABLE t ADD COLUMN c int, ADD COLUMN t int",
+                "ALTER TABLE u ADD COLUMN b int",
+                "ALTER TABLE t RENAME TO parcels");
+
+        assertThat(query(getDefinition("v")))
+                .as(getDefinition("v"))
+                .containsExactlyInAnyOrderElementsOf(query("TABLE v"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            Europe/Berlin      | '2026-01-02' BETWEEN day AND at
+            Europe/Berlin      | '2026-01-02' IN (at, day)
+            Asia/Kathmandu     | '2026-01-02 01:00' IN (local, at)
+            Europe/Berlin      | '2026-01-02 01:00-05' IN (at, local)
+            Pacific/Kiritimati | 'today' BETWEEN day AND at
+            Pacific/Pago_Pago  | 'tomorrow' IN (at, local)
+            """)
+    void shownDefinitionKeepsEachTypeOfALiteral(String zone, String condition) throws SQLException {
+        execute(
+                "CREATE TABLE rates AS SELECT start::date + n AS day, start + (n + 1) * interval '1 day' AS local,"
+                        + " (start + (n + 2) * interval '1 day') AT TIME ZONE 'UTC' AS at"
+                        + " FROM unnest(ARRAY[timestamp '2026-01-01 01:00', current_date]) start, generate_series(-3, 3) n",
+                "SET TIME ZONE '" + zone + "'",
+                "CREATE VIEW v AS SELECT * FROM rates WHERE " + condition,
+                "SET TIME ZONE 'UTC'");
+        assertThat(query(getDefinition("v"))).isNotEmpty().containsExactlyInAnyOrderElementsOf(query("TABLE v"));
+
+        execute("ALTER TABLE rates RENAME day TO first_day", "ALTER TABLE rates RENAME local TO day");
+
+        assertThat(query(getDefinition("v"))).containsExactlyInAnyOrderElementsOf(query("TABLE v"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM t WHERE '2026-01-02' IN (a::text, at)",
+                "SELECT json_agg(t), ((array_agg(t))[1]).* FROM t"
+            })
+    void definitionThatNoTextExpressesDoesNotRestore(String sql) throws SQLException {
+        execute("CREATE VIEW v AS " + sql, "ALTER TABLE t ADD COLUMN c int");
+
+        assertThatThrownBy(() -> execute("CREATE VIEW restored AS " + getDefinition("v")))
+                .hasMessageContaining("no text equals this view");
     }
 
     @Test
