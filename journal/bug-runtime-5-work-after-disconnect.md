@@ -27,6 +27,8 @@ before the fix too.
 
 The two new tests use the new parameter, so they could not run before the fix.
 
-**Not done.** A disconnect behind unread `COPY` data is not probed.
+**Behind `COPY` data** the first fix did not probe, because pgjdbc reads nothing until its `COPY` ends, and probes could fill its socket. A `COPY` that
+waited for admission with a full spool so outlived its client. It is now probed after 1 s, and each interval is 1/32 longer: about 150 probes of 26 bytes in an hour
+of waiting. `DisconnectTest` has such a `COPY` through pgjdbc, which failed without the probes, and one that is probed and then completes.
 
 **Cost.** A client that sends a statement and closes its socket without reading can no longer rely on the statement running to its end.

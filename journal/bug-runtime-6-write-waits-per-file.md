@@ -15,4 +15,13 @@ worker is not replaced. A stalled worker is still awaited if the file would othe
 
 **Original script.** `hung_worker_disk_blocks_other_coordinators.py` and `write_waits_for_frozen_worker_per_file.py` pass.
 
-**Cost.** In a cluster of three, files get two replicas while one worker is stalled, and repair adds the third. A late copy on a replaced target stays until reclamation.
+**Too few other disks.** With the disks of two of three workers frozen, `INSERT ... VALUES` and `INSERT ... SELECT` still ran into their
+`statement_timeout` of 150 s. A copy had two minutes in each attempt, and a fragment that writes on a blocked disk had no timeout at all, so one such disk also held an `UPDATE`.
+
+A shorter timeout at the sender was rejected, since it cannot tell a blocked disk from a long queue of other senders' copies. The receiver can.
+While it has run a write of another worker for 3 s, `DiskWatchdog` fsyncs a small file. If neither that nor any copy completes in 30 s, the worker fails those
+copies and fragments, and refuses new ones until the probe returns. The same statements then failed after 33.8 s with a message that names the disk, their
+repetitions after 1.4 s, and writes succeeded after the thaw. `BlockedDiskTest` and `DiskWatchdogTest` failed without it.
+
+**Cost.** A write now fails if too few disks complete an fsync in 30 s, where it used to wait. A long write adds one small fsync every 3 s.
+The coordinator's own disk is not watched, because no other worker can take its part. In a cluster of three, files get two replicas while one worker is stalled, and repair adds the third. A late copy on a replaced target stays until reclamation.

@@ -18,6 +18,7 @@ fails is repeated in halves, since one dropped or damaged partition would otherw
 
 **Tests.** `AlterTrafficTest`, `PackedBoundsTest`, and `SortedTableTest.sortingExistingFilesSendsAboutTwiceTheMetadataOfTheirLoad`.
 Without the fix, 7 of 10, 2 of 10 and that test failed. In the last, the rewrite sent 10.8 times the bytes of the load.
+`AlterTrafficTest.commitsAtMost500SortedFilesASecond` failed without the pause.
 
 **Original script**, with 121,009 B for the load of the first two variants:
 

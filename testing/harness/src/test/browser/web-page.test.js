@@ -4,6 +4,7 @@ import { after, test } from "node:test";
 import { chromium } from "playwright-core";
 
 const { CHROMIUM, WORKER_URL, CATALOG_URL, ADMIN_PASSWORD, SCREENSHOT_DIRECTORY, CATALOG_PID } = process.env;
+const hasBackupScans = process.env.BACKUP_SCAN_COUNT !== "0";
 const browser = await chromium.launch({ executablePath: CHROMIUM });
 after(() => browser.close());
 
@@ -83,9 +84,12 @@ test("an administrator sees tables, replicas and plans, with names as text", asy
   await awaitText(page, "Fragments per node", "query");
   assert.ok((await page.locator("svg rect").count()) >= 2);
   assert.match(await page.locator("pre").last().textContent(), /Scan/);
-  assert.match(await page.locator("tr", { hasText: "Scan" }).textContent(), /300,000/);
+  // The operators' figures lack those of backup scans, and the page then says so.
+  assert.equal(await page.getByText("nodes are missing").count(), Number(hasBackupScans));
+  if (!hasBackupScans) {
+    assert.match(await page.locator("tr", { hasText: "Scan" }).textContent(), /300,000/);
+  }
   assert.equal(await page.locator(".slowest").count(), 1);
-  assert.equal(await page.getByText("nodes are missing").count(), 0);
   await page.goBack();
   await page.getByRole("link", { name: "GROUP BY part" }).waitFor();
   assert.equal(await page.getByLabel("Filter").inputValue(), "group by part");
@@ -97,7 +101,7 @@ test("a statement that did not wait for a node says that figures are missing", a
   await page.getByRole("link", { name: "GROUP BY part" }).waitFor();
   await page.route("**/api/page", async (route) => {
     const answer = await (await route.fetch()).json();
-    answer.content.unreported_node_count += 1;
+    answer.content.unreported_node_count = 1;
     await route.fulfill({ json: answer });
   });
   await page.getByRole("link", { name: "GROUP BY part" }).click();

@@ -1,18 +1,22 @@
 package io.nyala.storage;
 
+import io.nyala.common.NyalaException;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parquet.write.WrittenFile;
+import io.nyala.rpc.Registration;
 import io.nyala.storage.external.ImportOptions;
 import io.nyala.storage.external.ImportResult;
 import io.nyala.storage.external.PartitionPath.ValueParser;
 import io.nyala.storage.external.TreeDescription;
 import io.nyala.storage.local.OpenFile;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** A worker's access to data files. Thread-safe. Methods that return a future do not block. */
 public interface FileStore {
@@ -39,6 +43,16 @@ public interface FileStore {
 
     /** Starts the download that openRemoteFile would need. */
     void prefetchFile(DataFile file, List<String> workerNames);
+
+    /** Until the result is closed, the files of writeId wait only briefly for workerNames, which may be silent. */
+    default Registration addSuspectTargets(long writeId, Collection<String> workerNames) {
+        return () -> {};
+    }
+
+    /** Calls failureListener if the disk is blocked now, or becomes so before the result is closed. */
+    default Registration watchDisk(Consumer<NyalaException> failureListener) {
+        return () -> {};
+    }
 
     /** Returns an unused path for a new file. The caller deletes the file unless it passes it to storeFile. */
     Path createTemporaryPath();

@@ -56,6 +56,7 @@ public final class Coordinator implements SessionProvider {
                         metadata,
                         engine,
                         memory,
+                        fileStore,
                         new SpoolDirectory(spoolDirectory, memory.results(), spoolLimitBytes)),
                 new PreparedPlans(),
                 new QueryHistory(transport, membership),

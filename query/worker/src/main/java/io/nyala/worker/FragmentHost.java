@@ -3,15 +3,17 @@ package io.nyala.worker;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.InboundMessage;
-import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.FileStore;
 import io.nyala.worker.exchange.MessageTypes;
 import io.nyala.worker.proto.AttemptReference;
 import io.nyala.worker.proto.Frame;
 import io.nyala.worker.proto.NodeReport;
 import io.nyala.worker.proto.NodeStatistics;
 import io.nyala.worker.proto.StartRequest;
+import java.util.Collection;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -46,10 +48,18 @@ public final class FragmentHost {
         return attempt == null ? NodeStatistics.getDefaultInstance() : attempt.getStatistics();
     }
 
-    /** Starts the coordinator's own fragments on the calling thread. */
-    public void startLocally(NodeAssignment assignment, ExchangeSink resultSink, Consumer<NodeReport> reporter) {
-        addAttempt(new Key(assignment.attemptId(), 0), assignment.queryId(), 0, services.getLocalName(), reporter)
-                .startFragments(() -> assignment, resultSink);
+    /** Starts the coordinator's own fragments on the calling thread. suspectNames is as in StartRequest. */
+    public void startLocally(
+            NodeAssignment assignment,
+            Collection<String> suspectNames,
+            ExchangeSink resultSink,
+            Consumer<NodeReport> reporter) {
+        HostedAttempt attempt = addAttempt(
+                new Key(assignment.attemptId(), 0), assignment.queryId(), 0, services.getLocalName(), reporter);
+        if (assignment.writeId() != 0) {
+            attempt.closeAtEnd(getFileStore().addSuspectTargets(assignment.writeId(), suspectNames));
+        }
+        attempt.startFragments(() -> assignment, resultSink);
     }
 
     /** Starts a backup scan of the coordinator's own query on the calling thread. */
@@ -60,6 +70,9 @@ public final class FragmentHost {
     public void cancelAttempt(AttemptReference reference) {
         HostedAttempt attempt = attempts.get(Key.of(reference));
         if (attempt != null) {
+            if (reference.getRequestsStatistics()) {
+                attempt.requestStatistics();
+            }
             attempt.cancelAttempt();
         } else if (reference.getBackupId() == 0) {
             services.exchange().endAttempt(reference.getAttemptId());
@@ -94,14 +107,21 @@ public final class FragmentHost {
         receivedStartCount.increment();
         HostedAttempt attempt =
                 addAttempt(start, message.getSender().name(), report -> connection.send(MessageTypes.REPORT, report));
-        Registration watch = connection.watch();
-        Registration closeListener = connection.addCloseListener(_ -> attempt.cancelAttempt());
-        attempt.getEndFuture().thenRun(() -> {
-            watch.close();
-            closeListener.close();
-        });
+        attempt.closeAtEnd(connection.watch());
+        attempt.closeAtEnd(connection.addCloseListener(_ -> attempt.cancelAttempt()));
+        if (start.getWriteId() != 0) {
+            attempt.closeAtEnd(getFileStore().addSuspectTargets(start.getWriteId(), start.getSuspectNamesList()));
+            // A write is not hedged, and a blocked disk can hold every thread that would end the execution.
+            attempt.closeAtEnd(getFileStore().watchDisk(attempt::failAttempt));
+        }
         // Decoding a plan can load classes and takes time in proportion to the files, so it leaves the control loop.
-        services.decoder().execute(() -> startFragments(attempt, start));
+        if (!attempt.getEndFuture().isDone()) {
+            services.decoder().execute(() -> startFragments(attempt, start));
+        }
+    }
+
+    private FileStore getFileStore() {
+        return Objects.requireNonNull(services.fileStore());
     }
 
     private void startFragments(HostedAttempt attempt, StartRequest start) {

@@ -1,20 +1,24 @@
 package io.nyala.worker;
 
 import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.FileStore;
 import io.nyala.worker.exchange.ExchangeService;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the hosted attempts of one worker share.
  *
  * @param decoder runs the decoding of start messages, which is too slow for the control loop
+ * @param fileStore null in a simulation that runs no write
  */
 public record HostServices(
         RpcTransport transport,
         FragmentExecutor executor,
         ExchangeService exchange,
         DemandListener demandListener,
-        Executor decoder) {
+        Executor decoder,
+        @Nullable FileStore fileStore) {
     /** Receives the processor demand of the hosted attempts. */
     @FunctionalInterface
     public interface DemandListener {

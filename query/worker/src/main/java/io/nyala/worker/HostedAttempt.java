@@ -15,6 +15,7 @@ import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.rpc.Registration;
 import io.nyala.worker.NodeAssignment.FragmentWork;
 import io.nyala.worker.exchange.Endpoint;
 import io.nyala.worker.exchange.FileTally;
@@ -78,6 +79,8 @@ final class HostedAttempt implements StreamListener {
     /** Written under the lock. */
     private volatile boolean isEnded;
 
+    private volatile boolean areStatisticsRequested;
+
     @GuardedBy("this")
     private @Nullable QueryHandle handle;
 
@@ -102,6 +105,15 @@ final class HostedAttempt implements StreamListener {
     /** Completes when this node holds nothing more for the attempt. */
     CompletableFuture<Void> getEndFuture() {
         return endFuture;
+    }
+
+    void closeAtEnd(Registration registration) {
+        endFuture.thenRun(registration::close);
+    }
+
+    /** Reports error, which was raised on this worker, without waiting for the execution to stop. */
+    void failAttempt(Throwable error) {
+        failAttempt(Failures.classifyError(error, host.getLocalName(), queryId));
     }
 
     /** @param resultSink the output of the root fragment, on the coordinator */
@@ -135,7 +147,12 @@ final class HostedAttempt implements StreamListener {
         }
     }
 
-    /** Stops without a report. */
+    /** Makes an execution that cancelAttempt stops report its statistics. */
+    void requestStatistics() {
+        areStatisticsRequested = true;
+    }
+
+    /** Stops without a report, unless requestStatistics was called. */
     void cancelAttempt() {
         // The last report wakes the coordinator's thread, which calls this while the reporter still holds the lock.
         if (!isEnded && markEnded()) {
@@ -256,12 +273,15 @@ final class HostedAttempt implements StreamListener {
 
     private void finishExecution(@Nullable Throwable error) {
         if (error != null) {
-            failAttempt(Failures.classifyError(error, host.getLocalName(), queryId));
-            return;
+            failAttempt(error);
         }
         CompletableFuture<Void> delivery;
         synchronized (this) {
             if (isEnded) {
+                if (areStatisticsRequested) {
+                    reporter.accept(
+                            createReport().setStatistics(getStatistics()).build());
+                }
                 return;
             }
             delivery = CompletableFuture.allOf(

@@ -21,6 +21,13 @@ final class MessageQueue {
     private static final int MESSAGE_OVERHEAD_BYTES = 128;
     static final Duration READ_AHEAD_DELAY = Duration.ofMillis(100);
     private static final Duration MAX_PROBE_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration FIRST_COPY_PROBE_INTERVAL = Duration.ofSeconds(1);
+
+    /**
+     * A client may read nothing until its COPY ends, so the probes must fit in its socket. Each interval is longer by this
+     * fraction, which makes about 150 probes of 26 bytes in an hour of waiting, and 450 in a year.
+     */
+    private static final int COPY_PROBE_GROWTH_DIVISOR = 32;
 
     /** Which thread may read the socket. */
     private enum Owner {
@@ -40,6 +47,7 @@ final class MessageQueue {
     private final Deque<MessageReceiver.Arrival> arrivals = new ArrayDeque<>();
     private Owner owner = Owner.READER;
     private long queuedBytes;
+    private long copyProbeIntervalNanos = FIRST_COPY_PROBE_INTERVAL.toNanos();
 
     /** Whether the consumer has read the socket since the last run of readAheadTimer. */
     private boolean hasRecentRead;
@@ -161,6 +169,9 @@ final class MessageQueue {
                 || arrival.message().getType() == 'X') {
             readerCondition.signal();
         }
+        if (arrival.message().getType() == 'Q' || arrival.message().getType() == 'E') {
+            copyProbeIntervalNanos = FIRST_COPY_PROBE_INTERVAL.toNanos();
+        }
         requestNanos = arrival.receivedNanos();
         return arrival.message();
     }
@@ -201,17 +212,19 @@ final class MessageQueue {
         runLocked(() -> probeWhile(() -> !isConsumerWaiting || !arrivals.isEmpty()));
     }
 
-    /**
-     * Waits while isBlocked is true, and throws if the connection fails. A client that sends COPY data reads nothing, so
-     * probes would fill its socket. The caller holds the lock once.
-     */
+    /** Waits while isBlocked is true, and throws if the connection fails. The caller holds the lock once. */
     private void probeWhile(BooleanSupplier isBlocked) {
         long intervalNanos = READ_AHEAD_DELAY.toNanos();
         try {
             while (failure == null && isBlocked.getAsBoolean()) {
-                if (readerCondition.awaitNanos(intervalNanos) <= 0
-                        && (arrivals.isEmpty() || arrivals.getFirst().message().getType() != 'd')) {
-                    intervalNanos = Math.min(intervalNanos + intervalNanos / 4, MAX_PROBE_INTERVAL.toNanos());
+                boolean isCopying =
+                        !arrivals.isEmpty() && arrivals.getFirst().message().getType() == 'd';
+                if (readerCondition.awaitNanos(isCopying ? copyProbeIntervalNanos : intervalNanos) <= 0) {
+                    if (isCopying) {
+                        copyProbeIntervalNanos += copyProbeIntervalNanos / COPY_PROBE_GROWTH_DIVISOR;
+                    } else {
+                        intervalNanos = Math.min(intervalNanos + intervalNanos / 4, MAX_PROBE_INTERVAL.toNanos());
+                    }
                     lock.unlock();
                     try {
                         prober.run();

@@ -43,7 +43,12 @@ class HostedAttemptTest {
     private final List<Long> demandNanos = new ArrayList<>();
     private final HostedAttempt attempt = new HostedAttempt(
             new HostServices(
-                    transport, this::startExecution, exchange, (nanos, _) -> demandNanos.add(nanos), Runnable::run),
+                    transport,
+                    this::startExecution,
+                    exchange,
+                    (nanos, _) -> demandNanos.add(nanos),
+                    Runnable::run,
+                    null),
             ATTEMPT_ID,
             0,
             "query",
@@ -107,6 +112,18 @@ class HostedAttemptTest {
         assertThat(execution).isCompletedExceptionally();
         assertThat(startedFragments.getFirst().sink().isAbandoned()).isTrue();
         assertThat(reports).isEmpty();
+    }
+
+    @Test
+    void cancellationAfterASuccessReportsTheStatistics() {
+        startAttempt("peer", () -> {});
+        cpuNanos = 30;
+        attempt.requestStatistics();
+        attempt.cancelAttempt();
+        assertThat(reports)
+                .singleElement()
+                .matches(
+                        report -> !report.hasFailure() && report.getStatistics().getCpuNanos() == 30);
     }
 
     @Test

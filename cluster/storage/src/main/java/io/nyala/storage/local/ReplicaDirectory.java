@@ -30,6 +30,7 @@ public final class ReplicaDirectory {
     private static final String FORMAT_VERSION = "1";
     private static final String SUFFIX = ".parquet";
     private static final String PROBE_NAME = "probe";
+    private static final String LATENCY_PROBE_NAME = "latency-probe";
     private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.parquet");
 
     private final Path ownerFile;
@@ -166,6 +167,13 @@ public final class ReplicaDirectory {
         DurableFiles.syncPath(Files.writeString(temporaryPath, PROBE_NAME));
         Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
         Files.readAllBytes(path);
+        Files.delete(path);
+    }
+
+    /** Returns once the disk has fsynced a small file. */
+    public void probeLatency() throws IOException {
+        Path path = temporaryDirectory.resolve(LATENCY_PROBE_NAME);
+        DurableFiles.syncPath(Files.writeString(path, LATENCY_PROBE_NAME));
         Files.delete(path);
     }
 

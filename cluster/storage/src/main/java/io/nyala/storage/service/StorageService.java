@@ -1,6 +1,7 @@
 package io.nyala.storage.service;
 
 import io.nyala.common.MonotonicClock;
+import io.nyala.common.NyalaException;
 import io.nyala.common.ThreadPools;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
@@ -32,6 +33,7 @@ import io.nyala.storage.maintenance.GuardedMetadataService;
 import io.nyala.storage.maintenance.Maintenance;
 import io.nyala.storage.maintenance.StorageStatistics;
 import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.storage.transfer.DiskWatchdog;
 import io.nyala.storage.transfer.FileDownloader;
 import io.nyala.storage.transfer.FileReplicator;
 import io.nyala.storage.transfer.RemoteFileCache;
@@ -45,6 +47,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +55,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 
 /** The file store of a worker in a cluster: the entry class of this module. */
 public final class StorageService implements FileStore, AutoCloseable {
@@ -126,6 +130,9 @@ public final class StorageService implements FileStore, AutoCloseable {
                 .registerHandlers(transport, service.blockingExecutor);
         new BackupServer(service.directory, service.suspects).registerHandler(transport);
         service.registrations.addAll(service.reports.start());
+        service.registrations.add(transport
+                .getControlLoop()
+                .scheduleRepeating(DiskWatchdog.CHECK_INTERVAL, service.copier.getWatchdog()::checkDisk));
         service.maintenance.start(service.guardedMetadata);
         service.maintenance.startPolling("cleanup of moved sources", service.movedSources::finishClosedWrites);
         service.importServer.registerHandlers(service.blockingExecutor);
@@ -180,6 +187,16 @@ public final class StorageService implements FileStore, AutoCloseable {
     @Override
     public void prefetchFile(DataFile file, List<String> workerNames) {
         cache.prefetchFile(FileIdentity.of(file), workerNames);
+    }
+
+    @Override
+    public Registration addSuspectTargets(long writeId, Collection<String> workerNames) {
+        return replicator.addSuspectTargets(writeId, workerNames);
+    }
+
+    @Override
+    public Registration watchDisk(Consumer<NyalaException> failureListener) {
+        return copier.getWatchdog().watchWrite(failureListener);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.file.FileIds;
+import io.nyala.rpc.Registration;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.StorageErrors;
@@ -14,6 +15,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +55,11 @@ public final class FileReplicator {
         this.clock = clock;
     }
 
+    /** Spares the files of writeId a second timeout on workerNames, which its statement has found silent. */
+    public Registration addSuspectTargets(long writeId, Collection<String> workerNames) {
+        return stalledTargets.addSuspects(writeId, workerNames);
+    }
+
     /** The files of a write go around the ring, so that a load through one worker is spread over the cluster. */
     public List<String> storeFile(FileIdentity file, Path temporaryPath) {
         permits.acquireUninterruptibly();
@@ -61,6 +68,7 @@ public final class FileReplicator {
             copier.checkWriteIsOpen(file.fileId());
             long startIndex = FileIds.getWriteId(file.fileId()) + file.fileId() % FileIds.SEQUENCE_LIMIT;
             List<String> holderNames = addHolders(
+                    FileIds.getWriteId(file.fileId()),
                     startIndex,
                     List.of(),
                     file.sizeBytes(),
@@ -80,6 +88,7 @@ public final class FileReplicator {
     /** Copies files, all of which holderNames have fsynced, until they have enough replicas. Returns all holders. */
     public List<String> completeReplicas(List<FileIdentity> files, List<String> holderNames) {
         return addHolders(
+                FileIds.getWriteId(files.getFirst().fileId()),
                 services.createPlacement()
                         .findStartIndex(
                                 holderNames.getFirst(),
@@ -93,6 +102,7 @@ public final class FileReplicator {
 
     /** A stalled target is replaced too. It is used, and awaited, only if the file would otherwise have too few replicas. */
     private List<String> addHolders(
+            long writeId,
             long startIndex,
             List<String> initialNames,
             long sizeBytes,
@@ -136,7 +146,8 @@ public final class FileReplicator {
             List<CompletableFuture<?>> copies =
                     targetNames.stream().map(copyRequester).toList();
             for (int index = 0; index < copies.size(); index++) {
-                if (stalledTargets.awaitCopy(targetNames.get(index), copies.get(index), sizeBytes, startNanos)) {
+                if (stalledTargets.awaitCopy(
+                        writeId, targetNames.get(index), copies.get(index), sizeBytes, startNanos)) {
                     recordResult(targetNames.get(index), copies.get(index), holderNames, failures);
                 } else {
                     stalledCopies.put(targetNames.get(index), copies.get(index));

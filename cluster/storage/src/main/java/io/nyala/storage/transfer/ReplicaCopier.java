@@ -6,6 +6,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.rpc.Registration;
 import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
@@ -58,6 +59,7 @@ public final class ReplicaCopier {
     private final ReplicaPins pins;
     private final RestoreSource restoreSource;
     private final Executor executor;
+    private final DiskWatchdog watchdog;
     private final long reservedBytes;
     private final Throttle repairThrottle;
     private final Semaphore writePermits = new Semaphore(MAX_CONCURRENT_COPIES, true);
@@ -79,15 +81,20 @@ public final class ReplicaCopier {
         this.directory = directory;
         this.executor = executor;
         downloader = new FileDownloader(services, directory);
+        watchdog = new DiskWatchdog(services.getLocalName(), directory, executor);
         reservedBytes = config.reservedBytes();
         repairThrottle = new Throttle(config.repairBytesPerSecond(), MIN_REPAIR_COST_BYTES);
+    }
+
+    public DiskWatchdog getWatchdog() {
+        return watchdog;
     }
 
     public void registerHandler() {
         services.transport()
                 .registerHandler(
                         ClusterServices.COPY_MESSAGE,
-                        message -> message.respondWhenComplete(startCopy(message.parsePayload(CopyRequest.parser()))));
+                        message -> message.respondWhenComplete(serveCopy(message.parsePayload(CopyRequest.parser()))));
     }
 
     /** Completes once targetName, which may be this worker, has fsynced a verified copy of each of files. */
@@ -200,6 +207,17 @@ public final class ReplicaCopier {
                 || snapshot.getRetiredManifests().stream()
                         .anyMatch(manifest -> IntStream.range(0, manifest.getFileCount())
                                 .anyMatch(index -> manifest.getFileId(index) == fileId));
+    }
+
+    private CompletableFuture<Acknowledgement> serveCopy(CopyRequest request) {
+        if (request.getIsRepair()) {
+            return startCopy(request);
+        }
+        CompletableFuture<Acknowledgement> refusal = new CompletableFuture<>();
+        Registration watch = watchdog.watchWrite(refusal::completeExceptionally);
+        return refusal.isDone()
+                ? refusal
+                : startCopy(request).applyToEither(refusal, Function.identity()).whenComplete((_, _) -> watch.close());
     }
 
     private CompletableFuture<Acknowledgement> startCopy(CopyRequest request) {
@@ -316,6 +334,7 @@ public final class ReplicaCopier {
         Download download = downloader.downloadFile(file, request.getSourceNamesList(), throttle);
         try {
             DurableFiles.syncPath(download.path());
+            watchdog.recordProgress();
             directory.installFile(file.fileId(), download.path());
         } catch (IOException e) {
             ChecksumFiles.deleteDataFile(download.path());

@@ -8,7 +8,9 @@ import io.nyala.health.MembershipService;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.ConnectionClosedException;
+import io.nyala.rpc.Registration;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,9 @@ final class StalledTargets {
     /** A copy that fails only after this long has met a timeout, as when its target cannot connect to the source. */
     private static final Duration SLOW_FAILURE_TIME = Duration.ofSeconds(5);
 
+    /** The timeout is divided by this for a target that the statement has already found silent. */
+    private static final int SUSPECT_TIMEOUT_DIVISOR = 10;
+
     private static final long MIN_BYTES_PER_SECOND = 2 << 20;
     private static final Duration FAILURE_MEMORY = Duration.ofSeconds(30);
     private static final long POLL_MILLIS = 200;
@@ -34,14 +39,26 @@ final class StalledTargets {
     /** @param copy the stall lasts while it runs, and for FAILURE_MEMORY after sinceNanos if it has failed */
     private record Stall(long incarnation, CompletableFuture<?> copy, long sinceNanos) {}
 
+    private record Suspects(Set<String> names, long sinceNanos) {}
+
     private final MembershipService membership;
     private final MonotonicClock clock;
     private final Map<String, Stall> stallsByName = new ConcurrentHashMap<>();
     private final Map<String, Long> successNanosByName = new ConcurrentHashMap<>();
+    private final Map<Long, Suspects> suspectsByWriteId = new ConcurrentHashMap<>();
 
     StalledTargets(MembershipService membership, MonotonicClock clock) {
         this.membership = membership;
         this.clock = clock;
+    }
+
+    /** Until the result is closed, copies for writeId wait only briefly for those of names that have completed none since. */
+    Registration addSuspects(long writeId, Collection<String> names) {
+        if (names.isEmpty()) {
+            return () -> {};
+        }
+        suspectsByWriteId.put(writeId, new Suspects(Set.copyOf(names), clock.getNanos()));
+        return () -> suspectsByWriteId.remove(writeId);
     }
 
     Set<String> listNames() {
@@ -55,10 +72,10 @@ final class StalledTargets {
      *
      * @param startNanos when copy was requested
      */
-    boolean awaitCopy(String targetName, CompletableFuture<?> copy, long sizeBytes, long startNanos) {
+    boolean awaitCopy(long writeId, String targetName, CompletableFuture<?> copy, long sizeBytes, long startNanos) {
         WorkerInfo target = membership.getView().findWorker(targetName);
         long incarnation = target == null ? 0 : target.incarnation();
-        long timeoutNanos =
+        long fullTimeoutNanos =
                 STALL_TIMEOUT.plusSeconds(sizeBytes / MIN_BYTES_PER_SECOND).toNanos();
         CompletableFuture<Boolean> done = copy.handle((_, error) -> {
             if (error == null) {
@@ -71,6 +88,7 @@ final class StalledTargets {
         });
         while (!Futures.awaitResult(done.copy().completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS))) {
             long nowNanos = clock.getNanos();
+            long timeoutNanos = fullTimeoutNanos / (isSuspect(writeId, targetName) ? SUSPECT_TIMEOUT_DIVISOR : 1);
             if (nowNanos - startNanos > timeoutNanos
                     && nowNanos - successNanosByName.getOrDefault(targetName, startNanos) > timeoutNanos) {
                 stallsByName.put(targetName, new Stall(incarnation, copy, nowNanos));
@@ -88,6 +106,13 @@ final class StalledTargets {
     private static boolean isTimeout(NyalaException error, long elapsedNanos) {
         return isSilence(error)
                 || (error.getSqlState() == SqlState.CONNECTION_FAILURE && elapsedNanos > SLOW_FAILURE_TIME.toNanos());
+    }
+
+    private boolean isSuspect(long writeId, String name) {
+        Suspects suspects = suspectsByWriteId.get(writeId);
+        return suspects != null
+                && suspects.names.contains(name)
+                && successNanosByName.getOrDefault(name, suspects.sinceNanos) - suspects.sinceNanos <= 0;
     }
 
     private boolean hasEnded(MembershipView view, String name, Stall stall) {

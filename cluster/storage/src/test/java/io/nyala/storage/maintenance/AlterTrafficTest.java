@@ -26,6 +26,8 @@ import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
@@ -132,6 +134,31 @@ class AlterTrafficTest {
                 .as("the versions of two writes")
                 .isEqualTo(4);
         assertThat(listFiles()).hasSize(260).extracting(DataFile::rowCount).containsOnly(1L);
+    }
+
+    @Test
+    void commitsAtMost500SortedFilesASecond() {
+        List<Long> eventNanos = new ArrayList<>();
+        Compactor timed = new Compactor(
+                services,
+                store,
+                (table, batches, writeId) -> {
+                    eventNanos.add(System.nanoTime());
+                    return writeRows(table, batches, writeId).stream()
+                            .map(ORDER::markFile)
+                            .toList();
+                },
+                mergedFileCount);
+        planSort(260);
+        timed.runRound();
+        workers.addCommitHook(() -> eventNanos.add(System.nanoTime()));
+
+        timed.runRound();
+
+        assertThat(eventNanos).hasSize(3);
+        assertThat(Duration.ofNanos(eventNanos.get(2) - eventNanos.get(1)))
+                .as("the time from the commit of 250 files to the next batch")
+                .isGreaterThanOrEqualTo(Duration.ofMillis(500));
     }
 
     @Test

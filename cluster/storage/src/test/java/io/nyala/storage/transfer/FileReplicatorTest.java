@@ -13,6 +13,7 @@ import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.FileIdentity;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -135,6 +136,38 @@ class FileReplicatorTest {
             assertThat(replicator.completeReplicas(files, List.of("a"))).containsExactly("a", "c");
             assertThat(requestCount).hasValue(1);
         }
+    }
+
+    /** Worker b never answers. Each reading of the clock takes 100 ms. */
+    @Test
+    void waitsOnlyBrieflyForATargetThatTheStatementFoundSilent() {
+        try (NettyTransport silent = NettyTransport.start(TransportConfig.forLoopback("silent"))) {
+            silent.registerHandler(ClusterServices.COPY_MESSAGE, _ -> {});
+            workers.putInfo(WorkerInfo.createAlive(
+                    "b", silent.getLocalIdentity().incarnation(), silent.getLocalAddress(), "b"));
+            List.of("c", "d").forEach(workers::killWorker);
+            TestWorkers.Worker source = workers.getWorker("a");
+            AtomicLong nowNanos = new AtomicLong();
+            FileReplicator replicator = new FileReplicator(
+                    source.services(), source.directory(), source.copier(), () -> nowNanos.addAndGet(100_000_000));
+            List<FileIdentity> files = List.of(new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()));
+
+            replicator.addSuspectTargets(writeId, List.of("b"));
+
+            assertThat(replicator.completeReplicas(files, List.of("a", "c"))).containsExactly("a", "c");
+            assertThat(Duration.ofNanos(nowNanos.get())).isLessThan(Duration.ofSeconds(2));
+        }
+    }
+
+    @Test
+    void aSuspectThatAnswersGetsItsReplica() {
+        TestWorkers.Worker source = workers.getWorker("a");
+        FileReplicator replicator = new FileReplicator(source.services(), source.directory(), source.copier(), () -> 0);
+        replicator.addSuspectTargets(writeId, List.of("b", "c", "d"));
+
+        assertThat(replicator.completeReplicas(
+                        List.of(new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum())), List.of("a")))
+                .hasSize(3);
     }
 
     private void closeTransport(String workerName) {

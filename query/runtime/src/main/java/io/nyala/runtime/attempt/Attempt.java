@@ -9,7 +9,7 @@ import io.nyala.rpc.Connection;
 import io.nyala.rpc.Registration;
 import io.nyala.runtime.admission.LoadMeter;
 import io.nyala.runtime.history.AttemptProfile;
-import io.nyala.runtime.history.AttemptProfile.NodeProfile;
+import io.nyala.runtime.history.ProfileCollector;
 import io.nyala.runtime.schedule.Exclusions;
 import io.nyala.runtime.schedule.Participant;
 import io.nyala.runtime.schedule.Schedule;
@@ -53,13 +53,7 @@ final class Attempt {
         @Nullable
         Connection connection;
 
-        @Nullable
-        NodeProfile profile;
-
-        /** The figures of the last answer to a probe. */
-        @Nullable
-        NodeProfile sample;
-
+        boolean hasStatistics;
         long probedNanos;
         long answeredNanos;
         long sentNanos;
@@ -82,6 +76,7 @@ final class Attempt {
     private final StartEncoder encoder;
     private final ScanTracker scans;
     private final BackupScans backups;
+    private final ProfileCollector collector;
     private final long startNanos;
     private Registration reportRoute = () -> {};
     /** The divisor of elapsed times in lateness checks: 1 in an idle cluster, and more under load, to delay hedging. */
@@ -106,9 +101,15 @@ final class Attempt {
         this.writeId = writeId;
         this.spool = environment.spoolFactory().get();
         this.startNanos = runtime.getNanos();
-        this.encoder = new StartEncoder(attemptId, writeId, environment.queryId(), request, schedule);
+        this.encoder = new StartEncoder(
+                attemptId, writeId, environment.queryId(), List.copyOf(environment.suspectNames()), request, schedule);
         this.scans = new ScanTracker(runtime.getTailFactor());
-        this.backups = new BackupScans(runtime, environment, request, schedule, encoder, attemptId);
+        this.collector = new ProfileCollector(
+                schedule.participants().stream()
+                        .map(participant -> participant.getWorker().name())
+                        .toList(),
+                startNanos);
+        this.backups = new BackupScans(runtime, environment, request, schedule, encoder, collector);
         boolean isCheap = schedule.participants().stream().allMatch(node -> node.getWorkNanos() < CHEAP_WORK_NANOS);
         this.tailFactor = Math.min(runtime.getTailFactor(), isCheap ? MAX_CHEAP_TAIL_FACTOR : Double.MAX_VALUE);
         this.nodes = schedule.participants().stream()
@@ -151,13 +152,16 @@ final class Attempt {
         dispatchNanos = getElapsedNanos();
         if (outcome == null) {
             nodes.getFirst().sentNanos = dispatchNanos;
-            runtime.getHost().startLocally(encoder.createLocalAssignment(), spool, runtime::receiveReport);
+            runtime.getHost()
+                    .startLocally(
+                            encoder.createLocalAssignment(), environment.suspectNames(), spool, runtime::receiveReport);
         }
     }
 
     /** Thread-safe. */
     void postReport(NodeReport report) {
         long elapsedNanos = getElapsedNanos();
+        collector.recordReport(report, startNanos + elapsedNanos);
         environment
                 .events()
                 .postEvent(
@@ -215,12 +219,12 @@ final class Attempt {
             return Optional.empty();
         }
         executionNanos = elapsedNanos;
-        recordSample(nodes.getFirst(), runtime.getHost().getStatistics(createReference()));
+        collector.recordSample(0, nodes.getFirst().sentNanos, runtime.getHost().getStatistics(createReference()));
         // While a node is silent, the answers of the finished ones show whether this coordinator is cut off.
-        boolean isAnySilent = nodes.stream().skip(1).anyMatch(node -> node.profile == null && !hasRecentAnswer(node));
+        boolean isAnySilent = nodes.stream().skip(1).anyMatch(node -> !node.hasStatistics && !hasRecentAnswer(node));
         for (int nodeIndex = 1; nodeIndex < nodes.size(); nodeIndex++) {
             Node node = nodes.get(nodeIndex);
-            if ((node.profile == null || isAnySilent) && elapsedNanos - node.probedNanos >= SAMPLE_INTERVAL_NANOS) {
+            if ((!node.hasStatistics || isAnySilent) && elapsedNanos - node.probedNanos >= SAMPLE_INTERVAL_NANOS) {
                 sendProbe(nodeIndex);
             }
         }
@@ -236,45 +240,38 @@ final class Attempt {
     }
 
     boolean hasAllStatistics() {
-        return nodes.stream().allMatch(node -> node.profile != null);
+        return nodes.stream().allMatch(node -> node.hasStatistics);
     }
 
     AttemptProfile getProfile() {
-        List<NodeProfile> profiles = new ArrayList<>(nodes.size());
-        long backupRowCount = 0;
-        for (int nodeIndex = 0; nodeIndex < nodes.size(); nodeIndex++) {
-            Node node = nodes.get(nodeIndex);
-            NodeProfile profile = node.profile == null ? node.sample : node.profile;
-            if (profile != null) {
-                profiles.add(profile);
-            }
-            backupRowCount += Math.max(
-                    0,
-                    backups.getScannedRowCount(nodeIndex)
-                            - (profile == null ? 0 : profile.statistics().getScannedRowCount()));
-        }
-        return new AttemptProfile(
-                nodes.size(),
-                dispatchNanos,
-                executionNanos,
-                profiles,
-                backups.getScanCount(),
-                backups.getCpuNanos(),
-                backupRowCount,
-                backups.collectBackedUpNames());
+        collector.setTimes(dispatchNanos, executionNanos);
+        return collector.createProfile();
     }
 
-    /** Cancels whatever still runs, without waiting. The spool stays open. */
-    void releaseNodes() {
+    /** Returns the collector of the statistics that are outstanding, or null if none is. Call it before releaseNodes. */
+    @Nullable
+    ProfileCollector retainLateReports() {
+        return runtime.retainCollector(attemptId, collector) ? collector : null;
+    }
+
+    /**
+     * Cancels whatever still runs, without waiting. The spool stays open.
+     *
+     * @param requestsStatistics whether the cancelled nodes report their statistics
+     */
+    void releaseNodes(boolean requestsStatistics) {
+        AttemptReference reference = createReference().toBuilder()
+                .setRequestsStatistics(requestsStatistics)
+                .build();
         reportRoute.close();
         for (Node node : nodes) {
             if (!node.isComplete && node.connection != null) {
-                node.connection.send(MessageTypes.CANCEL, createReference());
+                node.connection.send(MessageTypes.CANCEL, reference);
             }
             completeNode(node);
         }
-        backups.cancelScans();
-        runtime.getHost().cancelAttempt(createReference());
+        backups.cancelScans(reference);
+        runtime.getHost().cancelAttempt(reference);
     }
 
     private void sendStart(Node node, ByteBuf payload) {
@@ -292,7 +289,7 @@ final class Attempt {
 
     private void handleReport(NodeReport report, long elapsedNanos) {
         if (report.getBackupId() != 0) {
-            if (backups.recordReport(report, elapsedNanos)) {
+            if (backups.recordReport(report)) {
                 scans.recordReplacement(report.getNodeIndex());
                 if (schedule.replaceableFragmentIds()
                         .containsAll(schedule.participants()
@@ -309,7 +306,7 @@ final class Attempt {
         }
         if (report.hasStatistics()) {
             long arrivalNanos = elapsedNanos - report.getStatistics().getElapsedNanos();
-            node.profile = new NodeProfile(node.worker.name(), arrivalNanos, report.getStatistics());
+            node.hasStatistics = true;
             runtime.getLatencies().recordLatency(node.worker.name(), arrivalNanos - node.sentNanos - pausedNanos);
             lateness.recordFinish(report.getNodeIndex(), getLatenessNanos(elapsedNanos));
         }
@@ -344,17 +341,13 @@ final class Attempt {
                         environment.events().postEvent(() -> recordProgress(nodeIndex, statistics), false));
     }
 
-    private static void recordSample(Node node, NodeStatistics statistics) {
-        node.sample = new NodeProfile(node.worker.name(), node.sentNanos, statistics);
-    }
-
     private void recordProgress(int nodeIndex, NodeStatistics statistics) {
         Node node = nodes.get(nodeIndex);
         node.answeredNanos = getElapsedNanos();
-        if (node.profile != null) {
+        if (node.hasStatistics) {
             return;
         }
-        recordSample(node, statistics);
+        collector.recordSample(nodeIndex, node.sentNanos, statistics);
         lateness.recordProgress(nodeIndex, getLatenessNanos(getElapsedNanos()), statistics.getAreScansFinished(), (long)
                 ((double) statistics.getStarvedNanos() / tailFactor));
     }

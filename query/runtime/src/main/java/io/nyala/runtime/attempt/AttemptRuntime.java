@@ -1,5 +1,6 @@
 package io.nyala.runtime.attempt;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
 import io.nyala.health.MembershipService;
 import io.nyala.health.MembershipView;
@@ -10,6 +11,7 @@ import io.nyala.rpc.Lane;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.runtime.admission.LoadMeter;
+import io.nyala.runtime.history.ProfileCollector;
 import io.nyala.runtime.schedule.Exclusions;
 import io.nyala.runtime.schedule.PeerLatencies;
 import io.nyala.runtime.schedule.SchedulingHistory;
@@ -17,7 +19,10 @@ import io.nyala.runtime.schedule.SchedulingInput;
 import io.nyala.worker.FragmentHost;
 import io.nyala.worker.exchange.MessageTypes;
 import io.nyala.worker.proto.NodeReport;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * from transport, so that it runs unchanged in a simulation. Thread-safe.
  */
 public final class AttemptRuntime {
+    /** Bounds the memory of the attempts whose nodes never report, such as a frozen one. */
+    private static final int MAX_LATE_COLLECTOR_COUNT = 100;
+
     private final RpcTransport transport;
     private final MembershipService membership;
     private final FragmentHost host;
@@ -39,6 +47,11 @@ public final class AttemptRuntime {
 
     private final SchedulingHistory history;
     private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
+
+    /** By attempt id, oldest first: the successful attempts that lack the statistics of a node. */
+    @GuardedBy("this")
+    private final SequencedMap<Long, ProfileCollector> lateCollectors = new LinkedHashMap<>();
+
     private volatile double tailFactor = 1;
 
     /** Registers its message handler with transport. */
@@ -107,7 +120,30 @@ public final class AttemptRuntime {
         if (attempt != null) {
             attempt.postReport(report);
             report.getFramesList().forEach(host::receiveInlineFrame);
+        } else {
+            findLateCollector(report.getAttemptId()).ifPresent(collector -> {
+                collector.recordReport(report, getNanos());
+                retainCollector(report.getAttemptId(), collector);
+            });
         }
+    }
+
+    /** Routes the reports that arrive after the end of attemptId to collector. Returns false if it is complete. */
+    boolean retainCollector(long attemptId, ProfileCollector collector) {
+        boolean isComplete = collector.isComplete();
+        synchronized (this) {
+            if (isComplete) {
+                lateCollectors.remove(attemptId);
+            } else if (lateCollectors.put(attemptId, collector) == null
+                    && lateCollectors.size() > MAX_LATE_COLLECTOR_COUNT) {
+                lateCollectors.pollFirstEntry();
+            }
+        }
+        return !isComplete;
+    }
+
+    private synchronized Optional<ProfileCollector> findLateCollector(long attemptId) {
+        return Optional.ofNullable(lateCollectors.get(attemptId));
     }
 
     /** Whether the membership view marks the worker as slow, suspect or dead. */

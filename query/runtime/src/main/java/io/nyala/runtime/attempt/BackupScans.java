@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Payloads;
-import io.nyala.runtime.history.AttemptProfile.NodeProfile;
+import io.nyala.runtime.history.ProfileCollector;
 import io.nyala.runtime.schedule.Exclusions;
 import io.nyala.runtime.schedule.FragmentScheduler;
 import io.nyala.runtime.schedule.Participant;
@@ -13,12 +13,9 @@ import io.nyala.worker.exchange.MessageTypes;
 import io.nyala.worker.proto.AttemptReference;
 import io.nyala.worker.proto.BackupSpec;
 import io.nyala.worker.proto.NodeReport;
-import io.nyala.worker.proto.NodeStatistics;
 import io.nyala.worker.proto.StartRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,20 +29,16 @@ final class BackupScans {
     private static final class Backup {
         final BackupSpec spec;
         final WorkerInfo worker;
-        final int nodeIndex;
 
         @Nullable
         Connection connection;
 
-        @Nullable
-        NodeProfile profile;
-
+        boolean hasStatistics;
         boolean isEnded;
 
-        Backup(BackupSpec spec, WorkerInfo worker, int nodeIndex) {
+        Backup(BackupSpec spec, WorkerInfo worker) {
             this.spec = spec;
             this.worker = worker;
-            this.nodeIndex = nodeIndex;
         }
     }
 
@@ -54,7 +47,7 @@ final class BackupScans {
     private final QueryRequest request;
     private final Schedule schedule;
     private final StartEncoder encoder;
-    private final long attemptId;
+    private final ProfileCollector collector;
     private final List<Backup> backups = new ArrayList<>(0);
     private int groupCount;
 
@@ -64,20 +57,20 @@ final class BackupScans {
             QueryRequest request,
             Schedule schedule,
             StartEncoder encoder,
-            long attemptId) {
+            ProfileCollector collector) {
         this.runtime = runtime;
         this.environment = environment;
         this.request = request;
         this.schedule = schedule;
         this.encoder = encoder;
-        this.attemptId = attemptId;
+        this.collector = collector;
     }
 
     /** Starts a group for nodeIndex, unless the budget is spent or a file has no replica outside exclusions. */
     void startGroup(int nodeIndex, Exclusions exclusions) {
         Participant lateNode = schedule.participants().get(nodeIndex);
         for (Backup backup : backups) {
-            if (!backup.isEnded || backup.profile == null) {
+            if (!backup.isEnded || !backup.hasStatistics) {
                 exclusions.avoidWorker(backup.worker.name());
             }
         }
@@ -97,8 +90,9 @@ final class BackupScans {
                     fragmentId, encoder.getTally(fragmentId, lateNode).fileCount());
         }
         for (Participant member : members) {
-            Backup backup = new Backup(spec.setBackupId(backups.size() + 1).build(), member.getWorker(), nodeIndex);
+            Backup backup = new Backup(spec.setBackupId(backups.size() + 1).build(), member.getWorker());
             backups.add(backup);
+            collector.addBackup(nodeIndex, groupCount);
             ByteBuf payload = encoder.encodeBackup(nodeIndex, member, backup.spec);
             if (member.getWorker().name().equals(getCoordinatorName())) {
                 runtime.getHost()
@@ -112,58 +106,21 @@ final class BackupScans {
     }
 
     /** Returns whether the report is the last of a group in which every member succeeded. */
-    boolean recordReport(NodeReport report, long elapsedNanos) {
+    boolean recordReport(NodeReport report) {
         Backup backup = backups.get(report.getBackupId() - 1);
         backup.isEnded |= report.getIsComplete() || report.hasFailure();
         if (!report.hasStatistics()) {
             return false;
         }
-        NodeStatistics statistics = report.getStatistics();
-        backup.profile = new NodeProfile(backup.worker.name(), elapsedNanos - statistics.getElapsedNanos(), statistics);
+        backup.hasStatistics = true;
         return backups.stream()
-                .allMatch(other -> other.spec.getGroupId() != backup.spec.getGroupId() || other.profile != null);
+                .allMatch(other -> other.spec.getGroupId() != backup.spec.getGroupId() || other.hasStatistics);
     }
 
-    int getScanCount() {
-        return backups.size();
-    }
-
-    Set<String> collectBackedUpNames() {
-        return backups.isEmpty()
-                ? Set.of()
-                : backups.stream()
-                        .map(backup -> schedule.participants()
-                                .get(backup.nodeIndex)
-                                .getWorker()
-                                .name())
-                        .collect(Collectors.toSet());
-    }
-
-    /** Returns the rows that the backup scans of nodeIndex have reported. */
-    long getScannedRowCount(int nodeIndex) {
-        long rowCount = 0;
+    void cancelScans(AttemptReference attempt) {
         for (Backup backup : backups) {
-            if (backup.nodeIndex == nodeIndex && backup.profile != null) {
-                rowCount += backup.profile.statistics().getScannedRowCount();
-            }
-        }
-        return rowCount;
-    }
-
-    long getCpuNanos() {
-        long cpuNanos = 0;
-        for (Backup backup : backups) {
-            cpuNanos += backup.profile == null ? 0 : backup.profile.statistics().getCpuNanos();
-        }
-        return cpuNanos;
-    }
-
-    void cancelScans() {
-        for (Backup backup : backups) {
-            AttemptReference reference = AttemptReference.newBuilder()
-                    .setAttemptId(attemptId)
-                    .setBackupId(backup.spec.getBackupId())
-                    .build();
+            AttemptReference reference =
+                    attempt.toBuilder().setBackupId(backup.spec.getBackupId()).build();
             if (!backup.isEnded && backup.connection != null) {
                 backup.connection.send(MessageTypes.CANCEL, reference);
             } else if (!backup.isEnded) {

@@ -11,7 +11,6 @@ import io.nyala.runtime.spool.SpoolDirectory;
 import io.nyala.vector.codec.BatchCodec;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 
 /** Answers a request from the query cache, or runs it and fills the cache. */
@@ -68,6 +67,6 @@ record CachedQuery(QueryCache cache, CacheAdmission admission, SpoolDirectory sp
             spool.close();
             throw e;
         }
-        return new QueryResult(spool, 0, new AttemptProfile(0, 0, 0, List.of(), 0, 0, 0, Set.of()));
+        return new QueryResult(spool, 0, AttemptProfile.EMPTY, null);
     }
 }

@@ -22,6 +22,7 @@ import io.nyala.runtime.admission.WorkerMemory;
 import io.nyala.runtime.cache.CacheAdmission;
 import io.nyala.runtime.history.TrackedQuery;
 import io.nyala.runtime.spool.SpoolDirectory;
+import io.nyala.storage.FileStore;
 import io.nyala.worker.FragmentHost;
 import io.nyala.worker.HostServices;
 import io.nyala.worker.NodeAssignment;
@@ -59,6 +60,7 @@ public final class QueryRunner {
             MetadataService metadata,
             ExecutionEngine engine,
             WorkerMemory memory,
+            FileStore fileStore,
             SpoolDirectory spools) {
         int processorCount = Runtime.getRuntime().availableProcessors();
         this.membership = membership;
@@ -74,7 +76,8 @@ public final class QueryRunner {
                                 attachCache(fragments, assignment), assignment.context(), getShare(assignment))),
                 new ExchangeService(transport, memory.createExchangeMemory(engine::getRunningQueryCount)),
                 loadMeter::recordDemand,
-                Thread::startVirtualThread));
+                Thread::startVirtualThread,
+                fileStore));
         this.runtime = new AttemptRuntime(transport, membership, host, processorCount);
         this.spools = spools;
         AdmissionController admission = new AdmissionController(
@@ -89,7 +92,12 @@ public final class QueryRunner {
         query.recordProgress(request.query().plan(), null);
         QueryThread thread = new QueryThread(query);
         QueryEnvironment environment = new QueryEnvironment(
-                query.getQueryId(), thread, ThreadLocalRandom.current(), spools::createSpool, metadata::abortWrite);
+                query.getQueryId(),
+                thread,
+                ThreadLocalRandom.current(),
+                spools::createSpool,
+                metadata::abortWrite,
+                query.getSuspectNames());
         // The current snapshot has the current limits.
         int roleId = query.getInfo().getRoleId();
         Role role = metadata.getSnapshot()
@@ -103,7 +111,7 @@ public final class QueryRunner {
                         uncached -> new AdmittedQuery(admissionServices, environment, thread, query, role)
                                 .runQuery(uncached));
         query.updateInfo(info -> info.setResultRowCount(result.rows().getRowCount()));
-        query.recordSuccess(request.query().plan(), result.profile());
+        query.recordSuccess(request.query().plan(), result.profile(), result.lateReports());
         return result;
     }
 

@@ -8,6 +8,7 @@ import io.nyala.rpc.NodeIdentity;
 import io.nyala.runtime.admission.LoadMeter;
 import io.nyala.runtime.attempt.Attempt.Outcome;
 import io.nyala.runtime.history.AttemptProfile;
+import io.nyala.runtime.history.ProfileCollector;
 import io.nyala.runtime.schedule.Exclusions;
 import io.nyala.runtime.schedule.FragmentScheduler;
 import io.nyala.runtime.schedule.Schedule;
@@ -82,6 +83,7 @@ public final class QuerySupervisor implements AutoCloseable {
         this.isWrite = request.isWrite();
         this.allowsRepeatedWork = request.allowsRepeatedWork();
         this.lastSilenceNanos = runtime.getNanos() - REPEATED_SILENCE_NANOS;
+        environment.suspectNames().forEach(exclusions::avoidWorker);
     }
 
     /** Returns a placement that avoids the faults seen so far, or throws CANNOT_CONNECT_NOW if there is none. */
@@ -241,6 +243,13 @@ public final class QuerySupervisor implements AutoCloseable {
     }
 
     private void excludeFault(Failure failure, WorkerInfo reporter) {
+        if (failure.getAfterSilence()) {
+            environment.suspectNames().add(reporter.name());
+            if (failure.getKind() != Failure.Kind.REPLICA) {
+                environment.suspectNames().add(failure.getWorkerName());
+            }
+            environment.suspectNames().remove(getLocalName());
+        }
         if (failure.getKind() == Failure.Kind.REPLICA) {
             exclusions.excludeReplica(failure.getWorkerName(), failure.getFileId());
             // A worker that has lost one file has often lost more.
@@ -324,13 +333,14 @@ public final class QuerySupervisor implements AutoCloseable {
 
     private QueryResult takeResult(Attempt attempt) {
         attempts.remove(attempt);
-        attempt.releaseNodes();
-        return new QueryResult(attempt.getSpool(), attempt.getWriteId(), attempt.getProfile());
+        ProfileCollector lateReports = attempt.retainLateReports();
+        attempt.releaseNodes(lateReports != null);
+        return new QueryResult(attempt.getSpool(), attempt.getWriteId(), attempt.getProfile(), lateReports);
     }
 
     private void discardAttempt(Attempt attempt) {
         attempts.remove(attempt);
-        attempt.releaseNodes();
+        attempt.releaseNodes(false);
         attempt.getSpool().close();
         if (attempt.getWriteId() != 0) {
             environment.writeAborter().accept(attempt.getWriteId());

@@ -39,6 +39,7 @@ final class StartEncoder {
     private final long attemptId;
     private final long writeId;
     private final String queryId;
+    private final List<String> suspectNames;
     private final QueryRequest request;
     private final Schedule schedule;
     private final List<Fragment> fragments;
@@ -49,10 +50,17 @@ final class StartEncoder {
     private final List<RouteEncoder> routeEncoders = new ArrayList<>();
     private byte @Nullable [] sharedPart;
 
-    StartEncoder(long attemptId, long writeId, String queryId, QueryRequest request, Schedule schedule) {
+    StartEncoder(
+            long attemptId,
+            long writeId,
+            String queryId,
+            List<String> suspectNames,
+            QueryRequest request,
+            Schedule schedule) {
         this.attemptId = attemptId;
         this.writeId = writeId;
         this.queryId = queryId;
+        this.suspectNames = suspectNames;
         this.request = request;
         this.schedule = schedule;
         this.fragments = request.query().plan().fragments();
@@ -184,6 +192,7 @@ final class StartEncoder {
                 .setStatementStartMicros(context.statementStartMicros())
                 .setInstancesPerNode(request.options().instancesPerNode())
                 .setWriteId(writeId)
+                .addAllSuspectNames(suspectNames)
                 .setResources(request.resources())
                 .putAllAggregateKeys(request.cachedAggregates().keys())
                 .setIsProfiled(request.options().isProfiled())

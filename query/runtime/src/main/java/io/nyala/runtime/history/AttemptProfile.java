@@ -8,6 +8,8 @@ import io.nyala.runtime.proto.QueryInfo;
 import io.nyala.worker.proto.FragmentProfile;
 import io.nyala.worker.proto.NodeStatistics;
 import io.nyala.worker.proto.OperatorProfile;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,7 +21,7 @@ import java.util.stream.Stream;
 /**
  * Where the time of an attempt went. As plan annotations, it is the body of EXPLAIN ANALYZE.
  *
- * @param nodes the participants that had reported when the attempt ended
+ * @param nodes the participants that have reported
  * @param backupRowCount the rows of backup scans beyond those that the replaced nodes have reported
  * @param backedUpNames the workers whose files backup scans have read. Their own scans may have ended early
  */
@@ -47,33 +49,50 @@ public record AttemptProfile(
         }
     }
 
+    /** The profile of a statement that ran no attempt. */
+    public static final AttemptProfile EMPTY = new AttemptProfile(0, 0, 0, List.of(), 0, 0, 0, Set.of());
+
     /** Adds the totals to the query's row of system.queries. */
     public QueryInfo.Builder addTotals(QueryInfo.Builder info) {
         info.setNodeCount(nodeCount)
                 .setBackupScanCount(backupScanCount)
-                .setCpuNanos(info.getCpuNanos() + backupCpuNanos)
-                .setScannedRowCount(info.getScannedRowCount() + backupRowCount)
                 .setDispatchNanos(dispatchNanos)
                 .setExecutionNanos(executionNanos)
                 .setFirstInstanceStartNanos(nodes.stream()
                         .mapToLong(NodeProfile::getStartNanos)
                         .min()
                         .orElse(0));
+        return replaceTotals(EMPTY, info);
+    }
+
+    /** Updates info, which has the totals of previous, an earlier profile of the same attempt. */
+    QueryInfo.Builder replaceTotals(AttemptProfile previous, QueryInfo.Builder info) {
+        info.setCpuNanos(info.getCpuNanos() + backupCpuNanos - previous.backupCpuNanos)
+                .setScannedRowCount(info.getScannedRowCount() + backupRowCount - previous.backupRowCount);
+        Set<NodeProfile> replacedNodes = Collections.newSetFromMap(new IdentityHashMap<>(previous.nodes.size()));
+        replacedNodes.addAll(previous.nodes);
         for (NodeProfile node : nodes) {
-            NodeStatistics statistics = node.statistics();
-            info.setInstanceCount(info.getInstanceCount() + statistics.getInstanceCount())
-                    .setCpuNanos(info.getCpuNanos() + statistics.getCpuNanos())
-                    .setScannedRowCount(info.getScannedRowCount() + statistics.getScannedRowCount())
-                    .setCachedFileCount(info.getCachedFileCount() + statistics.getCachedFileCount())
-                    .setSpilledByteCount(
-                            info.getSpilledByteCount() + sumCounter(statistics, SpillableRows.SPILLED_BYTES_COUNTER))
-                    .setPeakMemoryBytes(Math.max(info.getPeakMemoryBytes(), statistics.getPeakMemoryBytes()))
-                    .setLastInstanceStartNanos(Math.max(info.getLastInstanceStartNanos(), node.getStartNanos()));
-            if (node.getScanEndNanos() > info.getSlowestNodeNanos()) {
-                info.setSlowestNodeName(node.workerName()).setSlowestNodeNanos(node.getScanEndNanos());
+            if (!replacedNodes.remove(node)) {
+                addSums(node.statistics(), 1, info)
+                        .setPeakMemoryBytes(Math.max(
+                                info.getPeakMemoryBytes(), node.statistics().getPeakMemoryBytes()))
+                        .setLastInstanceStartNanos(Math.max(info.getLastInstanceStartNanos(), node.getStartNanos()));
+                if (node.getScanEndNanos() > info.getSlowestNodeNanos()) {
+                    info.setSlowestNodeName(node.workerName()).setSlowestNodeNanos(node.getScanEndNanos());
+                }
             }
         }
+        replacedNodes.forEach(node -> addSums(node.statistics(), -1, info));
         return info;
+    }
+
+    private static QueryInfo.Builder addSums(NodeStatistics statistics, int sign, QueryInfo.Builder info) {
+        return info.setInstanceCount(info.getInstanceCount() + sign * statistics.getInstanceCount())
+                .setCpuNanos(info.getCpuNanos() + sign * statistics.getCpuNanos())
+                .setScannedRowCount(info.getScannedRowCount() + sign * statistics.getScannedRowCount())
+                .setCachedFileCount(info.getCachedFileCount() + sign * statistics.getCachedFileCount())
+                .setSpilledByteCount(info.getSpilledByteCount()
+                        + sign * sumCounter(statistics, SpillableRows.SPILLED_BYTES_COUNTER));
     }
 
     @Override

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -172,8 +173,34 @@ public final class QueryHistory {
         }
     }
 
-    void retireQuery(QueryInfo info) {
+    /** @param profile what the row of queryId has counted of the attempt of collector */
+    void trackLateReports(String queryId, AttemptProfile profile, ProfileCollector collector) {
+        AtomicReference<AttemptProfile> counted = new AtomicReference<>(profile);
+        collector.setListener(current -> replaceProfile(queryId, counted.getAndSet(current), current));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private synchronized void replaceProfile(String queryId, AttemptProfile previous, AttemptProfile current) {
+        TrackedQuery query = runningQueries.get(queryId);
+        if (query != null) {
+            query.updateInfo(info -> current.replaceTotals(previous, info));
+        }
+        recentQueries.computeIfPresent(
+                queryId,
+                (_, info) -> current.replaceTotals(previous, info.toBuilder()).build());
+        recentPlans.computeIfPresent(queryId, (_, reference) -> {
+            QueryDetail detail = reference.get();
+            return detail == null || detail.profile() != previous
+                    ? reference
+                    : new SoftReference<>(new QueryDetail(detail.info(), detail.plan(), current));
+        });
+    }
+
+    void retireQuery(TrackedQuery query) {
+        QueryInfo info;
         synchronized (this) {
+            // Under the lock, so that replaceProfile finds the row either running or recent.
+            info = query.getInfo();
             if (runningQueries.remove(info.getQueryId()) == null || !isListed(info)) {
                 return;
             }

@@ -5,7 +5,9 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.runtime.proto.QueryInfo;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ public final class TrackedQuery {
     private final String queryId;
     private final long startNanos = System.nanoTime();
     private final CompletableFuture<NyalaException> cancellationFuture = new CompletableFuture<>();
+    private final Set<String> suspectNames = ConcurrentHashMap.newKeySet();
     private @Nullable AttemptProfile progress;
 
     TrackedQuery(QueryHistory history, QueryInfo.Builder info) {
@@ -29,6 +32,11 @@ public final class TrackedQuery {
 
     public String getQueryId() {
         return queryId;
+    }
+
+    /** Returns the mutable set of the workers that the statement's queries have found silent. */
+    public Set<String> getSuspectNames() {
+        return suspectNames;
     }
 
     public long getElapsedNanos() {
@@ -52,13 +60,16 @@ public final class TrackedQuery {
         history.retainPlan(new QueryDetail(getInfo(), plan, sample));
     }
 
-    /** Adds the totals of a plan that has succeeded. A statement may run several. */
-    public void recordSuccess(DistributedPlan plan, AttemptProfile profile) {
+    /** Adds the totals of a plan that has succeeded. A statement may run several. lateReports updates them. */
+    public void recordSuccess(DistributedPlan plan, AttemptProfile profile, @Nullable ProfileCollector lateReports) {
         updateInfo(row -> {
             progress = null;
             profile.addTotals(row);
         });
         history.retainPlan(new QueryDetail(getInfo(), plan, profile));
+        if (lateReports != null) {
+            history.trackLateReports(queryId, profile, lateReports);
+        }
     }
 
     /** Makes the statement fail with cause at its next check. The first cause wins. */
@@ -86,7 +97,7 @@ public final class TrackedQuery {
                 setError(row, error);
             }
         });
-        history.retireQuery(getInfo());
+        history.retireQuery(this);
     }
 
     static QueryInfo.Builder setError(QueryInfo.Builder row, NyalaException error) {

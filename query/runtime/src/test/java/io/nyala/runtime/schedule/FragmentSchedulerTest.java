@@ -27,6 +27,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FragmentSchedulerTest {
     private static final int WORKER_COUNT = 250;
@@ -82,6 +84,19 @@ class FragmentSchedulerTest {
         assertThat(countFiles(schedule, "worker-0"))
                 .as("the coordinator's share")
                 .isLessThanOrEqualTo(125);
+    }
+
+    /** Its messages to 249 workers take longer than a full share of the smallest files. */
+    @ParameterizedTest
+    @CsvSource({"100000, 0, 0", "1000000, 50, 100", "10000000, 75, 125"})
+    void theShareOfTheCoordinatorGrowsWithTheFiles(int rowCount, int minFileCount, int maxFileCount) {
+        Schedule schedule = createSchedule(createFiles(25_000, rowCount, WORKER_COUNT), 0);
+
+        assertThat(countFiles(schedule, "worker-0")).isBetween(minFileCount, maxFileCount);
+        assertThat(workers.stream()
+                        .mapToInt(worker -> countFiles(schedule, worker.name()))
+                        .sum())
+                .isEqualTo(25_000);
     }
 
     @Test

@@ -40,8 +40,7 @@ class WebPageTest {
         cluster.executeSql(1, "CREATE TABLE \"<b>cargo</b>\" (id bigint, part bigint) PARTITIONED BY (part)");
         cluster.executeSql(
                 1, "INSERT INTO \"<b>cargo</b>\" SELECT id, id % 12 FROM generate_series(1, 300000) AS series (id)");
-        // A worker that a backup scan replaces reports no figures.
-        cluster.executeSql(1, "SET hedging = off; SELECT count(DISTINCT id) FROM \"<b>cargo</b>\" GROUP BY part");
+        cluster.executeSql(1, "SELECT count(DISTINCT id) FROM \"<b>cargo</b>\" GROUP BY part");
     }
 
     @AfterAll
@@ -60,6 +59,14 @@ class WebPageTest {
         assumeTrue(
                 chromium.isPresent() && Files.exists(scriptDirectory.resolve("node_modules")),
                 "bin/test installs the browser");
+        String statementRow = "FROM system.queries WHERE text LIKE 'SELECT count(DISTINCT%'";
+        Await.waitUntil(
+                "every scanned row is counted",
+                () -> cluster.executeSql(1, "SELECT scanned_row_count " + statementRow)
+                        .equals(List.of(List.of("300000"))));
+        String backupScanCount = cluster.executeSql(1, "SELECT backup_scan_count " + statementRow)
+                .getFirst()
+                .getFirst();
         cluster.killNodes(LocalCluster.HEALTH);
         Future<SQLException> endlessQuery = CompletableFuture.supplyAsync(
                 () -> catchThrowableOfType(
@@ -79,6 +86,7 @@ class WebPageTest {
                                 Long.toString(cluster.findProcess("catalog-1")
                                         .orElseThrow()
                                         .pid()),
+                        "BACKUP_SCAN_COUNT", backupScanCount,
                         "ADMIN_PASSWORD", cluster.getAdminPassword(),
                         "SCREENSHOT_DIRECTORY",
                                 MODULE_DIRECTORY.resolve("target/screenshots").toString()));

@@ -32,8 +32,12 @@ final class QueryCluster implements AutoCloseable {
     static final String SHUFFLE_JOIN =
             "SELECT count(*), sum(second.id) FROM facts AS first JOIN facts AS second ON first.mirror_id = second.id";
     static final List<List<@Nullable String>> EXPECTED_ROWS = List.of(List.of("360000", "64800180000"));
-    private static final List<String> RESOURCE_METRICS =
-            List.of("nyala_running_queries", "nyala_hosted_attempts", "nyala_open_streams", "nyala_query_memory_bytes");
+    private static final List<String> RESOURCE_METRICS = List.of(
+            "nyala_running_queries",
+            "nyala_hosted_attempts",
+            "nyala_open_streams",
+            "nyala_permits",
+            "nyala_query_memory_bytes");
 
     enum Fault {
         KILL,

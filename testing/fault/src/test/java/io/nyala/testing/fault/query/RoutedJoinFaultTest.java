@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.fault.query.QueryCluster.Fault;
 import io.nyala.testing.harness.Await;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -84,17 +83,16 @@ class RoutedJoinFaultTest {
 
     @Test
     void statementWithBackupScansCountsAllScannedRows() throws SQLException {
-        checkScannedRowCounts("SELECT sum(id % 7) FROM lines");
+        checkScannedRowCounts("SELECT sum(id % 7) FROM lines", false);
     }
 
     /** Rows beyond one frame travel apart from the figures of their sender. */
     @Test
-    @KnownBug(id = "runtime-22", failure = "statements that report too few scanned rows", isIntermittent = true)
     void statementWithALargeResultCountsAllScannedRows() throws SQLException {
-        checkScannedRowCounts("SELECT md5(id::text) FROM lines");
+        checkScannedRowCounts("SELECT md5(id::text) FROM lines", true);
     }
 
-    private static void checkScannedRowCounts(String sql) throws SQLException {
+    private static void checkScannedRowCounts(String sql, boolean allowsLateReports) throws SQLException {
         try (Connection connection = cluster.openSession(1, FORCE_ROUTING + "; SET query_cache = off")) {
             for (int index = 0; index < 30; index++) {
                 String workerName = "worker-" + (3 + index % 3);
@@ -103,10 +101,15 @@ class RoutedJoinFaultTest {
                 cluster.proxy.setDelay(workerName, Duration.ZERO);
             }
 
-            assertThat(LocalCluster.executeSql(
-                            connection,
-                            "SELECT scanned_row_count, backup_scan_count FROM system.queries WHERE text = '%s' AND scanned_row_count < 30000"
-                                    .formatted(sql)))
+            String search =
+                    "SELECT scanned_row_count, backup_scan_count FROM system.queries WHERE text = '%s' AND scanned_row_count < 30000"
+                            .formatted(sql);
+            if (allowsLateReports) {
+                Await.waitUntil(
+                        "no statement reports too few scanned rows",
+                        () -> LocalCluster.executeSql(connection, search).isEmpty());
+            }
+            assertThat(LocalCluster.executeSql(connection, search))
                     .as("statements that report too few scanned rows")
                     .isEmpty();
         }

@@ -6,10 +6,14 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
 import io.nyala.runtime.attempt.RunOptions;
+import io.nyala.runtime.history.QueryDetail;
+import io.nyala.runtime.history.QueryHistory;
+import io.nyala.runtime.history.TrackedQuery;
 import io.nyala.testing.simulation.query.ModelQuery.Shape;
 import io.nyala.testing.simulation.query.QueryCluster.Run;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -114,6 +118,52 @@ class AttemptScheduleTest {
                     .isTrue();
             assertThat(run.supervisor.getAttemptCount()).isGreaterThan(1);
         }
+    }
+
+    /** As the search and the rewrite of an UPDATE. The coordinator reaches every worker, so its view shows no fault. */
+    @Test
+    void theSecondQueryOfAStatementAvoidsALinkThatTheFirstFoundSilent() {
+        QueryCluster cluster = new QueryCluster(1, WORKER_COUNT);
+        cluster.network.addPartition((sender, receiver) ->
+                sender.equals("worker-3") && receiver.startsWith("worker-") && !receiver.equals(COORDINATOR));
+        Set<String> suspectNames = new HashSet<>();
+        List<Integer> attemptCounts = new ArrayList<>();
+        for (int index = 0; index < 2; index++) {
+            Run run = cluster.startQuery(COORDINATOR, createWideQuery(Shape.SHUFFLE, 5), NO_HEDGING, suspectNames)
+                    .awaitEnd(FAILURE_DEADLINE);
+            assertThat(run.error).isNull();
+            attemptCounts.add(run.supervisor.getAttemptCount());
+        }
+        assertThat(attemptCounts).containsExactly(2, 1);
+        assertThat(suspectNames).contains("worker-3");
+    }
+
+    /** The rows of a shuffle and the reports of their senders use different connections. */
+    @Test
+    void reportsThatArriveAfterTheResultAreAddedToTheStatement() {
+        int lateCount = 0;
+        for (int seed = 0; seed < 30; seed++) {
+            QueryCluster cluster = new QueryCluster(seed, WORKER_COUNT);
+            ModelQuery query = createWideQuery(Shape.SHUFFLE, 9000);
+            Run run = cluster.startQuery(COORDINATOR, query, NO_HEDGING).awaitEnd(FAILURE_DEADLINE);
+            QueryHistory history = new QueryHistory(run.process, cluster.membership.getClient(COORDINATOR));
+            TrackedQuery statement = history.startQuery("user", "text");
+            statement.recordSuccess(
+                    query.createRequest(NO_HEDGING).query().plan(), run.result.profile(), run.result.lateReports());
+            statement.finishQuery(null);
+            lateCount += run.result.profile().nodeCount()
+                    - run.result.profile().nodes().size();
+
+            cluster.simulator.runFor(Duration.ofSeconds(1));
+
+            QueryDetail detail = history.findLocalDetail(statement.getQueryId()).orElseThrow();
+            assertThat(detail.profile().nodes()).hasSize(detail.info().getNodeCount());
+            assertThat(detail.info().getInstanceCount())
+                    .isEqualTo(detail.profile().nodes().stream()
+                            .mapToInt(node -> node.statistics().getInstanceCount())
+                            .sum());
+        }
+        assertThat(lateCount).isPositive();
     }
 
     @Test

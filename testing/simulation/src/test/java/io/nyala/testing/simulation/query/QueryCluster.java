@@ -28,9 +28,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
@@ -76,12 +78,18 @@ final class QueryCluster {
                 (fragments, _) -> new ModelExecution(process, file -> startScan(name, file.fileId()), fragments),
                 new ExchangeService(process),
                 (_, _) -> {},
-                process));
+                process,
+                null));
         workers.put(name, new Worker(process, host, new AttemptRuntime(process, client, host, 1)));
     }
 
     Run startQuery(String coordinatorName, ModelQuery query, RunOptions options) {
-        return new Run(workers.get(coordinatorName), query, options);
+        return startQuery(coordinatorName, query, options, new HashSet<>());
+    }
+
+    /** @param suspectNames shared by the queries of one statement */
+    Run startQuery(String coordinatorName, ModelQuery query, RunOptions options, Set<String> suspectNames) {
+        return new Run(workers.get(coordinatorName), query, options, suspectNames);
     }
 
     /** Returns the hosted attempts and open streams of all running processes. */
@@ -112,17 +120,19 @@ final class QueryCluster {
         boolean isEnded;
         Duration elapsed;
         NyalaException error;
+        QueryResult result;
 
         private final ModelQuery query;
         private final Queue<Runnable> events = new ArrayDeque<>();
         private Registration timer = () -> {};
 
-        private Run(Worker coordinator, ModelQuery query, RunOptions options) {
+        private Run(Worker coordinator, ModelQuery query, RunOptions options, Set<String> suspectNames) {
             this.process = coordinator.process();
             this.query = query;
             supervisor = new QuerySupervisor(
                     coordinator.runtime(),
-                    new QueryEnvironment("query", this, simulator.getRandom(), spools::createSpool, _ -> {}),
+                    new QueryEnvironment(
+                            "query", this, simulator.getRandom(), spools::createSpool, _ -> {}, suspectNames),
                     query.createRequest(options));
             events.add(() -> supervisor.startQuery(supervisor.createSchedule()));
             process.execute(this::pollSupervisor);
@@ -159,13 +169,13 @@ final class QueryCluster {
                 while (!events.isEmpty()) {
                     events.remove().run();
                 }
-                QueryResult result = supervisor.pollResult();
+                result = supervisor.pollResult();
                 if (result == null) {
                     supervisor.pollProgress();
                     timer = process.schedule(Duration.ofNanos(supervisor.getTickNanos()), this::pollSupervisor);
                     return;
                 }
-                checkResult(result);
+                checkResult();
             } catch (NyalaException e) {
                 error = e;
             }
@@ -174,8 +184,8 @@ final class QueryCluster {
             supervisor.close();
         }
 
-        private void checkResult(QueryResult result) {
-            try (result) {
+        private void checkResult() {
+            try (QueryResult _ = result) {
                 LongStream.Builder rows = LongStream.builder();
                 result.rows()
                         .readBatches()
