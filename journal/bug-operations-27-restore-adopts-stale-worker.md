@@ -16,7 +16,7 @@ Neither automatic choice is safe. The backup lacks acknowledged commits to other
 with later metadata. Taking single tables from the backup would mix two versions.
 
 **Test.** `SameClusterRestoreTest.asksBeforeItAdoptsMetadataWhoseFilesAreDeleted` takes both choices. It replaces a test, marked as
-expected to fail, that asked for an automatic choice.
+expected to fail, that asked for an automatic choice. With `LaterStateCheck` disabled it fails, since the catalog never names the table.
 
 **Original script.** `restore_adopts_stale_worker.py` makes no choice, so its `cluster start` now fails after two minutes, with the message that names worker-5 and the table.
 With `nyala recover --without worker-5` added, the backup's rows were served and that worker halted.

@@ -10,8 +10,8 @@
 
 [operations-38](bug-operations-38-split-and-open-snapshots.md) extends this to sets that were split meanwhile.
 
-**Test.** `TemporaryTableFaultTest.aRemovalKeepsATemporaryTableAndAnOpenSnapshotReadable`.
+**Test.** `TemporaryTableFaultTest.aRemovalKeepsATemporaryTableAndAnOpenSnapshotReadable`. With the fix reverted, its open transaction fails with "no usable replica".
 
-**Original script.** `long_sessions_across_replacement.py` passes. The test was not run without the fix.
+**Original script.** `long_sessions_across_replacement.py` passes.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** `DropIndex` holds the last drop of each table by id and by name. It follows the undo log, and is derived again when a state is loaded.
 
-**Test.** `DropIndexTest` checks the index, and that a lookup decodes nothing. It measures no time.
+**Test.** `DropIndexTest` checks the index, and that a lookup decodes nothing. It measures no time. It fails if the lookup decodes the dropped tables again.
 
 **Original script.** `bulk_undrop_stalls_cluster.py` passes: 3,000 `UNDROP`s committed in 0.5 s, at a load average of about 110.
 

@@ -7,10 +7,12 @@
 
 **Cause.** The command sees progress only when a whole set has moved, and its timeout was fixed.
 
-**Fix.** The timeout grows by a second for every 5 MiB that the worker or the backup has to hand over.
+**Fix.** The timeout grows by a second for every 5 MiB that the worker or the backup has to hand over. `cluster start --restore`, which cannot be repeated, knows `repair-rate`,
+and allows ten times as long as a lower rate needs.
 
-**Limit.** `system.files` lists only current files, so a large dropped table can still exceed the timeout. Repeat `node remove` then.
+**Limit.** `node remove` has only SQL, which shows neither `repair-rate` nor the files of an undo. So a rate below 5 MiB/s or a large dropped table can still exceed its timeout.
+The handover goes on, and the message says to repeat the command. Counting copied bytes as progress was rejected: a move that only verifies copies none, and other repairs would hide one that is stuck.
 
-**Test.** `HandoverTimeoutTest` checks only that the timeout grows.
+**Test.** `HandoverTimeoutTest` checks only that the timeout grows. It fails with a fixed timeout.
 
 **Cost.** A handover that is stuck is reported later.

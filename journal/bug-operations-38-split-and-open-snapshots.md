@@ -10,8 +10,8 @@ the removal of those holders.
 
 **Fix.** The new set inherits the pending releases. `HolderResolver` looks up each file of a lost set in the latest metadata.
 
-**Tests.** `FileDeleterTest.keepsTheFilesOfBothPartsOfASplitSetForTheGracePeriod` and
-`BalancingTest.anOpenSnapshotFindsSplitFilesAfterTheRemovalOfTheirHolders`. They were not run without the fix.
+**Tests.** `FileDeleterTest.keepsTheFilesOfBothPartsOfASplitSetForTheGracePeriod` and `HolderResolverTest` each fail with their half of the fix reverted.
+`BalancingTest.anOpenSnapshotFindsSplitFilesAfterTheRemovalOfTheirHolders` passed without the lookup, in one run, so it does not prove the fix.
 
 **Original script.** `split_breaks_open_snapshot.py` passes.
 

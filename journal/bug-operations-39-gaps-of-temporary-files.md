@@ -16,7 +16,7 @@ checksum. When the coordinator returns and finds a holder removed, `TemporaryFil
 Waiting for the dead coordinator was rejected: nobody can tell its temporary tables from an interrupted load, so a crash would block removals for `write-timeout`, which is a day.
 
 **Tests.** `TemporaryTableFaultTest.aRemovalKeepsATemporaryTableAndAnOpenSnapshotReadable` and `CommitGuardTest.aRemovalWaitsForTheFilesOfATemporaryTableUntilItsWriteExpires`
-cover the first two rows. `TemporaryTableFaultTest.aRemovalKeepsTheTemporaryTableOfAPausedWorker`, which was marked as expected to fail, and
+cover the first three rows, and fail with each of those fixes reverted. `TemporaryTableFaultTest.aRemovalKeepsTheTemporaryTableOfAPausedWorker`, which was marked as expected to fail, and
 `CommitGuardTest.aRemovalCopiesTheOpenWritesOfADeadCoordinatorAndReplacesNoCopy` cover the last. The former now waits for the search, and requires that the removal succeeds.
 
 **Original scripts.** `temporary_table_lost_by_node_remove.py --variant open_transaction` and `expired_temporary_table_blocks_removal.py` pass.

@@ -8,7 +8,7 @@
 
 **Fix.** It also starts if the directory of the data files is not writable, or if the worker cannot store its metadata.
 
-**Test.** `DiskMonitorTest`, which needs the fix to compile.
+**Test.** `DiskMonitorTest`. Both its cases fail if only a suspect replica starts the probe.
 
 **Original script.** `read_only_disk_stays_healthy.py` passes.
 

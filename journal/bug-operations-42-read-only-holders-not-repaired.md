@@ -9,6 +9,6 @@
 **Fix.** Such a set is led by a healthy worker outside it, like a set that only a backup has. Letting the failed member lead was rejected: it may be unable to store its metadata.
 
 **Tests.** `ReplicaSetMoverTest.aHealthyWorkerRepairsASetWhoseOnlyRunningMemberHasAFailedDisk` failed without the fix. `FailedDiskTest.filesLeaveDisksThatHaveAllFailed` replaces a test
-that needed `chattr` and raced with `repair-delay`. It starts the healthy worker only after all three disks have failed.
+that needed `chattr` and raced with `repair-delay`. It starts the healthy worker only after all three disks have failed, and fails without the fix too.
 
 **Cost.** None.

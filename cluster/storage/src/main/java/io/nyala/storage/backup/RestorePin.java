@@ -60,6 +60,14 @@ public final class RestorePin {
                 ::interrupt;
     }
 
+    /** Deletes the pin that savePath stored, if any, for a restore that is given up. */
+    public static void abandonPin(Path catalogDataDirectory) throws IOException {
+        Path file = catalogDataDirectory.resolve(FILE_NAME);
+        if (FileLookups.exists(file)) {
+            releasePin(file, Path.of(Files.readString(file)), () -> true);
+        }
+    }
+
     private static void releasePin(Path file, Path pin, BooleanSupplier isComplete) {
         try {
             while (!isComplete.getAsBoolean()) {

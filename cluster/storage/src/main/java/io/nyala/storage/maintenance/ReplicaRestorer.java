@@ -121,13 +121,9 @@ final class ReplicaRestorer {
                 .distinct()
                 .toList();
         List<Failure> errors = copyFiles(files, sourceNames);
-        if (errors.isEmpty()) {
-            return errors;
-        } else if (files.size() > 1) {
-            // The error does not say which of the other files have been restored.
-            return files.stream()
-                    .flatMap(file -> restoreFiles(List.of(file), snapshot).stream())
-                    .toList();
+        List<DataFile> remainingFiles = errors.isEmpty() ? List.of() : selectUnrestored(files);
+        if (remainingFiles.isEmpty()) {
+            return List.of();
         }
         // The target of an unfinished move may have the last copy, and the metadata does not name it.
         List<String> otherNames = services.membership().getView().getAvailableWorkers().stream()
@@ -135,10 +131,24 @@ final class ReplicaRestorer {
                 .filter(name -> !sourceNames.contains(name))
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(otherNames);
-        return copyFiles(files, otherNames.stream().limit(SEARCHED_WORKER_COUNT).toList())
-                        .isEmpty()
-                ? List.of()
-                : errors;
+        if (copyFiles(
+                        remainingFiles,
+                        otherNames.stream().limit(SEARCHED_WORKER_COUNT).toList())
+                .isEmpty()) {
+            return List.of();
+        }
+        return selectUnrestored(remainingFiles).stream()
+                .map(file -> new Failure(file.fileId(), errors.getFirst().error))
+                .toList();
+    }
+
+    /** The error of a batch does not say which of its files were restored. This asks no peer, which may take a timeout. */
+    private List<DataFile> selectUnrestored(List<DataFile> failedBatch) {
+        return failedBatch.size() == 1
+                ? failedBatch
+                : failedBatch.stream()
+                        .filter(file -> !copyFiles(List.of(file), List.of()).isEmpty())
+                        .toList();
     }
 
     /** Returns a failure for each of files, or none. */

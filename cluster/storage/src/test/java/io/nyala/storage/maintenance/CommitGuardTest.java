@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.Operation;
@@ -206,6 +207,10 @@ class CommitGuardTest {
         metadata.getAnnouncedFiles().addFile(workers.storeFile(writeId, "a"));
         metadata.retainWrite(writeId);
         workers.commit(new Change.SetWorkerLifecycle("a", WorkerLifecycle.DRAINING));
+        assertThatThrownBy(() -> removeWorkers("a")).hasMessageContaining("1 files of temporary tables");
+        WorkerInfo info = workers.getInfo("d");
+        workers.putInfo(
+                new WorkerInfo("d", info.incarnation(), info.address(), "d", WorkerState.SUSPECT, 0, false, false));
         assertThatThrownBy(() -> removeWorkers("a")).hasMessageContaining("1 files of temporary tables");
 
         workers.commit(new Operation.CloseWrite(writeId));

@@ -1,7 +1,9 @@
 package io.nyala.cli.cluster;
 
 import io.nyala.cli.backup.BackupReader;
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NodeRole;
+import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.config.ValueParsers;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.storage.transfer.ReplicaPlacement;
@@ -81,10 +83,6 @@ public final class ClusterCommand {
                 heapSize == null ? null : parseHeapSize(heapSize),
                 settings == null ? Map.of() : settings);
         BackupReader backup = backupRoot == null ? null : BackupReader.openBackup(backupRoot, null);
-        if (backup != null && directory.hasCluster()) {
-            throw ClusterSpec.createError(
-                    "--restore creates a new cluster, but " + directory.getRoot() + " already has one");
-        }
         if (tls) {
             directory.createCertificate();
         }
@@ -169,13 +167,11 @@ public final class ClusterCommand {
     private static ClusterSpec restoreCluster(ClusterDirectory directory, ClusterOptions options, BackupReader backup)
             throws IOException, InterruptedException, SQLException {
         backup.checkHasDataFiles();
-        ClusterSpec spec = ClusterSpec.create(options);
-        directory.writeSpec(spec);
-        BackupReader seed = backup.prepareNewCluster(directory.readAdminPassword());
-        for (NodeSpec replica : spec.getNodes(NodeRole.CATALOG)) {
-            seed.seedCatalog(directory.getDataDirectory(replica));
-        }
-        spec = new ClusterLauncher(directory).startCluster(options);
+        long repairRate =
+                Settings.load(NodeRole.WORKER, null, options.settings()).getValue(DaemonSetting.REPAIR_RATE);
+        ClusterLauncher launcher = new ClusterLauncher(directory);
+        launcher.seedCluster(options, backup);
+        ClusterSpec spec = launcher.startCluster(options);
         String url = "jdbc:postgresql://%s:%d/%s"
                 .formatted(
                         ClusterDirectory.HOST,
@@ -183,7 +179,7 @@ public final class ClusterCommand {
                         ClusterDirectory.DATABASE_NAME);
         try (Connection connection =
                 DriverManager.getConnection(url, ClusterDirectory.ADMIN_NAME, directory.readAdminPassword())) {
-            FileHandover handover = new FileHandover(connection, RestoredState.BACKUP_MEMBER_NAME);
+            FileHandover handover = new FileHandover(connection, RestoredState.BACKUP_MEMBER_NAME, repairRate);
             handover.awaitOtherMembers("Restoring");
             // A set that has members and still names the backup has a file that could not be copied.
             backup.checkFileContents(handover.listFileIds());

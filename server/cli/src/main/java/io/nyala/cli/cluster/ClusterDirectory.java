@@ -111,6 +111,11 @@ public final class ClusterDirectory {
         }
     }
 
+    /** Exists from before a restore writes the spec until it has seeded every catalog replica. No node starts meanwhile. */
+    Path getRestoreMarker() {
+        return root.resolve("restore-incomplete");
+    }
+
     Path getRunFile(NodeSpec node, String extension) {
         return root.resolve("run").resolve(node.name() + "." + extension);
     }

@@ -1,10 +1,16 @@
 package io.nyala.cli.cluster;
 
+import io.nyala.catalog.CatalogServer;
+import io.nyala.cli.backup.BackupReader;
+import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
+import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.daemon.DaemonMain;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
+import io.nyala.storage.backup.RestorePin;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -13,6 +19,7 @@ import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,6 +64,7 @@ public final class ClusterLauncher {
     public ClusterSpec startCluster(ClusterOptions options) throws IOException, InterruptedException {
         Settings.load(NodeRole.WORKER, null, options.settings());
         try (FileChannel _ = acquireLock("lock")) {
+            checkNoIncompleteRestore();
             ClusterSpec spec =
                     directory.hasCluster() ? directory.readSpec().applyOptions(options) : ClusterSpec.create(options);
             directory.writeSpec(spec);
@@ -74,11 +82,56 @@ public final class ClusterLauncher {
         }
     }
 
+    /** Creates a stopped cluster whose catalog replicas hold backup. It replaces the result of an interrupted call. */
+    void seedCluster(ClusterOptions options, BackupReader backup) throws IOException {
+        try (FileChannel _ = acquireLock("lock")) {
+            Path marker = directory.getRestoreMarker();
+            if (directory.hasCluster()) {
+                if (!FileLookups.exists(marker)) {
+                    throw ClusterSpec.createError(
+                            "--restore creates a new cluster, but " + directory.getRoot() + " already has one");
+                }
+                for (Path replica : listCatalogDirectories(directory.readSpec())) {
+                    RestorePin.abandonPin(replica);
+                    FileTrees.deleteTree(replica.resolve(CatalogServer.DIRECTORY_NAME));
+                }
+            }
+            ClusterSpec spec = ClusterSpec.create(options);
+            // A repetition deletes these catalogs, so the spec may name only those that this call creates.
+            for (Path replica : listCatalogDirectories(spec)) {
+                CatalogServer.checkRestorable(replica.resolve(CatalogServer.DIRECTORY_NAME));
+            }
+            DurableFiles.replaceFile(marker, new byte[0]);
+            directory.writeSpec(spec);
+            BackupReader seed = backup.prepareNewCluster(directory.readAdminPassword());
+            for (Path replica : listCatalogDirectories(spec)) {
+                seed.seedCatalog(replica);
+            }
+            Files.delete(marker);
+            DurableFiles.syncPath(directory.getRoot());
+        }
+    }
+
+    private List<Path> listCatalogDirectories(ClusterSpec spec) {
+        return spec.getNodes(NodeRole.CATALOG).stream()
+                .map(directory::getDataDirectory)
+                .toList();
+    }
+
+    /** A replica without a seed would bootstrap an empty cluster. */
+    private void checkNoIncompleteRestore() throws IOException {
+        if (FileLookups.exists(directory.getRestoreMarker())) {
+            throw ClusterSpec.createError("the restore into " + directory.getRoot() + " was interrupted")
+                    .withHint("Repeat \"nyala cluster start\" with --restore and all its other options.");
+        }
+    }
+
     /**
      * Starts the stopped ones of the named nodes. It returns when each worker serves; a catalog replica only has to run,
      * because it may need replicas that are still stopped. A worker that has halted runs too, and its alert is printed.
      */
     public void startNodes(List<String> names) throws IOException, InterruptedException {
+        checkNoIncompleteRestore();
         ClusterSpec spec = directory.readSpec();
         List<NodeSpec> nodes = names.stream().map(spec::getNode).toList();
         Map<NodeSpec, Process> processes = startProcesses(spec, nodes);

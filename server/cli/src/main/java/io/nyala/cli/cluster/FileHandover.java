@@ -2,6 +2,9 @@ package io.nyala.cli.cluster;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.daemon.config.DaemonSetting;
+import io.nyala.daemon.config.NodeRole;
+import io.nyala.daemon.config.Settings;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -9,17 +12,31 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Follows the files that one member of replica sets hands over to workers: a draining worker, or a backup. */
-public record FileHandover(Connection connection, String memberName) {
+/**
+ * Follows the files that one member of replica sets hands over to workers: a draining worker, or a backup.
+ *
+ * @param repairBytesPerSecond the repair-rate of the workers
+ */
+public record FileHandover(Connection connection, String memberName, long repairBytesPerSecond) {
     private static final String IS_MEMBER = "? = ANY (replicas)";
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration BASE_PROGRESS_TIMEOUT = Duration.ofMinutes(10);
 
-    /** A tenth of the default repair-rate, which concurrent moves share. */
-    private static final long MIN_BYTES_PER_SECOND = 5 << 20;
+    /** Concurrent moves share the repair rate, so a handover may take this many times as long. */
+    private static final long MAX_SLOWDOWN = 10;
+
+    /** A higher setting may exceed what the disks deliver, and so does not shorten the timeout. */
+    private static final long DEFAULT_REPAIR_RATE =
+            Settings.load(NodeRole.WORKER, null, Map.of()).getValue(DaemonSetting.REPAIR_RATE);
+
+    /** For a caller that does not know the settings of the workers. */
+    public FileHandover(Connection connection, String memberName) {
+        this(connection, memberName, DEFAULT_REPAIR_RATE);
+    }
 
     /** One step of a handover. */
     @FunctionalInterface
@@ -66,7 +83,7 @@ public record FileHandover(Connection connection, String memberName) {
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                                 "%s has handed over no file for %d minutes".formatted(memberName, timeout.toMinutes()))
                         .withHint(
-                                "The workers keep trying. Check their logs, and nyala_replicas for the progress of a slow copy.");
+                                "The workers keep trying. Check their logs, and nyala_replicas for the progress of a slow copy. A repeated \"node remove\" goes on waiting.");
             }
             Thread.sleep(POLL_INTERVAL);
         }
@@ -75,7 +92,8 @@ public record FileHandover(Connection connection, String memberName) {
     /** The metadata changes only when a whole replica set has moved, and that may hold all of the member's files. */
     public Duration computeProgressTimeout() throws SQLException {
         long byteCount = queryNumbers("coalesce(sum(size_bytes), 0)", IS_MEMBER).getFirst();
-        return BASE_PROGRESS_TIMEOUT.plusSeconds(byteCount / MIN_BYTES_PER_SECOND);
+        return BASE_PROGRESS_TIMEOUT.plusSeconds(
+                MAX_SLOWDOWN * byteCount / Math.clamp(repairBytesPerSecond, 1, DEFAULT_REPAIR_RATE));
     }
 
     private void awaitNoFile(String activity, String condition) throws SQLException, InterruptedException {

@@ -12,6 +12,7 @@ import io.nyala.cli.cluster.Ports;
 import io.nyala.common.FileTrees;
 import io.nyala.common.PortReservation;
 import io.nyala.storage.local.Inode;
+import io.nyala.testing.harness.CommandRun;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -135,6 +136,35 @@ class BackupTest {
 
             assertThat(restore.get()).isZero();
             assertThat(queryCopy(copy, ports, replicaQuery)).containsExactly(List.of("{worker-1,worker-2}"));
+        } finally {
+            runCommand("cluster", "stop", "--dir", copy.getRoot().toString());
+        }
+    }
+
+    @Test
+    void aRestoreThatFailedBeforeItsNodesStartedCanOnlyBeRepeated() throws Exception {
+        Backups backups = new Backups(root.resolve("backup"));
+        try (StorageCluster cluster = StorageCluster.start(root.resolve("original"), 1, Map.of())) {
+            cluster.query("CREATE TABLE depots AS SELECT 7 AS id");
+            backups.createBackup(cluster).checkSuccess();
+        }
+        ClusterDirectory copy = new ClusterDirectory(root.resolve("copy"));
+        Path obstacle = copy.getRoot().resolve("data/catalog-1/restored-archive");
+        Files.createDirectories(obstacle.resolve("entry"));
+        try (PortReservation ports = Ports.reserveNodePorts(3)) {
+            assertThat(restoreCluster(copy, ports, backups.directory(), 1)).isOne();
+            FileTrees.deleteTree(obstacle);
+            assertThat(CommandRun.executeCommand("cluster", "start", "--dir", copy.getRoot())
+                            .errorText())
+                    .contains("was interrupted");
+
+            assertThat(restoreCluster(copy, ports, backups.directory(), 1)).isZero();
+
+            assertThat(queryCopy(copy, ports, "TABLE depots")).containsExactly(List.of("7"));
+            assertThat(restoreCluster(copy, ports, backups.directory(), 1)).isOne();
+            waitUntil(
+                    "no restore pins the backup",
+                    () -> backups.listFiles("restores").isEmpty());
         } finally {
             runCommand("cluster", "stop", "--dir", copy.getRoot().toString());
         }

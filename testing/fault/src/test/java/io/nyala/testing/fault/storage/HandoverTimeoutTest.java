@@ -23,6 +23,10 @@ class HandoverTimeoutTest {
             cluster.query("CREATE TABLE notes AS SELECT md5(i::text) FROM generate_series(1, 500000) AS i");
 
             assertThat(handover.computeProgressTimeout()).isGreaterThan(emptyTimeout);
+            long byteCount = Long.parseLong(
+                    cluster.query("SELECT sum(size_bytes) FROM system.files").getFirst());
+            assertThat(new FileHandover(connection, "worker-1", 1024).computeProgressTimeout())
+                    .isGreaterThan(Duration.ofSeconds(byteCount / 1024));
         }
     }
 }
