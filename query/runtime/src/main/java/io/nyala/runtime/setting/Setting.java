@@ -59,7 +59,7 @@ public enum Setting {
             "load_label",
             "",
             TEXT,
-            "Labels writes. A transaction that repeats a table's label commits nothing and sends a notice."),
+            "Labels writes. A repeated transaction commits nothing and sends a notice, and another one on the same table fails with 42710."),
     STATEMENT_TIMEOUT("statement_timeout", "0", DURATION, "Cancels a statement that runs longer. 0 means no timeout."),
     LOCK_TIMEOUT("lock_timeout", "0", DURATION, "How long DELETE, UPDATE and MERGE wait for a lock; 0 is no limit."),
     IDLE_LOCK_TIMEOUT(
