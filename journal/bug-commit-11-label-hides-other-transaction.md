@@ -20,5 +20,9 @@ each earlier release labelled. `small_write_path_defects.py` passes.
 **Cost.** A write hashes values of those types twice; not timed. Until feature level 3, table labels keep the old digest and its gaps. A
 model tester of operations found that a worker of the earlier release otherwise refused a repetition with 42710, and advised a new label
 (`WriteLogTest`).
-A `MERGE` that only inserted under 6b86ebf8 has stored the digest of those rows, so its repetition after the upgrade fails with 42710 and changes nothing. A model
-tester of writes found that. Accepting it would mean accepting any row change under any earlier label, which is this bug.
+
+**A `MERGE` across the upgrade.** One that only inserted under 6b86ebf8 has stored the digest of those rows, so its repetition after the upgrade failed with 42710. A model
+tester of writes found that. Accepting any row change under an earlier label would be this bug again. Under such a label, a `MERGE` now also writes the rows that it would
+insert into an empty table, and is a repetition if they have the stored digest. Those files are never committed. A transaction that changes nothing is a repetition too.
+`ReleasedDataTest.labelOfAMergeThatOnlyInsertedRowsSkipsOnlyItsRepetition` failed before, and the tester's script passes. If the first execution skipped some source rows, and the repetition
+would change rows, nothing that 6b86ebf8 stored tells it from another `MERGE`. It fails with 42710, and changes nothing.

@@ -1,5 +1,6 @@
 package io.nyala.pgwire;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.nyala.common.SqlState;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
@@ -17,6 +18,9 @@ final class MessageReceiver {
     /** A client that stops inside a large message would keep its memory from others. */
     private static final Duration LARGE_MESSAGE_SILENCE_TIMEOUT = Duration.ofSeconds(30);
 
+    /** A request that the network has delayed follows a silence of at least that delay. */
+    static final Duration MIN_SILENCE = Duration.ofSeconds(1);
+
     /** @param receivedNanos a System.nanoTime value, which is the same for all messages of one socket read */
     record Arrival(FrontendMessage message, long receivedNanos) {}
 
@@ -24,13 +28,25 @@ final class MessageReceiver {
     private final MessageMemory memory;
     private final InputStream input;
     private final MessageDecoder decoder;
-    private long lastReadNanos;
+    private final AtomicLong silenceCount = new AtomicLong();
+    private long lastReadNanos = System.nanoTime();
+    private volatile boolean hasInputEnded;
 
     MessageReceiver(Socket socket, MessageMemory memory) throws IOException {
         this.memory = memory;
         this.socket = socket;
         input = new BufferedInputStream(new TimedInputStream(socket.getInputStream()), SOCKET_BUFFER_BYTES);
         decoder = new MessageDecoder(input);
+    }
+
+    /** Returns how often input has arrived after MIN_SILENCE without any. For any thread. */
+    long getSilenceCount() {
+        return silenceCount.get();
+    }
+
+    /** Whether a read has met the end of the input. For any thread. */
+    boolean hasInputEnded() {
+        return hasInputEnded;
     }
 
     /** Returns whether a byte, or the end of the input, has arrived within timeout. */
@@ -92,7 +108,12 @@ final class MessageReceiver {
         @Override
         public int read(byte[] buffer, int offset, int length) throws IOException {
             int byteCount = in.read(buffer, offset, length);
-            lastReadNanos = System.nanoTime();
+            long nowNanos = System.nanoTime();
+            if (nowNanos - lastReadNanos >= MIN_SILENCE.toNanos()) {
+                silenceCount.incrementAndGet();
+            }
+            lastReadNanos = nowNanos;
+            hasInputEnded = byteCount < 0;
             return byteCount;
         }
     }

@@ -78,13 +78,7 @@ final class PgConnection {
                 Optional<StartupHandler.Login> login = startupHandler.authenticateClient(request, writer);
                 authentication.complete(true);
                 if (login.isPresent()) {
-                    runSession(
-                            login.get(),
-                            new MessageQueue(
-                                    new MessageReceiver(request.socket(), messageMemory),
-                                    readAheadTimer,
-                                    writer::sendProbe),
-                            writer);
+                    runSession(login.get(), new MessageReceiver(request.socket(), messageMemory), writer);
                 }
             } catch (RuntimeException e) {
                 writer.writeError("FATAL", QueryProtocol.toClientError(e));
@@ -147,11 +141,12 @@ final class PgConnection {
                 .execute(this::closeSocket);
     }
 
-    private void runSession(StartupHandler.Login login, MessageQueue messages, MessageWriter writer) {
+    private void runSession(StartupHandler.Login login, MessageReceiver receiver, MessageWriter writer) {
+        MessageQueue messages = new MessageQueue(receiver, readAheadTimer, writer::sendProbe);
         queue = messages;
         registry.acquireSessionPermit(login.role());
         WireChannel channel =
-                new WireChannel(key.processId(), messages, writer, pauseCounter, this::terminateConnection);
+                new WireChannel(key.processId(), receiver, messages, writer, pauseCounter, this::terminateConnection);
         try (ClientSession openedSession =
                 sessionProvider.openSession(login.role().name(), login.parameters(), channel)) {
             session = openedSession;

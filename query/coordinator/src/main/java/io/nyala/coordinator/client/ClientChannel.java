@@ -12,10 +12,10 @@ public interface ClientChannel {
     long getRequestNanos();
 
     /**
-     * Throws if this process has been paused and the client has closed the connection. The client may have done so long ago,
-     * and have made other writes since. It blocks briefly after each pause.
+     * Throws if the request may have been delayed, by a pause of this process or by the network, and the client has closed the
+     * connection. It may have done so long ago, and have made other writes since. Blocks briefly after each such delay.
      */
-    default void verifyAfterPause() {}
+    default void verifyAfterDelay() {}
 
     /** Ends the connection, and with it the session. For any thread; it does not block. */
     default void terminateConnection() {}

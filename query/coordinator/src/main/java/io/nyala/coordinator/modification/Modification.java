@@ -1,5 +1,8 @@
 package io.nyala.coordinator.modification;
 
+import io.nyala.parser.ast.RowAction;
+import io.nyala.function.expression.Expression;
+import java.util.Optional;
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -42,6 +45,9 @@ public final class Modification implements AutoCloseable {
     /** Above this many changed rows, repeating their query on the workers beats passing them through the coordinator. */
     private static final long MAX_SPOOLED_ROW_COUNT = 250_000;
 
+    /** The classes of data exceptions, constraint violations and cardinality violations. */
+    private static final String INVALID_ROW_STATES = "2[123]...";
+
     private enum Spooling {
         NEVER,
         IF_SMALL,
@@ -56,6 +62,7 @@ public final class Modification implements AutoCloseable {
     private final Spooling spooling;
     private final Plan searchPlan;
     private final SourceQuery source;
+    private final ChangedRows analyzedRows;
     private ChangedRows rows;
     private @Nullable QueryResult searchResult;
     private long rowCount;
@@ -65,6 +72,7 @@ public final class Modification implements AutoCloseable {
         this.context = context;
         this.scope = scope;
         this.statement = statement;
+        analyzedRows = changedRows;
         table = changedRows.table();
         source = new SourceQuery(
                 scope,
@@ -132,6 +140,9 @@ public final class Modification implements AutoCloseable {
                 changes.insertedRowCount() > 0 ? runWrite(planner.createInsertion(), changes.insertedRowCount()) : null;
         context.getTransaction().labelWrite(table);
         context.getTransaction().recordSource(source);
+        if (statement.actions().stream().anyMatch(action -> action.kind() == RowAction.Kind.INSERT)) {
+            context.getTransaction().recordMerge(scope.committedSnapshot(), this::writeEmptyTableInsertion);
+        }
         context.addChanges(fileChanges);
         // Apart from the rewritten rows, so that the transaction checks it like an INSERT.
         if (insertion != null) {
@@ -192,6 +203,25 @@ public final class Modification implements AutoCloseable {
         }
         try (QueryResult counts = context.runPlan(planCounts(), context.getRunOptions(true, false))) {
             return FileChanges.decodeBatches(counts.rows()::readBatches);
+        }
+    }
+
+    /** Writes the rows that the statement would insert if its table were empty. Returns nothing if it would fail. */
+    private Optional<Change> writeEmptyTableInsertion() {
+        PlanNode root = PlanTraversal.rewriteBottomUp(
+                analyzedRows.root(),
+                node -> node instanceof PlanNode.TableScan scan && scan.outputs().contains(analyzedRows.fileId())
+                        ? new PlanNode.Filter(scan, Expression.Literal.FALSE)
+                        : node);
+        try {
+            Plan plan = createPlan(new RewritePlanner(scope, writer, analyzedRows.withRoot(root)).createInsertion());
+            WriteResult result = writer.runWrite(plan, context.getRunOptions(true, false)).files();
+            return Optional.of(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
+        } catch (NyalaException e) {
+            if (e.getSqlState().getCode().matches(INVALID_ROW_STATES)) {
+                return Optional.empty();
+            }
+            throw e;
         }
     }
 

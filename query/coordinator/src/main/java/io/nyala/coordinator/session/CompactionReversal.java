@@ -1,5 +1,7 @@
 package io.nyala.coordinator.session;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.nyala.analyzer.query.TableScans;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.metadata.Change;
@@ -32,7 +34,7 @@ final class CompactionReversal {
         if (pinned != null) {
             MetadataSnapshot current =
                     context.getSession().getServices().metadata().getSnapshot();
-            context.getTransaction().groupDeletedFileIds().forEach((tableId, fileIds) -> {
+            groupDeletedFileIds(context.getTransaction()).forEach((tableId, fileIds) -> {
                 CompactionTrace trace = current.getHistory().traceCompactions(tableId, pinned.getVersion(), fileIds);
                 if (!trace.currentFileIds().equals(fileIds)
                         && current.findTable(tableId).isPresent()) {
@@ -51,6 +53,19 @@ final class CompactionReversal {
         changes.removeIf(change ->
                 change instanceof Change.DeleteFiles delete && delete.fileIds().isEmpty());
         changes.addAll(0, leadingChanges);
+    }
+
+    /** Returns the files of the Change.DeleteFiles of transaction, by table id. */
+    private static Map<Integer, Set<Long>> groupDeletedFileIds(Transaction transaction) {
+        Map<Integer, Set<Long>> fileIdsByTableId = new LinkedHashMap<>();
+        transaction.streamChanges().forEach(change -> {
+            if (change instanceof Change.DeleteFiles delete) {
+                fileIdsByTableId
+                        .computeIfAbsent(delete.tableId(), _ -> new HashSet<>())
+                        .addAll(delete.fileIds());
+            }
+        });
+        return fileIdsByTableId;
     }
 
     private void addTable(

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.ChangedRows;
@@ -153,6 +154,11 @@ public final class Transaction {
     /** Names the query whose rows the current statement writes, for its load label. */
     public void recordSource(SourceQuery source) {
         writeLog.recordSource(source);
+    }
+
+    /** See WriteLog.recordMerge. */
+    public void recordMerge(MetadataSnapshot snapshot, Supplier<Optional<Change>> insertionWriter) {
+        writeLog.recordMerge(snapshot, insertionWriter);
     }
 
     /** Follows each statement that succeeds. May run queries. */
@@ -345,17 +351,8 @@ public final class Transaction {
         return writeQueryIds;
     }
 
-    /** Returns the files of this transaction's Change.DeleteFiles, by table id. */
-    Map<Integer, Set<Long>> groupDeletedFileIds() {
-        Map<Integer, Set<Long>> fileIdsByTableId = new LinkedHashMap<>();
-        for (Change change : changes) {
-            if (change instanceof Change.DeleteFiles delete) {
-                fileIdsByTableId
-                        .computeIfAbsent(delete.tableId(), _ -> new HashSet<>())
-                        .addAll(delete.fileIds());
-            }
-        }
-        return fileIdsByTableId;
+    Stream<Change> streamChanges() {
+        return changes.stream();
     }
 
     Map<Integer, InsertBuffer> getInsertBuffers() {
@@ -425,7 +422,7 @@ public final class Transaction {
         // A write that changes nothing may owe that to a commit which the witnesses lack, so it waits for them too.
         if (!request.isEmpty() || writeLog.hasPermanentWrite()) {
             checkLocksNotExpired();
-            channel.verifyAfterPause();
+            channel.verifyAfterDelay();
             // From here on the catalog decides about the writes, so a later rollback must not abort them.
             List<Long> committedWriteIds = List.copyOf(writeIds);
             writeIds.clear();

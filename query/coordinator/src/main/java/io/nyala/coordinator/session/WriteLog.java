@@ -1,5 +1,7 @@
 package io.nyala.coordinator.session;
 
+import java.util.function.Supplier;
+import java.util.Optional;
 import io.nyala.coordinator.session.WriteStatement.Kind;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
@@ -112,6 +114,19 @@ final class WriteLog {
         }
     }
 
+    /**
+     * An earlier release identified a MERGE that only inserted by its new rows, which its repetition matches instead. See
+     * journal/bug-commit-11-label-hides-other-transaction.md.
+     *
+     * @param insertionWriter writes the rows that the current MERGE would add to an empty table
+     */
+    void recordMerge(MetadataSnapshot snapshot, Supplier<Optional<Change>> insertionWriter) {
+        WriteStatement statement = Objects.requireNonNull(currentStatement);
+        if (isLabelled(statement) && LoadLabels.hasEarlierLabel(snapshot, statement.rowTableId, statement.label)) {
+            statement.emptyTableInsertion = insertionWriter.get().orElse(null);
+        }
+    }
+
     /** Computes the digests that the labels need so far. At the commit, the files of the sources could have expired. */
     void hashSources(StatementContext context) {
         if (pendingSources.isEmpty()) {
@@ -173,19 +188,23 @@ final class WriteLog {
                 .filter(change -> !isTemporary(ChangeTargets.getObjectId(change)))
                 .toList();
         long rowDigest = ContentDigest.computeRowDigest(permanentChanges);
+        long insertionDigest = computeInsertionDigest(permanentChanges);
         boolean isEmptyLoad = permanentChanges.isEmpty()
                 && statements.stream().allMatch(statement -> statement.kind == Kind.LOAD || statement.isTemporary());
         boolean hasEarlierNodes = snapshot.getFeatureLevel() < FeatureLevel.VERIFIED_COMMITS;
         // A worker of an earlier release may coordinate the repetition, and computes only the digest of the rows.
         long newDigest = !hasEarlierNodes ? digest : hasPermanentTable(rewrittenIds) ? 0 : rowDigest;
         streamRowLabels().forEach(entry -> {
-            Change.RecordLabel earlierForm = new Change.RecordLabel(entry.tableId(), entry.label(), rowDigest);
-            // A load of the rows that the table lacks finds none when it is repeated.
-            boolean matchesAny = isEmptyLoad && snapshot.hasLabel(entry.tableId(), entry.label());
-            labels.add(
-                    LoadLabels.hasDigest(snapshot, earlierForm)
-                            ? earlierForm
-                            : new Change.RecordLabel(entry.tableId(), entry.label(), matchesAny ? 0 : newDigest));
+            // A load of the rows that the table lacks finds none when it is repeated. So does such a MERGE, whose text
+            // an earlier release did not store.
+            boolean matchesAny = isEmptyLoad
+                    ? snapshot.hasLabel(entry.tableId(), entry.label())
+                    : permanentChanges.isEmpty() && LoadLabels.hasEarlierLabel(snapshot, entry.tableId(), entry.label());
+            labels.add(Stream.of(rowDigest, insertionDigest)
+                    .map(earlierDigest -> new Change.RecordLabel(entry.tableId(), entry.label(), earlierDigest))
+                    .filter(earlierForm -> LoadLabels.hasDigest(snapshot, earlierForm))
+                    .findFirst()
+                    .orElse(new Change.RecordLabel(entry.tableId(), entry.label(), matchesAny ? 0 : newDigest)));
         });
         List<Change> sourceChecks = snapshot.getFeatureLevel() < FeatureLevel.PERMANENT_LABELS
                 ? List.of()
@@ -251,6 +270,20 @@ final class WriteLog {
                 }
             }
         }
+    }
+
+    /** Returns the row digest of changes, with each emptyTableInsertion in place of the changes of its statement. */
+    private long computeInsertionDigest(List<Change> changes) {
+        Set<Change> replacedChanges = Collections.newSetFromMap(new IdentityHashMap<>());
+        List<Change> insertions = new ArrayList<>();
+        for (WriteStatement statement : statements) {
+            if (statement.emptyTableInsertion != null) {
+                replacedChanges.addAll(statement.changes);
+                insertions.add(statement.emptyTableInsertion);
+            }
+        }
+        changes.stream().filter(change -> !replacedChanges.contains(change)).forEach(insertions::add);
+        return ContentDigest.computeRowDigest(insertions);
     }
 
     /** The statements on temporary relations count as the input of a row change. */

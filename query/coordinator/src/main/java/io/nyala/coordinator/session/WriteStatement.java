@@ -62,6 +62,9 @@ final class WriteStatement {
     /** Empty until WriteLog.hashSources needs them. */
     List<SourceQuery.Digest> sourceDigests = List.of();
 
+    /** For a MERGE under a label of an earlier release: what it would add to an empty table. Never committed. */
+    @Nullable Change emptyTableInsertion;
+
     boolean hasTemporaryTarget;
     boolean hasPermanentTarget;
     private final boolean isConditional;

@@ -149,6 +149,29 @@ class ReleasedDataTest {
         }
     }
 
+    @Test
+    void labelOfAMergeThatOnlyInsertedRowsSkipsOnlyItsRepetition(@TempDir Path root) throws IOException, SQLException {
+        String upsert = """
+                SET load_label = 'upsert'; MERGE INTO totals USING (%s) batch ON totals.id = batch.id
+                WHEN MATCHED THEN UPDATE SET amount = totals.amount + batch.amount
+                WHEN NOT MATCHED THEN INSERT VALUES (batch.id, batch.amount)""";
+        String insertion = """
+                SET load_label = 'missing'; MERGE INTO distinct_ids USING (%s) batch ON distinct_ids.id = batch.id
+                WHEN NOT MATCHED THEN INSERT VALUES (batch.id)""";
+        extractArchive(RELEASES.resolveSibling("labels/6b86ebf.zip"), root);
+        try (LocalCluster cluster = startOnFreePorts(root).awaitFeatureLevel();
+                Connection connection = cluster.openConnection(0)) {
+            for (String merge : List.of(upsert, insertion)) {
+                cluster.executeSql(0, merge.formatted("TABLE batch"));
+                assertThatThrownBy(() -> cluster.executeSql(0, merge.formatted("SELECT id + 1 AS id, amount FROM batch")))
+                        .hasFieldOrPropertyWithValue("SQLState", "42710");
+            }
+            assertThatThrownBy(() -> cluster.executeSql(0, "SET load_label = 'upsert'; UPDATE totals SET amount = 0"))
+                    .hasFieldOrPropertyWithValue("SQLState", "42710");
+            checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
+        }
+    }
+
     static Stream<Arguments> listKilledCases() throws IOException {
         try (Stream<Path> archives = Files.list(RELEASES.resolveSibling("killed"))) {
             return archives.toList().stream()

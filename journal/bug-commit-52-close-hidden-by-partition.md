@@ -1,0 +1,28 @@
+# commit-52: a request that a partition delayed was committed after its client had gone
+
+**Found by** a model developer, from the remainder of [commit-34](bug-commit-34-commit-after-disconnect.md). A relay held a client's `TRUNCATE` or `COMMIT` and its close.
+The client wrote through another connection, and the relay then delivered both. In 11 of 20 tries the `TRUNCATE` erased the later row, or a `GRANT` undid the later `REVOKE`.
+That included all 10 in which the client had sent Terminate, as libpq does.
+
+**Cause.** The worker probed its client before a commit only after a pause of its own. Otherwise the commit raced with the reader, which reads nothing behind Terminate.
+
+**Fix, for a close that arrives with the request.** A delayed request follows a silence on its connection. After a silence of 1 s, the next commit sends a probe, waits
+20 ms and sends another, and fails if that write fails or the input has ended. With the fix, the script had SCRIPT_RESULT.
+
+**What stays, and why no fix exists.** The close can arrive later than the request, or never. Take a client behind a relay, such as a load balancer, and two runs:
+
+1. The client sends `TRUNCATE`. The network delays it, and loses the close. The client connects again, and its `INSERT` is acknowledged. Then the `TRUNCATE` arrives.
+2. The client is idle. Another client of the same role makes that `INSERT`. The first then sends `TRUNCATE`, and waits for the answer.
+
+Every node receives the same bytes at the same times in both. The relay acknowledges any probe, and after authentication the protocol has no message that a client must answer outside `COPY`.
+The second run must truncate, so the first does. PostgreSQL behaves alike. Only the client can tell the runs apart, which is what a label does.
+
+| Option | Why not |
+|---|---|
+| Wait for the TCP acknowledgement of a probe | A relay sends it. Java cannot read it, and every commit would wait for a delayed acknowledgement |
+| Short TCP keepalives | The same relay answers them, and they would end idle sessions in every short partition |
+| Refuse a request after a silence | An idle client is silent too |
+
+**Tests.** `WireChannelTest`, whose three cases fail without the probe. `LostConnectionTest` has the open case, marked as expected to fail, and shows that a label covers it.
+
+**Cost.** 20 ms and two `ParameterStatus` messages for the first commit of a connection after it has sent nothing for 1 s.

@@ -1,0 +1,75 @@
+package io.nyala.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The check before the commit of a request that has arrived after a silence, as it does at the end of a partition. */
+class WireChannelTest {
+    private static final byte[] SYNC = {'S', 0, 0, 0, 4};
+    private static final byte[] TERMINATE = {'X', 0, 0, 0, 4};
+
+    private Socket client;
+    private Socket server;
+    private MessageReceiver receiver;
+    private WireChannel channel;
+
+    @BeforeEach
+    void receiveRequestAfterSilence() throws IOException, InterruptedException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            client = new Socket(listener.getInetAddress(), listener.getLocalPort());
+            server = listener.accept();
+        }
+        receiver = new MessageReceiver(server, new MessageMemory(null));
+        Thread.sleep(MessageReceiver.MIN_SILENCE);
+        client.getOutputStream().write(SYNC);
+        receiver.receiveMessage(() -> {});
+        channel = new WireChannel(
+                1,
+                receiver,
+                new MessageQueue(receiver, new SharedTimer(MessageQueue.READ_AHEAD_DELAY), () -> {}),
+                new MessageWriter(server.getOutputStream()),
+                new PauseCounter(),
+                () -> {});
+    }
+
+    @AfterEach
+    void closeSockets() throws IOException {
+        client.close();
+        server.close();
+    }
+
+    @Test
+    void closedClientIsDetected() throws IOException {
+        client.getOutputStream().write(TERMINATE);
+        client.close();
+
+        assertThatThrownBy(channel::verifyAfterDelay).isInstanceOf(ConnectionException.class);
+    }
+
+    @Test
+    void closeThatARelayHasPassedOnIsDetected() throws IOException {
+        client.shutdownOutput();
+        assertThatThrownBy(() -> receiver.receiveMessage(() -> {})).isInstanceOf(ConnectionException.class);
+
+        assertThatThrownBy(channel::verifyAfterDelay).isInstanceOf(ConnectionException.class);
+    }
+
+    @Test
+    void clientThatWaitsForResultsAfterTerminateIsOnlyProbed() throws IOException {
+        client.getOutputStream().write(TERMINATE);
+        client.shutdownOutput();
+        receiver.receiveMessage(() -> {});
+
+        channel.verifyAfterDelay();
+
+        assertThat(client.getInputStream().read()).isEqualTo('S');
+    }
+}
