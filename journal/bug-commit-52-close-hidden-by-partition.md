@@ -7,7 +7,8 @@ That included all 10 in which the client had sent Terminate, as libpq does.
 **Cause.** The worker probed its client before a commit only after a pause of its own. Otherwise the commit raced with the reader, which reads nothing behind Terminate.
 
 **Fix, for a close that arrives with the request.** A delayed request follows a silence on its connection. After a silence of 1 s, the next commit sends a probe, waits
-20 ms and sends another, and fails if that write fails or the input has ended. With the fix, the script had SCRIPT_RESULT.
+20 ms and sends another, and fails if that write fails or the input has ended. That alone left all 10 cases with Terminate, because the relay absorbed both probes. After
+Terminate, as after a pause, it therefore probes for another 0.5 s. The script then had SCRIPT_RESULT.
 
 **What stays, and why no fix exists.** The close can arrive later than the request, or never. Take a client behind a relay, such as a load balancer, and two runs:
 
@@ -25,4 +26,4 @@ The second run must truncate, so the first does. PostgreSQL behaves alike. Only 
 
 **Tests.** `WireChannelTest`, whose three cases fail without the probe. `LostConnectionTest` has the open case, marked as expected to fail, and shows that a label covers it.
 
-**Cost.** 20 ms and two `ParameterStatus` messages for the first commit of a connection after it has sent nothing for 1 s.
+**Cost.** 20 ms and two `ParameterStatus` messages for the first commit of a connection after it has sent nothing for 1 s, and 0.5 s more if Terminate follows it at once.

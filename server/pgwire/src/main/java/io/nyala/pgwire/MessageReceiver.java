@@ -31,6 +31,7 @@ final class MessageReceiver {
     private final AtomicLong silenceCount = new AtomicLong();
     private long lastReadNanos = System.nanoTime();
     private volatile boolean hasInputEnded;
+    private volatile boolean hasReceivedTerminate;
 
     MessageReceiver(Socket socket, MessageMemory memory) throws IOException {
         this.memory = memory;
@@ -47,6 +48,11 @@ final class MessageReceiver {
     /** Whether a read has met the end of the input. For any thread. */
     boolean hasInputEnded() {
         return hasInputEnded;
+    }
+
+    /** For any thread. Nothing is read after Terminate, so hasInputEnded then stays false. */
+    boolean hasReceivedTerminate() {
+        return hasReceivedTerminate;
     }
 
     /** Returns whether a byte, or the end of the input, has arrived within timeout. */
@@ -76,6 +82,7 @@ final class MessageReceiver {
             if (MessageMemory.isCounted(message.getLength())) {
                 setReadTimeout(Duration.ZERO);
             }
+            hasReceivedTerminate = message.getType() == 'X';
             return new Arrival(message, lastReadNanos);
         } catch (IOException e) {
             throw ConnectionException.ofLostConnection();

@@ -8,11 +8,13 @@ import java.time.Duration;
 
 /** Gives a session its notices and the COPY subprotocol. */
 final class WireChannel implements ClientChannel {
-    /** Covers the round trip in which the peer of a closed socket answers a probe with a reset. */
-    private static final Duration PAUSE_PROBE_INTERVAL = Duration.ofMillis(500);
+    /** The peer of a closed socket answers a probe with a reset. This covers that round trip within a region. */
+    private static final Duration SHORT_PROBE_INTERVAL = Duration.ofMillis(20);
 
-    /** Covers that round trip within a region. It is shorter because an idle client is silent too. */
-    private static final Duration SILENCE_PROBE_INTERVAL = Duration.ofMillis(20);
+    /** These cover a longer round trip, and relays, each of which takes one more probe to pass the reset on. */
+    private static final Duration LONG_PROBE_INTERVAL = Duration.ofMillis(100);
+
+    private static final int LONG_PROBE_COUNT = 5;
 
     private final int processId;
     private final MessageReceiver receiver;
@@ -53,13 +55,16 @@ final class WireChannel implements ClientChannel {
     public void verifyAfterDelay() {
         long silenceCount = receiver.getSilenceCount();
         if (silenceCount != verifiedSilenceCount) {
-            probeClient(SILENCE_PROBE_INTERVAL);
+            probeClient(1, SHORT_PROBE_INTERVAL);
+            if (receiver.hasReceivedTerminate()) {
+                probeClient(LONG_PROBE_COUNT, LONG_PROBE_INTERVAL);
+            }
             verifiedSilenceCount = silenceCount;
         }
         for (long pauseCount = pauseCounter.countPauses();
                 pauseCount != verifiedPauseCount;
                 pauseCount = pauseCounter.countPauses()) {
-            probeClient(PAUSE_PROBE_INTERVAL);
+            probeClient(LONG_PROBE_COUNT, LONG_PROBE_INTERVAL);
             verifiedPauseCount = pauseCount;
         }
     }
@@ -98,14 +103,16 @@ final class WireChannel implements ClientChannel {
     }
 
     /** A relay may accept the probes although it has passed on its client's close, so the end of the input counts too. */
-    private void probeClient(Duration interval) {
+    private void probeClient(int intervalCount, Duration interval) {
         writer.sendProbeBlocking();
-        try {
-            Thread.sleep(interval);
-        } catch (InterruptedException _) {
-            throw ConnectionException.ofLostConnection();
+        for (int index = 0; index < intervalCount; index++) {
+            try {
+                Thread.sleep(interval);
+            } catch (InterruptedException _) {
+                throw ConnectionException.ofLostConnection();
+            }
+            writer.sendProbeBlocking();
         }
-        writer.sendProbeBlocking();
         if (receiver.hasInputEnded()) {
             throw ConnectionException.ofLostConnection();
         }

@@ -1,5 +1,6 @@
 package io.nyala.pgwire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,6 +71,9 @@ class WireChannelTest {
 
         channel.verifyAfterDelay();
 
-        assertThat(client.getInputStream().read()).isEqualTo('S');
+        server.close();
+        assertThat(new String(client.getInputStream().readAllBytes(), UTF_8).split("server_encoding", -1))
+                .as("the parts between the probes, of which a relay absorbs two")
+                .hasSizeGreaterThan(4);
     }
 }
