@@ -8,7 +8,7 @@ That included all 10 in which the client had sent Terminate, as libpq does.
 
 **Fix, for a close that arrives with the request.** A delayed request follows a silence on its connection. After a silence of 1 s, the next commit sends a probe, waits
 20 ms and sends another, and fails if that write fails or the input has ended. That alone left all 10 cases with Terminate, because the relay absorbed both probes. After
-Terminate, as after a pause, it therefore probes for another 0.5 s. The script then had SCRIPT_RESULT.
+Terminate, as after a pause, it therefore probes for another 0.5 s. The script then had no late commit in 20 tries.
 
 **What stays, and why no fix exists.** The close can arrive later than the request, or never. Take a client behind a relay, such as a load balancer, and two runs:
 
