@@ -1,6 +1,5 @@
 package io.nyala.pgwire;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.nyala.common.SqlState;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
@@ -10,6 +9,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads the messages of an authenticated client. Used by one thread at a time. Every error is a ConnectionException. */
 final class MessageReceiver {

@@ -50,7 +50,10 @@ public final class LoadLabels {
 
     /** Whether the table's label was recorded below FeatureLevel.PERMANENT_LABELS, as every label of an earlier release was. */
     public static boolean hasEarlierLabel(MetadataSnapshot snapshot, int tableId, String label) {
-        return ((MetadataState) snapshot).labels.findValue(computeKey(tableId, label), _ -> true).isPresent();
+        return ((MetadataState) snapshot)
+                .labels
+                .findValue(computeKey(tableId, label), _ -> true)
+                .isPresent();
     }
 
     /** Whether state has the label of change. Throws if it was recorded with other content. */

@@ -1,8 +1,5 @@
 package io.nyala.coordinator.modification;
 
-import io.nyala.parser.ast.RowAction;
-import io.nyala.function.expression.Expression;
-import java.util.Optional;
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -14,12 +11,14 @@ import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.execution.write.TableWrites;
 import io.nyala.execution.write.WriteResult;
+import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
+import io.nyala.parser.ast.RowAction;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
@@ -32,6 +31,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -210,12 +210,14 @@ public final class Modification implements AutoCloseable {
     private Optional<Change> writeEmptyTableInsertion() {
         PlanNode root = PlanTraversal.rewriteBottomUp(
                 analyzedRows.root(),
-                node -> node instanceof PlanNode.TableScan scan && scan.outputs().contains(analyzedRows.fileId())
+                node -> node instanceof PlanNode.TableScan scan
+                                && scan.outputs().contains(analyzedRows.fileId())
                         ? new PlanNode.Filter(scan, Expression.Literal.FALSE)
                         : node);
         try {
             Plan plan = createPlan(new RewritePlanner(scope, writer, analyzedRows.withRoot(root)).createInsertion());
-            WriteResult result = writer.runWrite(plan, context.getRunOptions(true, false)).files();
+            WriteResult result =
+                    writer.runWrite(plan, context.getRunOptions(true, false)).files();
             return Optional.of(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
         } catch (NyalaException e) {
             if (e.getSqlState().getCode().matches(INVALID_ROW_STATES)) {

@@ -1,7 +1,5 @@
 package io.nyala.coordinator.session;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.nyala.analyzer.query.TableScans;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.metadata.Change;
@@ -14,7 +12,9 @@ import io.nyala.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**

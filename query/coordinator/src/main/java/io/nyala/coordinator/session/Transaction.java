@@ -1,6 +1,5 @@
 package io.nyala.coordinator.session;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.ChangedRows;
@@ -27,7 +26,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +34,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -1,7 +1,5 @@
 package io.nyala.coordinator.session;
 
-import java.util.function.Supplier;
-import java.util.Optional;
 import io.nyala.coordinator.session.WriteStatement.Kind;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
@@ -17,8 +15,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -199,7 +199,8 @@ final class WriteLog {
             // an earlier release did not store.
             boolean matchesAny = isEmptyLoad
                     ? snapshot.hasLabel(entry.tableId(), entry.label())
-                    : permanentChanges.isEmpty() && LoadLabels.hasEarlierLabel(snapshot, entry.tableId(), entry.label());
+                    : permanentChanges.isEmpty()
+                            && LoadLabels.hasEarlierLabel(snapshot, entry.tableId(), entry.label());
             labels.add(Stream.of(rowDigest, insertionDigest)
                     .map(earlierDigest -> new Change.RecordLabel(entry.tableId(), entry.label(), earlierDigest))
                     .filter(earlierForm -> LoadLabels.hasDigest(snapshot, earlierForm))

@@ -63,7 +63,8 @@ final class WriteStatement {
     List<SourceQuery.Digest> sourceDigests = List.of();
 
     /** For a MERGE under a label of an earlier release: what it would add to an empty table. Never committed. */
-    @Nullable Change emptyTableInsertion;
+    @Nullable
+    Change emptyTableInsertion;
 
     boolean hasTemporaryTarget;
     boolean hasPermanentTarget;

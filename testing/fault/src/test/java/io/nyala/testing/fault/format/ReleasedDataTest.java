@@ -163,7 +163,8 @@ class ReleasedDataTest {
                 Connection connection = cluster.openConnection(0)) {
             for (String merge : List.of(upsert, insertion)) {
                 cluster.executeSql(0, merge.formatted("TABLE batch"));
-                assertThatThrownBy(() -> cluster.executeSql(0, merge.formatted("SELECT id + 1 AS id, amount FROM batch")))
+                assertThatThrownBy(
+                                () -> cluster.executeSql(0, merge.formatted("SELECT id + 1 AS id, amount FROM batch")))
                         .hasFieldOrPropertyWithValue("SQLState", "42710");
             }
             assertThatThrownBy(() -> cluster.executeSql(0, "SET load_label = 'upsert'; UPDATE totals SET amount = 0"))
