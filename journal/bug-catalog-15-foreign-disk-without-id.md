@@ -9,7 +9,7 @@
 **Fix.** The elected leader decides as the filter would have. If its state has no id, a majority of the replicas started empty, and a read quorum of witnesses has a history with an id that lacks its commits, it archives its state and
 recovers from them, under the rule for empty disks. Without that majority, as with a single replica, it still waits, but now names itself as the fork.
 
-**Test.** `ForeignCatalogDiskTest`. Its first case was an expected failure before.
+**Test.** `ForeignCatalogDiskTest`. Its first case was an expected failure before. Four more restart replicas between the copy and the archive. They needed no change, since a replica counts as empty until it has caught up, and they fail without the fix.
 
 **Original script.** There is none, and the fix was not tried on real processes.
 

@@ -8,6 +8,7 @@
 
 **Fix.** Only a follower with the leader's witnesses counts.
 
-**Test.** `LeadershipMonitorTest.followerThatReachesFormerWitnessesIsNoBetterLeader` tests the new comparison, so it did not exist before the fix.
+**Test.** `LeadershipMonitorTest.followerThatReachesFormerWitnessesIsNoBetterLeader` fails if the comparison is removed.
+On a cluster the case also needs a partition, since workers report to a follower only while they reach no leader.
 
 **Cost.** None.

@@ -19,6 +19,8 @@ A read that takes it sends the request without waiting. The answer names the las
 | Send an empty commit first | A second log entry, fsync and broadcast per transaction |
 
 **Test.** `UnknownOutcomeTest`, which failed before the fix, and `SessionVisibilityTest.onlyAWriteAsksForTheVersionOfOverdueCommits`.
+Two later tests found no defect. `SessionVisibilityTest.descriptionOfAWritePassesTheBarrierOnlyIfItPinsTheSnapshot` fails if a description skips the barrier.
+`WriteBarrierSimulationTest` changes the leader before and after the commit's deadline; four of its eight cases fail if the barrier does not wait for the epoch.
 
 **Original script.** `unknown_commit_overtakes_later_write.py` exits with 0 for both variants, and so does `write_skips_barrier.py`.
 

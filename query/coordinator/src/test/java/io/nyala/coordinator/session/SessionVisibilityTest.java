@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -111,6 +112,21 @@ class SessionVisibilityTest {
         runScript("DROP TABLE IF EXISTS t");
 
         assertThat(requestedVersions).containsExactly(0L, 7L);
+    }
+
+    /** Under REPEATABLE READ the description takes the snapshot on which the write later runs. */
+    @ParameterizedTest
+    @CsvSource({"REPEATABLE READ, 7", "READ COMMITTED, 0"})
+    void descriptionOfAWritePassesTheBarrierOnlyIfItPinsTheSnapshot(String isolationLevel, long expectedVersion) {
+        localSnapshot = createSnapshot(7, CREATE_TABLE);
+        fenceResult = CompletableFuture.completedFuture(localSnapshot);
+        overdueVersion = 7;
+        runScript("BEGIN ISOLATION LEVEL " + isolationLevel);
+
+        session.prepareStatement("", "DELETE FROM t WHERE a = $1", List.of());
+        session.describeStatement("");
+
+        assertThat(requestedVersions).first().isEqualTo(expectedVersion);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.nyala.testing.simulation.metadata;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.fence.FenceRule;
@@ -32,6 +33,26 @@ class ForeignCatalogDiskTest {
                             false))
                     .isEmpty();
         }
+    }
+
+    /** The workers are cut off, so the replicas restart after they have copied the foreign log, and before they have archived it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"catalog-0", "catalog-1", "catalog-1 catalog-2", "catalog-0 catalog-1 catalog-2"})
+    void replicasThatRestartWithTheCopiedLogStillRecover(String restartedNames) {
+        RecoveryRun.assertNoViolation(3, 3, run -> {
+            run.killNodes(run.cluster.catalog.names);
+            List.of("catalog-1", "catalog-2").forEach(name -> run.replaceDisk(name, Disk.EMPTY));
+            run.isolateNodes(run.cluster.catalog.names);
+            startForeignReplica(run);
+            assertThat(run.cluster.catalog.disks.values()).noneMatch(disk -> disk.entries.isEmpty());
+            run.killNodes(List.of(restartedNames.split(" ")));
+            run.startNodes(run.nodeNames);
+            run.healNetwork();
+            run.runClients(RECOVERY_TIME);
+            assertThat(run.waitFor(run.workload.startAppend("worker-0", true)))
+                    .as("a write after the restart")
+                    .isTrue();
+        });
     }
 
     /** The disk may be the cluster's own, and the workers' disks may be the foreign ones. */

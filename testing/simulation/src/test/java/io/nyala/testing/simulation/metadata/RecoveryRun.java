@@ -1,5 +1,6 @@
 package io.nyala.testing.simulation.metadata;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
@@ -97,6 +98,13 @@ final class RecoveryRun implements AutoCloseable {
                         workload.violations.getFirst(),
                         "with " + nodeNames.stream().map(this::describeNode).toList(),
                         "after " + trace);
+    }
+
+    /** Checks schedule on a new cluster with all rules, in which no operator resolves a fork. */
+    static void assertNoViolation(int replicaCount, int workerCount, Consumer<RecoveryRun> schedule) {
+        try (RecoveryRun run = new RecoveryRun(1, replicaCount, workerCount, FenceRule.ALL)) {
+            assertThat(run.checkSchedule(schedule, false)).isEmpty();
+        }
     }
 
     /** Whether the promises cover these disks: at most two old ones, and in every set of holders one that is intact. */
