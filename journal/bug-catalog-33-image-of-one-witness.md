@@ -1,17 +1,29 @@
 # catalog-33: an image from the time of one witness serves again (partly fixed)
 
-**Found by** a model developer, in the simulation, from a tester's lead. It was not tried on real processes.
+**Found by** a model developer, in the simulation, from a tester's lead.
 
-**Symptom.** The only catalog replica and the only witness were imaged. Two more workers became witnesses, and confirmed commits. The image then started, and served without those commits, in 3 of 4 runs although the two workers were running.
+**Symptom.** The only catalog replica and the only witness were imaged. Two more workers became witnesses, and confirmed commits. The image then started, and served without those commits: in 3 of 4 runs although the two workers were running, and always if they were stopped.
 
-**Cause.** The two old disks are all the nodes that their metadata names, so the recovery rule is met. A restarted leader waited for late reports only until all of its witnesses had reported, and running workers reconnect once a second.
+**Cause.** The two old disks are all the nodes that their metadata names, and the only holders of the next change of the witnesses. So the recovery rule is met. Two old disks suffice only with one replica and one witness.
 
-**Fix.** With one witness, a restarted leader always waits 1.2 s for reports. It then adopts the later history.
+**Fix.** The leader uses all other evidence that exists.
 
-**What cannot be fixed.** In run A a one-worker cluster restarts, and must serve. In run B its image starts after the cluster has grown, while the later workers are down or cut off. Both nodes have the same disks, settings and messages.
-A token as for the [first start](bug-catalog-21-second-first-start.md) would need storage outside the machine at every start. Waiting for the health service's list would not help, since it is lost in a power loss, and would stop run A whenever that service is down.
-Two old disks suffice only with one replica and one witness.
+- With one witness, a restarted leader always waits 1.2 s for reports, since running workers reconnect once a second. It then adopts the later history.
+- If the only replica and the only witness have both restarted, it also waits for every worker that the witness's stored view or the health service lists, except removed ones (`ListedWorkers`).
+  That covers every image of a cluster that had shrunk to one witness and regained the same workers, and every image beside a health service that has kept running.
 
-**Test.** `OverrideSimulationTest.imageOfTheOnlyWitnessAndReplicaWaitsForRunningWorkers`, which failed before the fix. `KnownRecoveryBugsTest` has run B.
+| Option | Why not |
+|---|---|
+| Wait only for workers whose incarnation is newer than on the witness's disk | The worker stores the new view at once, so its second restart would end the wait |
+| Wait until the health service answers | It stores nothing, and a one-worker cluster could not restart while it is down |
+| A token as for the [first start](bug-catalog-21-second-first-start.md) | It would need storage outside the machine at every start |
+| Adopt the later history when its workers return, if the image has taken no commit | Not built. The stale reads have happened by then, and the leader would have to revoke its own and the witness's proof of having caught up. The workers halt, and both histories are kept |
 
-**Cost.** A cluster with one witness serves up to 1.2 s later after a restart of its catalog.
+**What cannot be fixed.** In run A the machine of a one-worker cluster restarts, with its health service, and must serve. In run B the cluster has grown, and the machine starts from an image of that time,
+while the later workers are down or cut off. All three processes have the same disks, settings and messages in both runs, and any clock reading fits both.
+
+**Test.** `SingleWitnessSimulationTest`. Its cases with running workers failed before the first part, and the three with stopped workers before the second. `KnownRecoveryBugsTest` has run B.
+`DiskRulesTest.oldDiskWithASupersededCommitIsArchived` needs a recovery without a stopped worker. Its harness has one membership list for all workers, so it now removes the worker that the witness never met; its assertions are unchanged.
+
+**Cost.** A cluster with one witness serves up to 1.2 s later after a restart of its catalog. One with a single replica, whose other workers were declared powered off but not removed, waits for them after a restart of both nodes,
+until they start or `nyala recover --without` names them.

@@ -28,11 +28,7 @@ final class FirstStart {
 
     /** Returns why the leader must wait, given at least one report. */
     static Optional<RecoveryStatus> findWait(Map<String, WorkerReport> reports, Set<String> abandonedNames) {
-        List<String> awaitedNames = reports.values().stream()
-                .flatMap(report -> report.getKnownWorkerNamesList().stream())
-                .distinct()
-                .filter(name -> !reports.containsKey(name) && !abandonedNames.contains(name))
-                .toList();
+        List<String> awaitedNames = ListedWorkers.findSilentWorkers(reports, abandonedNames);
         if (!awaitedNames.isEmpty()) {
             return Optional.of(RecoveryMessages.createStatus(awaitedNames, List.of()));
         }

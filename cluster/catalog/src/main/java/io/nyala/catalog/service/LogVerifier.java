@@ -126,11 +126,12 @@ final class LogVerifier {
         if (chosen == null || awaitingFirstWorker || expectsLateReports(chosen, reports)) {
             return;
         }
-        Optional<RecoveryStatus> firstStartWait = chosen.getWitnessNames().isEmpty()
+        Optional<RecoveryStatus> listedWorkerWait = chosen.getWitnessNames().isEmpty()
                 ? FirstStart.findWait(reports, workers.getAbandonedNames())
-                : Optional.empty();
-        if (firstStartWait.isPresent()) {
-            status = firstStartWait.get();
+                : ListedWorkers.findSingleWitnessWait(
+                        chosen, runtime.log().getReplicaStates(), reports, workers.getAbandonedNames());
+        if (listedWorkerWait.isPresent()) {
+            status = listedWorkerWait.get();
         } else if (chosen == state) {
             startEpoch(state, choice.mayLackCommits(chosen), restore);
         } else if (restore.isPresent() && !checkLaterFiles(state, restore.get(), reports)) {

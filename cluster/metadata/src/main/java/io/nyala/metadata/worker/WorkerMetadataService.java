@@ -104,7 +104,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         this.runtime = runtime;
         startIncarnation = transport.getLocalIdentity().incarnation();
         replica = new MetadataReplica(transport, runtime, deletions);
-        status = new WitnessStatus(replica, transport.getControlLoop(), runtime.applyExecutor());
+        status = new WitnessStatus(replica, transport.getControlLoop(), runtime.applyExecutor(), this::getOutageNanos);
         link = new CatalogLink(transport, catalogAddresses, this::createReport, status);
         synchronizer =
                 new ReplicaSynchronizer(transport, replica, runtime, this::listPublishers, this::listBlobSources);
@@ -431,11 +431,15 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                 .whenComplete((_, _) -> versionWaiters.remove(version));
     }
 
+    private long getOutageNanos() {
+        return link.getOutageNanos();
+    }
+
     private WorkerReport.Builder createReport() {
         WorkerReport.Builder report = status.createReport();
         MetadataState state = replica.getState();
         List<WorkerInfo> knownWorkers = membership.getView().getWorkers();
-        if (state.getWitnessNames().isEmpty()) {
+        if (state.getWitnessNames().size() <= 1) {
             knownWorkers.forEach(worker -> report.addKnownWorkerNames(worker.name()));
         }
         return report.setSupportedFeatureLevel(FeatureLevel.SUPPORTED)

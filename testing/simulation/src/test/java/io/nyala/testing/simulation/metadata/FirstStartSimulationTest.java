@@ -20,7 +20,7 @@ class FirstStartSimulationTest {
         }
     }
 
-    private static void startCopiesWithAnEmptyWorker(RecoveryRun run) {
+    static void startCopiesWithAnEmptyWorker(RecoveryRun run) {
         run.killNodes(run.nodeNames);
         run.cluster.catalog.restoreFirstDisks();
         run.replaceDisk("worker-0", Disk.EMPTY);

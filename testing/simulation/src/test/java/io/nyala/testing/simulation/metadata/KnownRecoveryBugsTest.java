@@ -3,20 +3,18 @@ package io.nyala.testing.simulation.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.fence.FenceRule;
 import io.nyala.testing.harness.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** Schedules within the fault budget that the recovery does not survive yet. */
+/** Schedules that no node can tell from one in which the opposite behavior is right. */
 class KnownRecoveryBugsTest {
     @Test
     @KnownBug(id = "catalog-20", failure = "a read after the pause")
-    void lastOfTwoWorkersReadsAfterAPauseWithoutTheCatalog() {
-        checkSchedule(3, 2, run -> {
+    void lastOfTwoWorkersReadsAfterAPauseThatBeginsWithTheOutage() {
+        RecoveryRun.assertNoViolation(3, 2, run -> {
             run.killNodes(run.cluster.catalog.names);
             run.killNodes(List.of("worker-1"));
             run.pauseNodes(List.of("worker-0"));
@@ -30,18 +28,27 @@ class KnownRecoveryBugsTest {
 
     @Test
     @KnownBug(id = "catalog-33", failure = "without the acknowledged")
-    void imageOfTheOnlyWitnessAndReplicaWaitsForStoppedWorkers() {
-        checkSchedule(
-                1,
-                3,
-                run -> OverrideSimulationTest.restoreImageOfOneWitness(
-                        run, List.of("worker-1", "worker-2"), Duration.ZERO));
+    void imageOfTheOnlyWitnessAndReplicaWaitsForStoppedWorkersThatNoNodeLists() {
+        RecoveryRun.assertNoViolation(1, 3, run -> {
+            SingleWitnessSimulationTest.restoreImage(run, SingleWitnessSimulationTest.LATER_NAMES);
+            SingleWitnessSimulationTest.startImage(run, false, false);
+        });
+    }
+
+    @Test
+    @KnownBug(id = "catalog-37", failure = "without the acknowledged")
+    void imageFromBeforeTheFirstStartWaitsAlthoughItHasThePermit() {
+        RecoveryRun.assertNoViolation(1, 3, run -> {
+            run.killNodes(run.nodeNames);
+            run.cluster.catalog.bootstrapDisks();
+            FirstStartSimulationTest.startCopiesWithAnEmptyWorker(run);
+        });
     }
 
     @Test
     @KnownBug(id = "catalog-32", failure = "the rows on the catalog's side")
     void laterQueryOfAnotherSessionSeesACommitThatWasReadBehindAPartition() {
-        checkSchedule(3, 3, run -> {
+        RecoveryRun.assertNoViolation(3, 3, run -> {
             StabilitySchedules.completeCommitBehindPartition(run);
             CompletableFuture<MetadataSnapshot> read = run.workload.startRead("worker-0");
             run.waitFor(read);
@@ -49,11 +56,5 @@ class KnownRecoveryBugsTest {
                     .as("the rows on the catalog's side")
                     .hasSize(2);
         });
-    }
-
-    private static void checkSchedule(int replicaCount, int workerCount, Consumer<RecoveryRun> schedule) {
-        try (RecoveryRun run = new RecoveryRun(1, replicaCount, workerCount, FenceRule.ALL)) {
-            assertThat(run.checkSchedule(schedule, false)).isEmpty();
-        }
     }
 }

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An operator replaces a majority of the witnesses with nyala recover --powered-off, and a commit follows. Then the former
@@ -93,17 +92,6 @@ class OverrideSimulationTest {
         }
     }
 
-    /** The two old disks are a complete cluster with one witness. Only the report of a running worker shows the later history. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3})
-    void imageOfTheOnlyWitnessAndReplicaWaitsForRunningWorkers(int seed) {
-        try (RecoveryRun run = new RecoveryRun(seed, 1, 3, FenceRule.ALL)) {
-            assertThat(run.checkSchedule(
-                            _ -> restoreImageOfOneWitness(run, List.of(), Duration.ofMillis(250L * seed)), false))
-                    .isEmpty();
-        }
-    }
-
     @ParameterizedTest
     @CsvSource({"1, 4, 2", "3, 5, 3", "1, 6, 4", "3, 7, 5"})
     void oneEmptyWorkerUnderALostNameEndsTheRefusal(int replicaCount, int workerCount, int lostWitnessCount) {
@@ -152,23 +140,6 @@ class OverrideSimulationTest {
                             run, lostNames, run.listOtherWorkers(lostNames).getFirst()))
                     .isEqualTo(isExpectedToCommit);
         }
-    }
-
-    /** Images worker-0 and catalog-0 while worker-0 is the only witness, and starts that image after two more have confirmed commits. */
-    static void restoreImageOfOneWitness(RecoveryRun run, List<String> stoppedNames, Duration startDelay) {
-        List<String> laterNames = List.of("worker-1", "worker-2");
-        List<String> imagedNames = List.of("worker-0", "catalog-0");
-        run.killNodes(laterNames);
-        assertThat(overrideAndCommit(run, laterNames, "worker-0")).isTrue();
-        run.saveDisks();
-        run.startNodes(laterNames);
-        run.runClients(RECOVERY_TIME);
-        run.killNodes(imagedNames);
-        run.killNodes(stoppedNames);
-        imagedNames.forEach(name -> run.replaceDisk(name, Disk.OLD));
-        run.simulator.runFor(RECOVERY_TIME.plus(startDelay));
-        run.startNodes(imagedNames);
-        run.runClients(RECOVERY_TIME);
     }
 
     private static Optional<String> runSchedule(int seed, Set<FenceRule> rules) {
@@ -237,7 +208,7 @@ class OverrideSimulationTest {
         return names;
     }
 
-    private static boolean overrideAndCommit(RecoveryRun run, List<String> lostNames, String coordinatorName) {
+    static boolean overrideAndCommit(RecoveryRun run, List<String> lostNames, String coordinatorName) {
         run.simulator.runFor(RECOVERY_TIME);
         run.declarePoweredOff(lostNames);
         return run.waitFor(run.workload.startAppend(coordinatorName, true));

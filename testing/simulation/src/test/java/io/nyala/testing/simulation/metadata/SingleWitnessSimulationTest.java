@@ -1,0 +1,111 @@
+package io.nyala.testing.simulation.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.testing.simulation.metadata.RecoveryRun.Disk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Old disks of the only catalog replica and the only witness are a complete cluster, which may have grown since. */
+class SingleWitnessSimulationTest {
+    static final List<String> LATER_NAMES = List.of("worker-1", "worker-2");
+    private static final List<String> IMAGED_NAMES = List.of("worker-0", "catalog-0");
+    private static final Duration RECOVERY_TIME = Duration.ofSeconds(10);
+
+    /** Only the report of a running worker shows the later history. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void imageWaitsForRunningWorkers(int seed) {
+        try (RecoveryRun run = new RecoveryRun(seed, 1, 3, FenceRule.ALL)) {
+            assertThat(run.checkSchedule(
+                            _ -> {
+                                restoreImage(run, List.of());
+                                run.simulator.runFor(Duration.ofMillis(250L * seed));
+                                startImage(run, false, false);
+                            },
+                            false))
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true"})
+    void imageWaitsForStoppedWorkersThatAnyNodeLists(boolean isListedOnDisk, boolean isListedByHealthService) {
+        RecoveryRun.assertNoViolation(1, 3, run -> {
+            restoreImage(run, LATER_NAMES);
+            startImage(run, isListedOnDisk, isListedByHealthService);
+            assertThat(run.cluster.getService("worker-0").getRecoveryStatus().getAwaitedNamesList())
+                    .containsExactlyElementsOf(LATER_NAMES);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"catalog-0", "worker-0"})
+    void restartOfOneOfTheTwoNodesWaitsForNoOtherWorker(String name) {
+        RecoveryRun.assertNoViolation(1, 3, run -> {
+            reduceToOneWitness(run);
+            restartAndCommit(run, List.of(name));
+        });
+    }
+
+    @Test
+    void restartWaitsForNoRemovedWorker() {
+        RecoveryRun.assertNoViolation(1, 3, run -> {
+            reduceToOneWitness(run);
+            LATER_NAMES.forEach(name -> run.waitFor(run.removeWorker(name, "worker-0")));
+            restartAndCommit(run, IMAGED_NAMES);
+        });
+    }
+
+    @Test
+    void operatorEndsTheWaitForLostWorkers() {
+        RecoveryRun.assertNoViolation(1, 3, run -> {
+            reduceToOneWitness(run);
+            run.killNodes(IMAGED_NAMES);
+            startImage(run, true, true);
+            run.abandonNodes(LATER_NAMES);
+            assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isTrue();
+        });
+    }
+
+    /** Images the nodes while worker-0 is the only witness, and puts that image back after two more have confirmed commits. */
+    static void restoreImage(RecoveryRun run, List<String> stoppedNames) {
+        reduceToOneWitness(run);
+        run.saveDisks();
+        run.startNodes(LATER_NAMES);
+        run.runClients(RECOVERY_TIME);
+        run.killNodes(IMAGED_NAMES);
+        run.killNodes(stoppedNames);
+        IMAGED_NAMES.forEach(name -> run.replaceDisk(name, Disk.OLD));
+        run.simulator.runFor(RECOVERY_TIME);
+    }
+
+    /** The flags say which membership lists name the later workers. */
+    static void startImage(RecoveryRun run, boolean isListedOnDisk, boolean isListedByHealthService) {
+        if (!isListedOnDisk) {
+            run.cluster.membership.replaceDisk("worker-0", List.of());
+        }
+        if (!isListedByHealthService) {
+            run.cluster.membership.startHealthService();
+        }
+        run.startNodes(IMAGED_NAMES);
+        run.runClients(RECOVERY_TIME);
+    }
+
+    private static void reduceToOneWitness(RecoveryRun run) {
+        run.killNodes(LATER_NAMES);
+        assertThat(OverrideSimulationTest.overrideAndCommit(run, LATER_NAMES, "worker-0"))
+                .isTrue();
+    }
+
+    private static void restartAndCommit(RecoveryRun run, List<String> names) {
+        run.killNodes(names);
+        run.startNodes(names);
+        assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isTrue();
+    }
+}
