@@ -23,8 +23,7 @@ Every replica revokes its permit once its log names witnesses, and a leader take
 | Delete the token before the first epoch | A crash before the first witnesses would leave a cluster that cannot start |
 | Bind the seed to its inode and birth time | It would pass the script, which copies files, but not an image of the disk |
 
-**What no node can see.** An image that also brings back `bootstrap = true`, or the backup directory itself, equals the first start in every input. A follower that fails between the first election and the first witnesses keeps its token until it
-runs again. Its image could then start a second history only beside two more empty or imaged replicas, while no intact worker runs.
+**Remainders.** A follower could keep its token, which is [catalog-38](bug-catalog-38-token-of-a-follower.md). An image that also brings back the permit is [catalog-37](bug-catalog-37-image-with-permit.md).
 
 **Test.** `FirstStartTest` on real processes, and `FirstStartSimulationTest` with one and three replicas. All three cases failed without the check in the leader.
 

@@ -58,7 +58,7 @@ public final class CatalogServer implements AutoCloseable {
         }
         seedEpoch = seed == null ? 0 : seed.getEpoch();
         log = new RatisLog(config, transport, store, executor);
-        firstStartToken = FirstStartToken.start(config.dataDirectory(), isBootstrap, transport.getControlLoop());
+        firstStartToken = FirstStartToken.start(config, isBootstrap, transport.getControlLoop());
         service = new CatalogService(
                 config,
                 new CatalogRuntime(

@@ -1,5 +1,12 @@
 package io.nyala.catalog;
 
+import io.nyala.catalog.service.CatalogConfig;
+import io.nyala.rpc.NodeAddress;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.util.stream.Collectors;
+import java.util.List;
 import io.nyala.catalog.service.FirstStartPermit;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
@@ -20,6 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The FirstStartPermit of a process: the setting bootstrap, or an empty file that a restore has left in the backup directory.
+ * The first replica to delete its token also voids those of the others, which may have failed before they could delete theirs.
  * Only a thread of its own accesses that file, since a mount may block. Thread-safe.
  */
 public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
@@ -27,14 +35,22 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
     private static final String REFERENCE_FILE_NAME = "first-start-token";
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
+    private static final String VOID_INFIX = ".void-";
+
     private final boolean isBootstrap;
+
+    /** Appended to a token's name, it names the file that voids this token for this replica's group, and for no other cluster. */
+    private final String voidSuffix;
+
     private final CountDownLatch revocationRequest = new CountDownLatch(1);
     private final CompletableFuture<Void> revocation = new CompletableFuture<>();
     private volatile boolean hasToken;
     private volatile @Nullable Thread watcher;
 
-    private FirstStartToken(boolean isBootstrap) {
+    private FirstStartToken(List<NodeAddress> replicaAddresses, boolean isBootstrap) {
         this.isBootstrap = isBootstrap;
+        String group = replicaAddresses.stream().map(NodeAddress::toString).sorted().collect(Collectors.joining(","));
+        voidSuffix = VOID_INFIX + UUID.nameUUIDFromBytes(group.getBytes(StandardCharsets.UTF_8));
     }
 
     /** Creates a token in tokenDirectory, and stores its path in catalogDirectory. Both directories must exist. */
@@ -45,9 +61,9 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
                 catalogDirectory.resolve(REFERENCE_FILE_NAME), token.toString().getBytes(StandardCharsets.UTF_8));
     }
 
-    static FirstStartToken start(Path catalogDirectory, boolean isBootstrap, Executor controlLoop) throws IOException {
-        FirstStartToken permit = new FirstStartToken(isBootstrap);
-        Path referenceFile = catalogDirectory.resolve(REFERENCE_FILE_NAME);
+    static FirstStartToken start(CatalogConfig config, boolean isBootstrap, Executor controlLoop) throws IOException {
+        FirstStartToken permit = new FirstStartToken(config.replicaAddresses(), isBootstrap);
+        Path referenceFile = config.dataDirectory().resolve(REFERENCE_FILE_NAME);
         if (FileLookups.exists(referenceFile)) {
             Path token = Path.of(Files.readString(referenceFile));
             permit.watcher = Thread.ofPlatform()
@@ -83,7 +99,7 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
         Path tokenDirectory = Objects.requireNonNull(token.getParent());
         try {
             do {
-                hasToken = isUsable(token, tokenDirectory);
+                hasToken = isUsable(token, tokenDirectory) && Files.notExists(getVoidMarker(token));
             } while (!revocationRequest.await(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
             while (!deleteToken(token, tokenDirectory, referenceFile)) {
                 Thread.sleep(POLL_INTERVAL);
@@ -99,12 +115,49 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
         return Files.isWritable(tokenDirectory) && Files.isRegularFile(token);
     }
 
+    private Path getVoidMarker(Path token) {
+        return token.resolveSibling(token.getFileName() + voidSuffix);
+    }
+
+    /** A token does not show which cluster it is for, so every one gets a marker. Several replicas may do this at once. */
+    private void voidOtherTokens(Path ownToken, Path tokenDirectory) throws IOException {
+        try (DirectoryStream<Path> tokens = Files.newDirectoryStream(
+                tokenDirectory,
+                file -> !file.equals(ownToken) && !file.getFileName().toString().contains("."))) {
+            for (Path token : tokens) {
+                try {
+                    Files.createFile(getVoidMarker(token));
+                } catch (FileAlreadyExistsException _) {
+                    // Another replica of the group has voided it.
+                }
+            }
+        } catch (DirectoryIteratorException e) {
+            throw e.getCause();
+        }
+        DurableFiles.syncPath(tokenDirectory);
+    }
+
+    private static void deleteUnusedMarkers(Path tokenDirectory) throws IOException {
+        try (DirectoryStream<Path> markers = Files.newDirectoryStream(tokenDirectory, "*" + VOID_INFIX + "*")) {
+            for (Path marker : markers) {
+                String name = marker.getFileName().toString();
+                if (Files.notExists(marker.resolveSibling(name.substring(0, name.indexOf(VOID_INFIX))))) {
+                    Files.deleteIfExists(marker);
+                }
+            }
+        } catch (DirectoryIteratorException e) {
+            throw e.getCause();
+        }
+    }
+
     /** Returns false if commits must wait, because the token may still be usable. */
     private boolean deleteToken(Path token, Path tokenDirectory, Path referenceFile) {
         try {
             if (isUsable(token, tokenDirectory)) {
+                voidOtherTokens(token, tokenDirectory);
                 Files.delete(token);
                 DurableFiles.syncPath(tokenDirectory);
+                deleteUnusedMarkers(tokenDirectory);
             }
             Files.deleteIfExists(referenceFile);
             return true;

@@ -228,6 +228,7 @@ class CatalogStorageFaultTest {
                             .isEmpty());
         });
         // No replica takes another snapshot after this restart.
+        cluster.snapshotApplyTime = TestCluster.UNREACHABLE_APPLY_TIME;
         cluster.snapshotEntryCount = 10_000;
         cluster.stopAll();
         cluster.startAll(1);

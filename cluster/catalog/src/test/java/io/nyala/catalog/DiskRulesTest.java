@@ -42,7 +42,7 @@ class DiskRulesTest {
     @ParameterizedTest
     @EnumSource
     void majorityWithBadDiskRecoversWritesFromWorkersAndThirdReplicaRejoins(Damage damage) throws IOException {
-        checkRecoveryFromWorkers(damage, Duration.ofHours(1));
+        checkRecoveryFromWorkers(damage, TestCluster.DEFAULT_APPLY_TIME);
     }
 
     /** Every replica writes a snapshot whenever applying has taken twice as long as its last one. */
@@ -144,6 +144,7 @@ class DiskRulesTest {
     void wipedFollowerCatchesUpUnderSameLeaderAndThenVotes(int snapshotEntryCount) throws IOException {
         try (TestCluster cluster = new TestCluster(directory, 3)) {
             cluster.snapshotEntryCount = snapshotEntryCount;
+            cluster.snapshotApplyTime = TestCluster.UNREACHABLE_APPLY_TIME;
             int tableId = TestTables.createTable(cluster.startAll(1).getWorker(0), "shipments", false);
             TestTables.addPartitions(cluster.getWorker(0), tableId, 1000, 200_000, false);
             addPartitions(cluster, tableId, 0, WRITE_COUNT);
@@ -250,7 +251,7 @@ class DiskRulesTest {
     void singleReplicaRecoversFromWorkers(boolean emptyDisk) throws IOException {
         try (TestCluster cluster = new TestCluster(directory, 1).startAll(3)) {
             int tableId = TestTables.createTable(cluster.getWorker(0), "shipments", true);
-            Path olderCopy = copyStoppedCatalog(cluster, 0);
+            Path olderCopy = cluster.copyStoppedCatalog(0);
             addPartitions(cluster, tableId, 0, WRITE_COUNT);
             cluster.getWorker(0).commitChanges(List.of(new Change.RecordLabel(tableId, "monday")), List.of(), true);
 
@@ -326,6 +327,8 @@ class DiskRulesTest {
                             List.of(new Change.SetWorkerLifecycle("absent", WorkerLifecycle.REMOVED)), List.of(), false)
                     .version();
             cluster.stopAll();
+            // worker-0 was down while worker-1 ran, and the health service stores nothing.
+            cluster.removeMember(1);
             Path oldDisk = Files.move(cluster.getCatalogDirectory(0), directory.resolve("old"));
             cluster.startAll(1);
             TestTables.addPartitions(cluster.getWorker(0), tableId, 0, 1, true);
@@ -375,7 +378,7 @@ class DiskRulesTest {
         int tableId = TestTables.createTable(cluster.getWorker(0), "shipments", true);
         cluster.stopCatalog(2);
         addPartitions(cluster, tableId, 0, WRITE_COUNT / 2);
-        Path olderCopy = damage == Damage.OLDER_COPY ? copyStoppedCatalog(cluster, 1) : null;
+        Path olderCopy = damage == Damage.OLDER_COPY ? cluster.copyStoppedCatalog(1) : null;
         addPartitions(cluster, tableId, WRITE_COUNT / 2, WRITE_COUNT / 2);
         cluster.stopCatalog(0);
         cluster.stopCatalog(1);
@@ -387,19 +390,6 @@ class DiskRulesTest {
             CatalogServer.bootstrapStorage(cluster.getCatalogDirectory(2), "admin", "verifier");
         }
         return tableId;
-    }
-
-    private Path copyStoppedCatalog(TestCluster cluster, int index) throws IOException {
-        cluster.stopCatalog(index);
-        Path source = cluster.getCatalogDirectory(index);
-        Path copy = directory.resolve("copy");
-        try (Stream<Path> files = Files.walk(source)) {
-            for (Path file : files.toList()) {
-                Files.copy(file, copy.resolve(source.relativize(file)));
-            }
-        }
-        cluster.startCatalog(index);
-        return copy;
     }
 
     private static boolean isLogPurged(TestCluster cluster, int index) {

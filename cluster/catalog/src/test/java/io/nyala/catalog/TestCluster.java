@@ -1,5 +1,7 @@
 package io.nyala.catalog;
 
+import java.util.stream.Stream;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.catalog.service.CatalogConfig;
@@ -27,6 +29,11 @@ import java.util.function.BooleanSupplier;
 
 /** Catalog replicas and workers' metadata services in one JVM, with real sockets and disks. */
 final class TestCluster implements AutoCloseable {
+    static final Duration DEFAULT_APPLY_TIME = new CatalogConfig(Path.of(""), List.of()).snapshotApplyTime();
+
+    /** The snapshotApplyTime of a test that asserts which entries the log still has. */
+    static final Duration UNREACHABLE_APPLY_TIME = Duration.ofHours(1);
+
     private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(40);
     private static final int MAX_NODE_COUNT = 20;
 
@@ -42,7 +49,7 @@ final class TestCluster implements AutoCloseable {
 
     boolean isBootstrap = true;
     int snapshotEntryCount = 16_384;
-    Duration snapshotApplyTime = Duration.ofHours(1);
+    Duration snapshotApplyTime = DEFAULT_APPLY_TIME;
     Duration deletionGracePeriod = Duration.ofHours(1);
 
     TestCluster(Path directory, int replicaCount) throws IOException {
@@ -163,6 +170,24 @@ final class TestCluster implements AutoCloseable {
     void stopCatalog(int index) throws IOException {
         transports.remove("catalog-" + index).close();
         catalogs.remove(index).close();
+    }
+
+    Path copyStoppedCatalog(int index) throws IOException {
+        stopCatalog(index);
+        Path source = getCatalogDirectory(index);
+        Path copy = directory.resolve("copy");
+        try (Stream<Path> files = Files.walk(source)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, copy.resolve(source.relativize(file)));
+            }
+        }
+        startCatalog(index);
+        return copy;
+    }
+
+    /** Removes a stopped worker from the membership view, which all workers of this cluster share. */
+    void removeMember(int index) {
+        members.remove("worker-" + index);
     }
 
     void stopWorker(int index) throws IOException {

@@ -1,0 +1,84 @@
+package io.nyala.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** First starts of three replicas that have tokens instead of the setting bootstrap. */
+class FirstStartTokenTest {
+    private static final int REPLICA_COUNT = 3;
+
+    @TempDir
+    Path directory;
+
+    @TempDir
+    Path tokenDirectory;
+
+    /** A follower that fails just before it applies the first witnesses leaves its token behind. */
+    @Test
+    void tokenThatAFollowerHasNotDeletedStartsNoSecondHistory() throws IOException {
+        try (TestCluster cluster = createCluster("cluster")) {
+            startCatalogs(cluster);
+            TestCluster.waitUntil(() -> IntStream.range(0, REPLICA_COUNT)
+                    .allMatch(index -> cluster.getCatalog(index).getVersion() > 0));
+            int followerIndex = cluster.getCatalog(0).isLeader() ? 1 : 0;
+            Path followerDirectory = cluster.getCatalogDirectory(followerIndex);
+            Path image = cluster.copyStoppedCatalog(followerIndex);
+            cluster.stopCatalog(followerIndex);
+            Files.delete(followerDirectory.resolve("first-start-token"));
+            cluster.isBootstrap = true;
+            cluster.startCatalog(followerIndex);
+            cluster.isBootstrap = false;
+            cluster.startWorker(0);
+            cluster.waitForLeader();
+            TestTables.createTable(cluster.getWorker(0), "shipments", true);
+
+            cluster.stopAll();
+            for (int index = 0; index < REPLICA_COUNT; index++) {
+                FileUtils.deleteFully(cluster.getCatalogDirectory(index));
+            }
+            FileUtils.deleteFully(cluster.getWorkerDirectory(0));
+            Files.move(image, followerDirectory);
+            startCatalogs(cluster);
+            cluster.startWorker(0);
+
+            CatalogServer imagedReplica = cluster.getCatalog(followerIndex);
+            TestCluster.waitUntil(() -> imagedReplica.isServing()
+                    || imagedReplica.getRecoveryStatus().getReason().contains("before the cluster's first start"));
+            assertThat(imagedReplica.isServing()).as("the image serves").isFalse();
+        }
+    }
+
+    @Test
+    void clustersWithOtherAddressesKeepTheirTokens() throws IOException {
+        try (TestCluster first = createCluster("first");
+                TestCluster second = createCluster("second")) {
+            TestTables.createTable(first.startAll(1).getWorker(0), "shipments", true);
+            TestTables.createTable(second.startAll(1).getWorker(0), "shipments", true);
+
+            assertThat(second.getWorker(0).getSnapshot().getLineage().getClusterId())
+                    .isNotEqualTo(first.getWorker(0).getSnapshot().getLineage().getClusterId());
+        }
+    }
+
+    private TestCluster createCluster(String name) throws IOException {
+        TestCluster cluster = new TestCluster(directory.resolve(name), REPLICA_COUNT);
+        cluster.isBootstrap = false;
+        for (int index = 0; index < REPLICA_COUNT; index++) {
+            FirstStartToken.createToken(cluster.getCatalogDirectory(index), tokenDirectory);
+        }
+        return cluster;
+    }
+
+    private static void startCatalogs(TestCluster cluster) throws IOException {
+        for (int index = 0; index < REPLICA_COUNT; index++) {
+            cluster.startCatalog(index);
+        }
+    }
+}
