@@ -1,26 +1,26 @@
 package io.nyala.catalog;
 
 import io.nyala.catalog.service.CatalogConfig;
-import io.nyala.rpc.NodeAddress;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.DirectoryStream;
-import java.util.stream.Collectors;
-import java.util.List;
 import io.nyala.catalog.service.FirstStartPermit;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
+import io.nyala.rpc.NodeAddress;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +49,8 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
 
     private FirstStartToken(List<NodeAddress> replicaAddresses, boolean isBootstrap) {
         this.isBootstrap = isBootstrap;
-        String group = replicaAddresses.stream().map(NodeAddress::toString).sorted().collect(Collectors.joining(","));
+        String group =
+                replicaAddresses.stream().map(NodeAddress::toString).sorted().collect(Collectors.joining(","));
         voidSuffix = VOID_INFIX + UUID.nameUUIDFromBytes(group.getBytes(StandardCharsets.UTF_8));
     }
 

@@ -1,7 +1,5 @@
 package io.nyala.catalog;
 
-import java.util.stream.Stream;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.catalog.service.CatalogConfig;
@@ -17,6 +15,7 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Catalog replicas and workers' metadata services in one JVM, with real sockets and disks. */
 final class TestCluster implements AutoCloseable {

@@ -2,9 +2,9 @@ package io.nyala.catalog.service;
 
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.fence.RecoveryState;
-import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
+import io.nyala.metadata.state.MetadataState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

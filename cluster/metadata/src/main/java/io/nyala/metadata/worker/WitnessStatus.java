@@ -1,12 +1,12 @@
 package io.nyala.metadata.worker;
 
-import java.util.function.LongSupplier;
 import io.nyala.metadata.fence.StablePositions;
 import io.nyala.metadata.proto.WitnessReply;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.rpc.ControlLoop;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** What this worker's position proves to others. Confined to the control loop, except for markCaughtUp and isCaughtUp. */
 final class WitnessStatus {

@@ -1,6 +1,5 @@
 package io.nyala.testing.simulation.metadata;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.fence.FenceRule;
@@ -10,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** catalog-0 starts with the disk of another cluster, from a release without cluster ids. */
 class ForeignCatalogDiskTest {

@@ -1,6 +1,7 @@
 package io.nyala.testing.simulation.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;

@@ -24,8 +24,10 @@ class WriteBarrierSimulationTest {
     void barrierCoversAnUnstableCommitOfTheFormerLeader(int failoverSecond, boolean isLeaderKilled) {
         RecoveryRun.assertNoViolation(3, 3, run -> {
             long writeId = run.beginWrite("worker-0");
-            long earlierVersion = run.cluster.getService("worker-0").getSnapshot().getVersion();
-            List<String> leaderNames = List.of(run.cluster.catalog.findLeaderName().orElseThrow());
+            long earlierVersion =
+                    run.cluster.getService("worker-0").getSnapshot().getVersion();
+            List<String> leaderNames =
+                    List.of(run.cluster.catalog.findLeaderName().orElseThrow());
             run.pauseNodes(PAUSED_WITNESS_NAMES);
             run.simulator.schedule(Duration.ofSeconds(failoverSecond), () -> {
                 if (isLeaderKilled) {
@@ -39,7 +41,9 @@ class WriteBarrierSimulationTest {
             CompletableFuture<Long> overdueVersion =
                     run.cluster.getService("worker-0").waitForOverdueCommits(BARRIER_TIMEOUT);
             run.simulator.runFor(Duration.ofSeconds(10));
-            assertThat(overdueVersion).as("the barrier while the commit is unstable").isNotDone();
+            assertThat(overdueVersion)
+                    .as("the barrier while the commit is unstable")
+                    .isNotDone();
             run.resumeNodes(PAUSED_WITNESS_NAMES);
 
             assertThat(readRowsAfter(run, overdueVersion)).containsExactly(0L, 1L);
@@ -72,7 +76,8 @@ class WriteBarrierSimulationTest {
     }
 
     private static void commitWithUnknownOutcome(RecoveryRun run, long writeId) {
-        CompletableFuture<CommitResult> commit = run.workload.commitRow(run.cluster.getService("worker-0"), writeId, true);
+        CompletableFuture<CommitResult> commit =
+                run.workload.commitRow(run.cluster.getService("worker-0"), writeId, true);
         run.waitFor(commit);
         assertThat(NyalaException.from(commit.exceptionNow()).getSqlState())
                 .isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN);
