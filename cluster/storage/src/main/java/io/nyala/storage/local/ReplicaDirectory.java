@@ -1,5 +1,6 @@
 package io.nyala.storage.local;
 
+import io.nyala.common.ChecksummedText;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
@@ -31,6 +32,7 @@ public final class ReplicaDirectory {
     private static final String SUFFIX = ".parquet";
     private static final String PROBE_NAME = "probe";
     private static final String LATENCY_PROBE_NAME = "latency-probe";
+    private static final String OWNER_HEADER = "format-version 2\n";
     private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.parquet");
 
     private final Path ownerFile;
@@ -76,15 +78,21 @@ public final class ReplicaDirectory {
      * are known to be of that cluster. The files that were there before may be of another.
      */
     public long claimForCluster(long clusterId) throws IOException {
-
         String prefix = clusterId + " ";
-        String owner =
-                FileLookups.exists(ownerFile) ? Files.readString(ownerFile).strip() : "";
-        if (!owner.startsWith(prefix)) {
-            owner = prefix + initialEndWriteId;
-            DurableFiles.replaceFile(ownerFile, (owner + "\n").getBytes(StandardCharsets.UTF_8));
+        String content = FileLookups.exists(ownerFile) ? Files.readString(ownerFile, StandardCharsets.ISO_8859_1) : "";
+        // Version 1 has neither header nor checksum. A damaged file counts as that of another cluster.
+        String line = ChecksummedText.findVerifiedLines(content)
+                .filter(lines -> lines.startsWith(OWNER_HEADER))
+                .map(lines -> lines.substring(OWNER_HEADER.length()))
+                .orElse(content);
+        long firstWriteId = line.matches(prefix + "\\d{1,18}\n")
+                ? Long.parseLong(line.substring(prefix.length()).strip())
+                : initialEndWriteId;
+        String newContent = ChecksummedText.appendChecksum(OWNER_HEADER + prefix + firstWriteId + "\n");
+        if (!newContent.equals(content)) {
+            DurableFiles.replaceFile(ownerFile, newContent.getBytes(StandardCharsets.UTF_8));
         }
-        return Long.parseLong(owner.substring(prefix.length()));
+        return firstWriteId;
     }
 
     public Path getPath(long fileId) {
