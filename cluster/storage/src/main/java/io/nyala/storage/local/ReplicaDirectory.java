@@ -1,7 +1,7 @@
 package io.nyala.storage.local;
 
-import io.nyala.common.ChecksummedText;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.ChecksummedText;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;

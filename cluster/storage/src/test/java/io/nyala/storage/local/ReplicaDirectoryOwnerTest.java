@@ -19,8 +19,12 @@ class ReplicaDirectoryOwnerTest {
         ReplicaDirectory directory = new ReplicaDirectory(root);
         long firstWriteId = directory.claimForCluster(CLUSTER_ID);
         Files.writeString(root.resolve("owner"), CLUSTER_ID + " 57\n");
-        assertThat(directory.claimForCluster(CLUSTER_ID)).as("without a checksum").isEqualTo(57);
-        assertThat(directory.claimForCluster(CLUSTER_ID)).as("with the added checksum").isEqualTo(57);
+        assertThat(directory.claimForCluster(CLUSTER_ID))
+                .as("without a checksum")
+                .isEqualTo(57);
+        assertThat(directory.claimForCluster(CLUSTER_ID))
+                .as("with the added checksum")
+                .isEqualTo(57);
         byte[] content = Files.readAllBytes(root.resolve("owner"));
 
         for (int bitIndex = 0; bitIndex < content.length * Byte.SIZE; bitIndex++) {
@@ -28,7 +32,9 @@ class ReplicaDirectoryOwnerTest {
             damagedContent[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
             Files.write(root.resolve("owner"), damagedContent);
 
-            assertThat(directory.claimForCluster(CLUSTER_ID)).as("bit %d", bitIndex).isEqualTo(firstWriteId);
+            assertThat(directory.claimForCluster(CLUSTER_ID))
+                    .as("bit %d", bitIndex)
+                    .isEqualTo(firstWriteId);
         }
     }
 }

@@ -1,0 +1,16 @@
+# answer-61: two kinds of guard do not reach a correlated subquery
+
+**Found by** a model tester of the fixes to answer-8. `6b86ebf` has the defect too. It is open.
+
+**Symptom.** A correlated subquery under `CASE` or `COALESCE` fails, for example with 22012, on a row that its guard excludes, if the guard uses both sides of a `FULL JOIN`,
+or is volatile and in a recursive term. No result is wrong.
+
+**Cause.** A guard holds because the subquery runs on the outer values of the admitted rows, which reads those rows twice. The subquery of a `FULL JOIN` is computed on one side, before
+the pairs exist. Rows with a volatile value must be shared to be read twice, and a recursive term cannot share a plan.
+
+**Tried.** Sharing the volatile guard in both places refused queries that `6b86ebf` answers, and was undone; see answer-8.
+
+**Untried.** Number the rows of the right side, compute the left join on them as a dependent join, and join the result to them again by that number. That gathers the
+right side on one worker, and cannot serve a correlated or recursive `FULL JOIN`. The recursive case needs an operator that evaluates a subquery row by row.
+
+**Test.** `SubqueryGuardTest`, which is expected to fail.
