@@ -46,11 +46,11 @@ final class RepairPlanner {
                     .toList();
         }
 
-        /** Returns the workers that must verify the files: the new members, and if the set shrinks all others that run. */
+        /** Returns the workers that must verify the files: the new members, and if the set shrinks or is restored all that run. */
         List<String> listTargetNames(MembershipView view) {
-            boolean shrinks = workerNames.size() < set.workerNames().size();
+            boolean includesAll = workerNames.size() < set.workerNames().size() || RestoredState.needsBackup(set);
             return workerNames.stream()
-                    .filter(name -> !set.workerNames().contains(name) || (shrinks && view.isAlive(name)))
+                    .filter(name -> !set.workerNames().contains(name) || (includesAll && view.isAlive(name)))
                     .toList();
         }
     }
@@ -165,8 +165,8 @@ final class RepairPlanner {
     }
 
     /**
-     * A lost or draining member stays for as long as it has no replacement: a lost one may yet return. A running one also
-     * stays while the set would have fewer running members than a write needs.
+     * A lost or draining member stays for as long as it has no replacement: a lost one may yet return. A running one, or a backup,
+     * also stays while the set would have fewer running members than a write needs.
      */
     static List<String> chooseMembers(
             MetadataSnapshot snapshot,
@@ -182,15 +182,21 @@ final class RepairPlanner {
                 .filter(view::isAlive)
                 .forEach(workerNames::add);
         for (String name : set.workerNames()) {
-            boolean isNeededToRun = view.isAlive(name)
-                    && workerNames.stream().filter(view::isAlive).count() < placement.getMinimumCount();
+            boolean isNeededToRun = view.isAlive(name) && lacksRunningMembers(view, placement, workerNames);
             if ((workerNames.size() < placement.getTargetCount() || isNeededToRun)
                     && !workerNames.contains(name)
                     && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED) {
                 workerNames.add(name);
             }
         }
+        if (RestoredState.needsBackup(set) && lacksRunningMembers(view, placement, workerNames)) {
+            workerNames.add(RestoredState.BACKUP_MEMBER_NAME);
+        }
         return workerNames.stream().sorted().toList();
+    }
+
+    private static boolean lacksRunningMembers(MembershipView view, ReplicaPlacement placement, List<String> names) {
+        return names.stream().filter(view::isAlive).count() < placement.getMinimumCount();
     }
 
     /** A set that was formed while a rack was down has several members in one rack. */

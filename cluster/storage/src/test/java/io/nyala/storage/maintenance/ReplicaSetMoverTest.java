@@ -231,6 +231,21 @@ class ReplicaSetMoverTest {
         assertThat(workers.findHolders(fileId)).containsExactly("a", "b", "d");
     }
 
+    @Test
+    void aRestoredSetKeepsTheBackupUntilTwoMembersRun() {
+        workers.addFile("a");
+        List.of("b", "c", "d").forEach(workers::killWorker);
+        workers.commit(new Change.SetWorkerLifecycle(RestoredState.BACKUP_MEMBER_NAME, WorkerLifecycle.REMOVED));
+        workers.moveSet(0, RestoredState.BACKUP_MEMBER_NAME, "a");
+        createMover(Duration.ZERO).moveReplicaSets();
+        assertThat(getMembers()).containsExactly(RestoredState.BACKUP_MEMBER_NAME, "a");
+
+        workers.startWorker("b");
+        createMover(Duration.ZERO).moveReplicaSets();
+
+        assertThat(getMembers()).containsExactly("a", "b");
+    }
+
     private void runBalancingRounds() {
         ReplicaSetMover mover = createMover(Duration.ofMinutes(5));
         for (int round = 0; round < 3; round++) {

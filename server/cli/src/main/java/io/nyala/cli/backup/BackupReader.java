@@ -39,6 +39,9 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
     private static final int MAX_NAMED_FILE_COUNT = 10;
     private static final String TOKEN_DIRECTORY_NAME = "first-starts";
 
+    private static final String RESTORE_HINT =
+            "All other files are restored. Put intact copies at these paths, and the workers fetch them; or drop their partitions.";
+
     /** @param number null for the newest backup */
     public static BackupReader openBackup(Path path, @Nullable Integer number) throws IOException {
         if (Files.isRegularFile(path) && number == null) {
@@ -58,21 +61,30 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
 
     /** Throws, naming the tables, if a data file is missing or has the wrong size. */
     public void checkFileSizes() {
-        checkFiles((backup, file) -> !backup.containsFile(file));
+        checkFiles((backup, file) -> !backup.containsFile(file), RESTORE_HINT);
     }
 
     /** Throws, naming the tables, if one of fileIds is missing or does not match its checksum. */
     public void checkFileContents(Set<Long> fileIds) {
-        checkFiles((backup, file) -> {
-            try {
-                return fileIds.contains(file.fileId()) && !backup.hasIntactCopy(file);
-            } catch (IOException _) {
-                return true;
-            }
-        });
+        checkFiles((backup, file) -> fileIds.contains(file.fileId()) && !isIntact(backup, file), RESTORE_HINT);
     }
 
-    private void checkFiles(BiPredicate<BackupDirectory, FileIdentity> isDamaged) {
+    /** As checkFileContents, for the files that are not in verifiedFiles. It adds them to that set. */
+    void checkOtherFiles(Set<FileIdentity> verifiedFiles) {
+        checkFiles(
+                (backup, file) -> verifiedFiles.add(file) && !isIntact(backup, file),
+                "The new backup is complete. The cluster's tables no longer have these files, so they were not replaced.");
+    }
+
+    private static boolean isIntact(BackupDirectory backup, FileIdentity file) {
+        try {
+            return backup.hasIntactCopy(file);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private void checkFiles(BiPredicate<BackupDirectory, FileIdentity> isDamaged, String hint) {
         if (directory == null) {
             return;
         }
@@ -89,15 +101,15 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
         if (!paths.isEmpty()) {
             throw new NyalaException(
                             SqlState.DATA_CORRUPTED,
-                            "the backup is damaged: %d data files of the tables %s are missing or corrupt, including %s"
+                            "backup %d is damaged: %d data files of the tables %s are missing or corrupt, including %s"
                                     .formatted(
+                                            number,
                                             paths.size(),
                                             tableNames,
                                             paths.stream()
                                                     .limit(MAX_NAMED_FILE_COUNT)
                                                     .toList()))
-                    .withHint(
-                            "All other files are restored. Put intact copies at these paths, and the workers fetch them; or drop their partitions.");
+                    .withHint(hint);
         }
     }
 

@@ -17,12 +17,16 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.backup.BackupCopier;
 import io.nyala.storage.local.BackupDirectory;
+import io.nyala.storage.local.FileIdentity;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Adds one backup of a running cluster to a backup directory. */
@@ -51,6 +55,21 @@ record BackupWriter(Settings settings, BackupDirectory directory) {
                     result.copiedBytes());
             if (keptCount != null) {
                 new BackupRetention(directory).deleteOldBackups(result.state(), keptCount);
+            }
+            if (verifiesExistingFiles) {
+                verifyOlderBackups(result.state(), number);
+            }
+        }
+    }
+
+    /** The workers have verified the files of newState. Throws for the newest other backup that has a damaged file. */
+    private void verifyOlderBackups(MetadataState newState, int newNumber) throws IOException {
+        Set<FileIdentity> verifiedFiles =
+                BackupCopier.streamFiles(newState).map(FileIdentity::of).collect(Collectors.toCollection(HashSet::new));
+        for (int number : directory.listBackupNumbers().reversed()) {
+            if (number != newNumber) {
+                BackupRetention.tryReadArchive(directory.getArchivePath(number))
+                        .ifPresent(state -> new BackupReader(state, directory, number).checkOtherFiles(verifiedFiles));
             }
         }
     }

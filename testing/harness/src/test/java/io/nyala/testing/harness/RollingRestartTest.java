@@ -39,10 +39,13 @@ class RollingRestartTest {
 
     /** The property names bin/nyala of the previous release. Each restart then upgrades one node. */
     @Test
-    @EnabledIfSystemProperty(named = "nyala.earlierRelease", matches = ".+")
+    @EnabledIfSystemProperty(
+            named = "nyala.earlierRelease",
+            matches = ".+",
+            disabledReason = "bin/test has not built the previous release")
     void upgradesFromAnEarlierRelease(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         PortReservation ports = Ports.reserveNodePorts(WORKER_COUNT + 4);
-        Process start = new ProcessBuilder(
+        ProcessBuilder builder = new ProcessBuilder(
                         System.getProperty("nyala.earlierRelease"),
                         "cluster",
                         "start",
@@ -51,8 +54,9 @@ class RollingRestartTest {
                         "--heap=256m",
                         "--base-port=" + ports.getBasePort(),
                         "--set=parent-pid=" + ProcessHandle.current().pid())
-                .redirectErrorStream(true)
-                .start();
+                .redirectErrorStream(true);
+        builder.environment().put("NYALA_AOT", "off");
+        Process start = builder.start();
         String output = new String(start.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(start.waitFor()).as(output).isZero();
         try (LocalCluster cluster = LocalCluster.start(directory, ports, WORKER_COUNT, 3, 256L << 20, Map.of())) {

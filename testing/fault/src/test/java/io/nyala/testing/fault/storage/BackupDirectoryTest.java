@@ -127,6 +127,21 @@ class BackupDirectoryTest {
 
     /** With more than 256 files, the restore puts files of both tables into one replica set. */
     @Test
+    void verificationNamesADamagedFileThatOnlyAnOlderBackupHas() throws Exception {
+        source.query("DROP TABLE IF EXISTS orders; CREATE TABLE orders AS SELECT 1 AS id");
+        backups.createBackup(source).checkSuccess();
+        Path file = backups.listFiles("files").getLast();
+        Files.write(file, new byte[(int) Files.size(file)]);
+        source.query("UPDATE orders SET id = 2");
+
+        assertThat(backups.createBackup(source, "--verify").errorText())
+                .contains("backup 1 is damaged", "public.orders", file.toString());
+
+        assertThat(backups.listFiles("metadata")).hasSize(2);
+        backups.createBackup(source, "--verify", "--keep", 2).checkSuccess();
+    }
+
+    @Test
     void damagedFilesAreNamedAndAffectOnlyTheirTable() throws Exception {
         source.query("DROP TABLE IF EXISTS orders, lines");
         for (String name : List.of("orders", "lines")) {
