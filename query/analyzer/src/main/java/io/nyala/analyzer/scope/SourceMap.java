@@ -75,7 +75,7 @@ public final class SourceMap {
     }
 
     public void recordFieldAccess(FieldAccess access, List<Field> knownFields, List<Field> currentFields) {
-        Map<Expression, String> namesByValue = new IdentityHashMap<>();
+        IdentityHashMap<Expression, String> namesByValue = new IdentityHashMap<>();
         currentFields.forEach(field -> namesByValue.put(field.value(), field.name()));
         Map<String, String> currentNames = new LinkedHashMap<>();
         knownFields.forEach(field -> currentNames.put(field.name(), requireNonNull(namesByValue.get(field.value()))));
