@@ -252,6 +252,9 @@ public final class QuerySupervisor implements AutoCloseable {
         }
         if (failure.getKind() == Failure.Kind.REPLICA) {
             exclusions.excludeReplica(failure.getWorkerName(), failure.getFileId());
+            if (Failures.createException(failure).getSqlState() == SqlState.DATA_CORRUPTED) {
+                exclusions.markDamaged(failure.getWorkerName(), failure.getFileId());
+            }
             // A worker that has lost one file has often lost more.
             exclusions.avoidWorker(failure.getWorkerName());
             if (failure.getAfterSilence()) {

@@ -17,12 +17,14 @@ public final class Exclusions {
     private final Set<NodeIdentity> failedNodes = new HashSet<>();
     private final Set<String> avoidedNames = new HashSet<>();
     private final Set<Replica> failedReplicas = new HashSet<>();
+    private final Set<Replica> damagedReplicas = new HashSet<>();
 
     public Exclusions createCopy() {
         Exclusions copy = new Exclusions();
         copy.failedNodes.addAll(failedNodes);
         copy.avoidedNames.addAll(avoidedNames);
         copy.failedReplicas.addAll(failedReplicas);
+        copy.damagedReplicas.addAll(damagedReplicas);
         return copy;
     }
 
@@ -51,6 +53,15 @@ public final class Exclusions {
 
     public void excludeReplica(String workerName, long fileId) {
         failedReplicas.add(new Replica(workerName, fileId));
+    }
+
+    /** Records that an excluded replica is missing or corrupt, and not merely unreachable. */
+    public void markDamaged(String workerName, long fileId) {
+        damagedReplicas.add(new Replica(workerName, fileId));
+    }
+
+    boolean isReplicaDamaged(String workerName, long fileId) {
+        return damagedReplicas.contains(new Replica(workerName, fileId));
     }
 
     boolean isEmpty() {

@@ -284,7 +284,7 @@ final class ReplicaChooser {
                 .filter(name -> !name.equals(RestoredState.BACKUP_MEMBER_NAME))
                 .toList();
         boolean isLost = !workerNames.isEmpty()
-                && workerNames.stream().allMatch(name -> input.exclusions().isReplicaExcluded(name, file.fileId()));
+                && workerNames.stream().allMatch(name -> input.exclusions().isReplicaDamaged(name, file.fileId()));
         return new NyalaException(
                 isLost ? SqlState.DATA_CORRUPTED : SqlState.CANNOT_CONNECT_NOW,
                 "no usable replica of data file %016x.parquet of table %s: it is stored on %s"

@@ -9,6 +9,7 @@ import io.nyala.runtime.attempt.RunOptions;
 import io.nyala.runtime.history.QueryDetail;
 import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.history.TrackedQuery;
+import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.testing.simulation.query.ModelQuery.Shape;
 import io.nyala.testing.simulation.query.QueryCluster.Run;
 import java.time.Duration;
@@ -104,6 +105,23 @@ class AttemptScheduleTest {
                         .error
                         .getSqlState())
                 .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+    }
+
+    @Test
+    void aFileIsNotReportedAsCorruptIfTheDownloadFromOneHolderFailed() {
+        for (int seed = 0; seed < 10; seed++) {
+            QueryCluster cluster = new QueryCluster(seed, WORKER_COUNT);
+            cluster.isReplicaDamaged = (name, _) -> !name.equals("worker-5");
+            NyalaException cause = new NyalaException(SqlState.CONNECTION_FAILURE, "the node is stopping");
+            cluster.scanErrors.put("worker-5", new ReplicaFailureException("worker-5", 1, cause));
+            ModelQuery query = ModelQuery.create(Shape.GATHER, WORKER_COUNT, 5, 4);
+
+            assertThat(cluster.startQuery(COORDINATOR, query, NO_HEDGING)
+                            .awaitEnd(FAILURE_DEADLINE)
+                            .error
+                            .getSqlState())
+                    .isIn(SqlState.CANNOT_CONNECT_NOW, SqlState.CONNECTION_FAILURE);
+        }
     }
 
     @Test
