@@ -34,12 +34,13 @@ public final class SourceTree {
      * starts with a dot or an underscore. Writers use such names for unfinished files, so none is returned.
      *
      * @param options without FOLLOW_LINKS a symbolic link is an error
-     * @param skipsHiddenFiles if false, a hidden file that is not empty is an error
+     * @param skipsHiddenFiles if false, a hidden file that is not empty is an error, and so is one that CommitMarkers excludes
      */
     public static List<SourceFile> listFiles(Path root, Set<FileVisitOption> options, boolean skipsHiddenFiles)
             throws IOException {
         TableFormats.checkAncestors(root);
         List<SourceFile> files = new ArrayList<>();
+        CommitMarkers markers = new CommitMarkers();
         Files.walkFileTree(root, options, Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
@@ -53,7 +54,7 @@ public final class SourceTree {
 
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                if (!acceptPath(file)) {
+                if ((!file.equals(root) && attributes.isRegularFile() && markers.readMarker(file)) || !acceptPath(file)) {
                     return FileVisitResult.CONTINUE;
                 }
                 Path relativePath = root.relativize(file);
@@ -61,7 +62,7 @@ public final class SourceTree {
                     checkFile(relativePath, attributes, files.size());
                     files.add(new SourceFile(file, attributes));
                 } else if (attributes.size() > 0) {
-                    throw createHiddenFileError(relativePath);
+                    throw createSkippableFileError(relativePath, "may hold rows, but a name in its path starts with a dot or an underscore", "Rename it to load it.");
                 }
                 return FileVisitResult.CONTINUE;
             }
@@ -82,6 +83,15 @@ public final class SourceTree {
             }
         });
         files.sort(Comparator.comparing(SourceFile::path));
+        for (SourceFile file : files) {
+            if (!skipsHiddenFiles && markers.isExcluded(file.path())) {
+                throw createSkippableFileError(
+                        root.relativize(file.path()),
+                        "is uncommitted or replaced, according to the _started_ and _committed_ files beside it",
+                        "Wait for the job that writes it, or delete it with VACUUM in Databricks.");
+            }
+        }
+        files.removeIf(file -> markers.isExcluded(file.path()));
         return files;
     }
 
@@ -99,13 +109,9 @@ public final class SourceTree {
         }
     }
 
-    private static NyalaException createHiddenFileError(Path relativePath) {
-        return new NyalaException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "\"%s\" may hold rows, but a name in its path starts with a dot or an underscore"
-                                .formatted(relativePath))
-                .withHint(
-                        "Rename it to load it. To leave it out, add --skip-hidden-files or the option SKIP_HIDDEN_FILES.");
+    private static NyalaException createSkippableFileError(Path relativePath, String reason, String remedy) {
+        return new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "\"%s\" %s".formatted(relativePath, reason))
+                .withHint(remedy + " To leave it out, add --skip-hidden-files or the option SKIP_HIDDEN_FILES.");
     }
 
     private static boolean isHiddenName(Path fileName) {

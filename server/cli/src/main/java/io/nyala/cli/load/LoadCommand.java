@@ -124,8 +124,10 @@ public final class LoadCommand implements Callable<Integer> {
             String definition =
                     shouldCreate && !hasTable(statement, sqlName) ? inferTable(files, sqlName, coverage) : null;
             // One snapshot for DESCRIBE and every COPY, so that a concurrent ALTER cannot give a name another meaning.
-            statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL load_label = "
-                    + SqlQuoting.quoteLiteral(label) + "; SET LOCAL TIME ZONE 'UTC'");
+            statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL TIME ZONE 'UTC'");
+            if (!label.isEmpty()) {
+                statement.execute("SET LOCAL load_label = " + SqlQuoting.quoteLiteral(label));
+            }
             if (definition != null) {
                 statement.execute(definition);
             }
@@ -136,7 +138,7 @@ public final class LoadCommand implements Callable<Integer> {
                 warnings.printWarning(String.valueOf(notice.getMessage()));
             }
             statement.execute("COMMIT");
-            if (!label.isEmpty() && statement.getWarnings() != null) {
+            if (statement.getWarnings() != null) {
                 output.println("Nothing loaded: " + statement.getWarnings().getMessage());
                 return;
             } else if (definition != null) {

@@ -108,8 +108,8 @@ public final class WebBackend {
                 && !queryCoordinator.name().equals(transport.getLocalIdentity().name())) {
             if (queryCoordinator.state() == WorkerState.DEAD) {
                 throw new NyalaException(
-                        SqlState.UNDEFINED_OBJECT,
-                        "The statement is not running: its coordinator " + queryCoordinator.name() + " is dead.");
+                        SqlState.CONNECTION_FAILURE,
+                        "The statement's coordinator " + queryCoordinator.name() + " is dead. If it is only paused or cut off, the statement may continue.");
             }
             return Futures.awaitResult(transport
                     .getConnection(queryCoordinator.address(), Lane.BULK)

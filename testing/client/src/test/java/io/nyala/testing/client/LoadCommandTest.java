@@ -52,6 +52,16 @@ class LoadCommandTest extends LoadTestBase {
     }
 
     @Test
+    void usesTheLabelOfTheUrl() throws Exception {
+        Path file = writeText("a.csv", "id\n1\n");
+        String url = cluster.getSqlUrl(1) + "?options=-c%20load_label%3Dmonday";
+
+        assertThat(loadTable(url, "t", file, "--create").output()).contains("Loaded 1 rows");
+        assertThat(loadTable(url, "t", file).output()).contains("Nothing loaded");
+        assertThat(query("SELECT * FROM t")).containsExactly("1");
+    }
+
+    @Test
     void convertsValuesAndSplitsOneFileIntoPartitions() throws Exception {
         execute(CREATE_TABLE + " PARTITIONED BY (day)");
         Path path = writeFile(

@@ -224,6 +224,35 @@ class LoadExactnessTest extends LoadTestBase {
         assertLoadFails(directory, expectedName);
     }
 
+    /** Databricks leaves replaced files, and those of failed jobs and of repeated tasks, in place until a VACUUM. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "part-0-tid-1-a.parquet|_committed_3|{\"added\":[],\"removed\":[\"part-0-tid-1-a.parquet\"]}",
+                "part-0-tid-2-b.parquet|_started_2|''",
+                "part-0-tid-3-a.parquet|_started_3|''",
+                "part-0-tid-3-a.parquet|_committed_3|''"
+            })
+    void refusesAFileThatItsCommitMarkersExclude(String fileName, String markerName, String markerText)
+            throws Exception {
+        execute("CREATE TABLE t (id bigint)");
+        Path tree = getImportPath("job");
+        writeFile(tree.resolve("part-0-tid-2-a.parquet"), "id", List.of(DataType.BIGINT), createRow(1L));
+        writeFile(tree.resolve("part-0-tid-9-a.parquet"), "id", List.of(DataType.BIGINT), createRow(2L));
+        Files.writeString(tree.resolve("_committed_2"), "{\"added\":[\"part-0-tid-2-a.parquet\"],\"removed\":[]}");
+        Files.writeString(tree.resolve(markerName), markerText);
+        assertLoadSucceeds(tree);
+        writeFile(tree.resolve(fileName), "id", List.of(DataType.BIGINT), createRow(3L));
+        String statement = "ALTER TABLE t IMPORT FILES FROM '" + schemaName + "/job'";
+
+        assertLoadFails(tree, fileName + "\" is uncommitted or replaced");
+        assertFails(statement, "55000").hasMessageContaining(fileName);
+
+        execute(statement + " (SKIP_HIDDEN_FILES)");
+        assertThat(query("SELECT id FROM t ORDER BY id")).containsExactly("1", "1", "2", "2");
+    }
+
     private void copyParquet(Path path, String options) throws IOException, SQLException {
         try (InputStream input = Files.newInputStream(path)) {
             connection

@@ -42,8 +42,12 @@ abstract class LoadTestBase extends ClientTestBase {
     }
 
     ProcessResult loadTable(String tableName, Path path, String... options) {
+        return loadTable(cluster.getSqlUrl(1), tableName, path, options);
+    }
+
+    ProcessResult loadTable(String url, String tableName, Path path, String... options) {
         List<String> arguments = new ArrayList<>(List.of(
-                "load", "--url", cluster.getSqlUrl(1), "--table", schemaName + "." + tableName, path.toString()));
+                "load", "--url", url, "--table", schemaName + "." + tableName, path.toString()));
         arguments.addAll(List.of(options));
         StringWriter output = new StringWriter();
         PrintWriter writer = new PrintWriter(output, true);

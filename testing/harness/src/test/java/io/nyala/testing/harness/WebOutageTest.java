@@ -32,6 +32,9 @@ class WebOutageTest {
             Await.waitUntil(
                     "the coordinator is reported dead",
                     () -> fetchPage("query&argument=" + queryId).contains("worker-3 is dead"));
+            assertThat(web.post("page", "page=query&argument=" + queryId, cookie).statusCode())
+                    .as("the page stops refreshing after 404, but a paused worker rejoins with its statements")
+                    .isEqualTo(503);
             assertThat(fetchPage("replication"))
                     .contains("\"table_count\":2", "\"schema_name\":\"other\"", "\"schema_name\":\"public\"");
 

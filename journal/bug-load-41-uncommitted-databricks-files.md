@@ -1,0 +1,15 @@
+# load-41: a tree from Databricks loaded its replaced and uncommitted files
+
+**Found by** a model tester of the clients, as an untried lead. 6b86ebf has the same code.
+
+**How it showed.** Databricks writes plain Parquet or CSV with the markers `_started_ID` and `_committed_ID`. It leaves the files of an
+overwrite, of a failed job and of a repeated task in place until a `VACUUM`, and hides them by those markers. `nyala load` and
+`IMPORT FILES` skipped the markers and loaded every file, so rows were duplicated without an error.
+
+**Fix.** `CommitMarkers` reads them. A file is excluded if a commit lists it as removed, or if its job has a marker and no commit lists it as
+added. Such a file is treated like a hidden one: an error names it, and `--skip-hidden-files` leaves it out. It is not skipped by default,
+because the layout of the markers comes from public descriptions, and no tree from Databricks itself was available.
+
+**Test.** `LoadExactnessTest.refusesAFileThatItsCommitMarkersExclude`. Its four cases each loaded the excluded row before the fix.
+
+**Cost.** A load of a tree with such a file now fails. Each `_committed_` file is read. A path that names one file is not checked.
