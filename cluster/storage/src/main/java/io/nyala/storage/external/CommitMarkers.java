@@ -48,6 +48,8 @@ final class CommitMarkers {
     boolean isExcluded(Path dataFile) {
         Matcher jobId = JOB_ID.matcher(dataFile.getFileName().toString());
         return removedFiles.contains(dataFile)
-                || (jobId.find() && jobs.contains(dataFile.resolveSibling(jobId.group(1))) && !addedFiles.contains(dataFile));
+                || (jobId.find()
+                        && jobs.contains(dataFile.resolveSibling(jobId.group(1)))
+                        && !addedFiles.contains(dataFile));
     }
 }

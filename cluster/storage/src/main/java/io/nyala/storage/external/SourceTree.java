@@ -54,7 +54,8 @@ public final class SourceTree {
 
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                if ((!file.equals(root) && attributes.isRegularFile() && markers.readMarker(file)) || !acceptPath(file)) {
+                if ((!file.equals(root) && attributes.isRegularFile() && markers.readMarker(file))
+                        || !acceptPath(file)) {
                     return FileVisitResult.CONTINUE;
                 }
                 Path relativePath = root.relativize(file);
@@ -62,7 +63,10 @@ public final class SourceTree {
                     checkFile(relativePath, attributes, files.size());
                     files.add(new SourceFile(file, attributes));
                 } else if (attributes.size() > 0) {
-                    throw createSkippableFileError(relativePath, "may hold rows, but a name in its path starts with a dot or an underscore", "Rename it to load it.");
+                    throw createSkippableFileError(
+                            relativePath,
+                            "may hold rows, but a name in its path starts with a dot or an underscore",
+                            "Rename it to load it.");
                 }
                 return FileVisitResult.CONTINUE;
             }
@@ -110,7 +114,8 @@ public final class SourceTree {
     }
 
     private static NyalaException createSkippableFileError(Path relativePath, String reason, String remedy) {
-        return new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "\"%s\" %s".formatted(relativePath, reason))
+        return new NyalaException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "\"%s\" %s".formatted(relativePath, reason))
                 .withHint(remedy + " To leave it out, add --skip-hidden-files or the option SKIP_HIDDEN_FILES.");
     }
 

@@ -109,7 +109,8 @@ public final class WebBackend {
             if (queryCoordinator.state() == WorkerState.DEAD) {
                 throw new NyalaException(
                         SqlState.CONNECTION_FAILURE,
-                        "The statement's coordinator " + queryCoordinator.name() + " is dead. If it is only paused or cut off, the statement may continue.");
+                        "The statement's coordinator " + queryCoordinator.name()
+                                + " is dead. If it is only paused or cut off, the statement may continue.");
             }
             return Futures.awaitResult(transport
                     .getConnection(queryCoordinator.address(), Lane.BULK)

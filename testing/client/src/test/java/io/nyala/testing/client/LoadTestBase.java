@@ -46,8 +46,8 @@ abstract class LoadTestBase extends ClientTestBase {
     }
 
     ProcessResult loadTable(String url, String tableName, Path path, String... options) {
-        List<String> arguments = new ArrayList<>(List.of(
-                "load", "--url", url, "--table", schemaName + "." + tableName, path.toString()));
+        List<String> arguments = new ArrayList<>(
+                List.of("load", "--url", url, "--table", schemaName + "." + tableName, path.toString()));
         arguments.addAll(List.of(options));
         StringWriter output = new StringWriter();
         PrintWriter writer = new PrintWriter(output, true);

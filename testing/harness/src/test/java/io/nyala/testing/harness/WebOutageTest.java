@@ -32,7 +32,8 @@ class WebOutageTest {
             Await.waitUntil(
                     "the coordinator is reported dead",
                     () -> fetchPage("query&argument=" + queryId).contains("worker-3 is dead"));
-            assertThat(web.post("page", "page=query&argument=" + queryId, cookie).statusCode())
+            assertThat(web.post("page", "page=query&argument=" + queryId, cookie)
+                            .statusCode())
                     .as("the page stops refreshing after 404, but a paused worker rejoins with its statements")
                     .isEqualTo(503);
             assertThat(fetchPage("replication"))
