@@ -20,6 +20,6 @@ before the fix. `ReleasedDataTest` now requires every linked replica of each rel
 **Cost.** An import without `MOVE` writes three copies instead of one, and so does the first start on existing imports, at
 `repair-rate`. The time was not measured. Two new request fields and one marker file.
 
-**Limits.** A model tester of this fix saw that the files of dropped tables stayed linked. They are now copied too, which no test
-covers. A linked replica that was overwritten, and whose source was deleted before the upgrade, looks like a copy. It counts as
+**Limits.** A model tester of this fix saw that the files of dropped tables stayed linked. They are now copied too, without which
+`LinkedReplicaCopierTest` fails. A linked replica that was overwritten, and whose source was deleted before the upgrade, looks like a copy. It counts as
 live until the inventory, a scan or the scrub finds it changed, like any corrupt replica.

@@ -23,8 +23,13 @@ record PlanValues(Set<Expression> literals, Set<List<String>> rowTypes) {
     static PlanValues collectValues(QueryPlan plan) {
         PlanValues values = new PlanValues(new HashSet<>(), new HashSet<>());
         plan.getColumns().forEach(column -> values.addRowTypes(column.type()));
+        // An untyped select item also has an unused text column where a set operation gives it another type.
         PlanExpressions.rewriteExpressions(
-                plan.root(), expression -> Expressions.rewriteBottomUp(expression, values::addExpression));
+                plan.root(),
+                expression -> expression instanceof Expression.Literal
+                                && expression.type().equals(DataType.TEXT)
+                        ? expression
+                        : Expressions.rewriteBottomUp(expression, values::addExpression));
         PlanTraversal.visitNodes(plan.root(), node -> {
             if (node instanceof PlanNode.Aggregate aggregate) {
                 aggregate

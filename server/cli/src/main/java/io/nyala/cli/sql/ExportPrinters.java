@@ -13,7 +13,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Prints rows for other programs to read. */
 final class ExportPrinters {
-    private static final Pattern CSV_SPECIAL = Pattern.compile("^$|[\",\r\n]");
+    private static final Pattern CSV_SPECIAL = Pattern.compile("^(\\\\\\.)?$|[\",\r\n]");
     private static final Set<Integer> NUMBER_TYPES =
             Set.of(Types.SMALLINT, Types.INTEGER, Types.BIGINT, Types.REAL, Types.DOUBLE, Types.NUMERIC);
 
@@ -26,7 +26,7 @@ final class ExportPrinters {
         return NUMBER_TYPES.contains(columns.getColumnType(columnNumber));
     }
 
-    /** As in COPY, NULL is an empty field and an empty string is quoted. */
+    /** As in COPY, NULL is an empty field. An empty string and the end-of-data marker are quoted. */
     static void printCsv(ResultSet rows, PrintWriter output) throws SQLException {
         String[] fields = new String[rows.getMetaData().getColumnCount()];
         for (int index = 0; index < fields.length; index++) {

@@ -44,6 +44,12 @@ class SqlShellTest extends ClientTestBase {
     }
 
     @Test
+    void quotesTheEndOfDataMarkerInCsv() {
+        assertThat(runShell("--format", "csv", "-c", "SELECT '\\.' AS note").output())
+                .isEqualTo("note\n\"\\.\"\n");
+    }
+
+    @Test
     void printsArraysAsJsonArrays() {
         assertThat(runShell("--format", "json", "-c", "SELECT ARRAY[1.50, NULL] AS a, ARRAY['x,y'] AS b")
                         .output())

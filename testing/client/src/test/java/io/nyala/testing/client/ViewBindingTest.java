@@ -56,6 +56,8 @@ class ViewBindingTest extends ClientTestBase {
                 "SELECT %s.t.a::text FROM %s.t".formatted(schemaName, schemaName),
                 "WITH u AS (SELECT a, b FROM t) SELECT b FROM u WHERE a = 10",
                 "SELECT a, (SELECT max(c) FROM u WHERE c < a - 1) FROM t ORDER BY a",
+                "SELECT at FROM t UNION ALL SELECT '2026-01-05'",
+                "SELECT '2025-01-01 12:00' AS at EXCEPT SELECT at FROM t",
                 "SELECT b FROM (SELECT * FROM t) s WHERE a > 10 UNION SELECT c FROM u",
                 "SELECT /* é😀 */ at >= '2025-01-01' AS is_new, sum(a) FROM t GROUP BY at >= '2025-01-01'");
         List<List<String>> expectedRows = new ArrayList<>();
