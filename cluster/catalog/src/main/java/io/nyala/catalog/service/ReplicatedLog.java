@@ -58,19 +58,11 @@ public interface ReplicatedLog {
     }
 
     default CompletableFuture<CommitResponse> appendCommit(CommitRequest request, BooleanSupplier precondition) {
-        return appendEntry(
-                CatalogEntry.newBuilder()
-                        .setFormatVersion(CatalogStore.ENTRY_FORMAT_VERSION)
-                        .setKeepsInitialHashes(true)
-                        .setCommit(request.toByteString())
-                        .build(),
-                precondition);
+        return appendEntry(CatalogStore.createEntry(request, CatalogStore.ENTRY_FORMAT_VERSION), precondition);
     }
 
     /** Commits bookkeeping that is harmless to apply twice. */
     default CompletableFuture<CommitResponse> appendOperations(List<? extends Change> operations) {
-        return appendCommit(CommitRequest.newBuilder()
-                .setChanges(ChangeWriter.encodeChanges(operations))
-                .build());
+        return appendEntry(CatalogStore.createEntry(operations), () -> true);
     }
 }

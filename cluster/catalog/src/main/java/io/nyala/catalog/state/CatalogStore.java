@@ -1,5 +1,7 @@
 package io.nyala.catalog.state;
 
+import io.nyala.metadata.state.ChangeWriter;
+import io.nyala.metadata.Operation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.nyala.catalog.proto.AdoptionStep;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * of the metadata topic. One thread applies; the other methods are thread-safe.
  */
 public final class CatalogStore implements TopicSource {
-    /** An entry of version 1 is decided at FeatureLevel.INITIAL, and one of version 2 at the level of the state. */
+    /** An entry of version 1 is decided at FeatureLevel.INITIAL, and one of a later version at the level of the state. */
     public static final int ENTRY_FORMAT_VERSION = 2;
 
     private static final long RETAINED_LOG_BYTES = 32 << 20;
@@ -56,6 +58,26 @@ public final class CatalogStore implements TopicSource {
             case Change.ReplaceFiles replace -> replace.addedFiles();
             default -> List.of();
         };
+    }
+
+    public static CatalogEntry createEntry(CommitRequest request, int formatVersion) {
+        return CatalogEntry.newBuilder()
+                .setFormatVersion(formatVersion)
+                .setKeepsInitialHashes(true)
+                .setCommit(request.toByteString())
+                .build();
+    }
+
+    /**
+     * The entry that raises the feature level has that level as its format version. A replica that lacks the level then stops at
+     * it, whereas it would reject an unknown operation and go on with another history.
+     */
+    public static CatalogEntry createEntry(List<? extends Change> operations) {
+        return createEntry(
+                CommitRequest.newBuilder().setChanges(ChangeWriter.encodeChanges(operations)).build(),
+                operations.stream()
+                        .mapToInt(operation -> operation instanceof Operation.RaiseFeatureLevel raise ? raise.level() : 0)
+                        .reduce(ENTRY_FORMAT_VERSION, Math::max));
     }
 
     /** listener is called on the applying thread after each new version, with the external manifests of its delta. */
@@ -101,10 +123,10 @@ public final class CatalogStore implements TopicSource {
     }
 
     public CommitResponse applyEntry(CatalogEntry entry) throws InvalidProtocolBufferException {
-        if (entry.getFormatVersion() < 1 || entry.getFormatVersion() > Adoption.JOINING_FORMAT_VERSION) {
+        if (entry.getFormatVersion() < 1 || entry.getFormatVersion() > FeatureLevel.SUPPORTED) {
             throw new InvalidProtocolBufferException(
                     "a catalog log entry has format version " + entry.getFormatVersion()
-                            + ", but this release reads versions 1 to " + Adoption.JOINING_FORMAT_VERSION);
+                            + ", but this release reads versions 1 to " + FeatureLevel.SUPPORTED + ": the cluster needs a later release");
         }
         boolean isInitial = entry.getFormatVersion() == 1;
         if (isInitial) {

@@ -1,5 +1,6 @@
 package io.nyala.catalog.state;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -147,6 +148,21 @@ class CatalogStoreTest {
         assertThat(store.getState().getChainHash()).isEqualTo(adoptedState.getChainHash());
         assertThat(store.getState().indexBlobs())
                 .containsOnlyKeys(adoptedState.indexBlobs().keySet());
+    }
+
+    /** A release that does not know a level would reject its operation, and then diverge. It stops at an unknown entry format. */
+    @Test
+    void entryThatRaisesTheFeatureLevelHasThatLevelAsItsFormatVersion() throws IOException {
+        CatalogEntry entry = CatalogStore.createEntry(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED)));
+        assertThat(entry.getFormatVersion()).isEqualTo(FeatureLevel.SUPPORTED);
+        store.applyEntry(entry);
+        assertThat(store.getState().getFeatureLevel()).isEqualTo(FeatureLevel.SUPPORTED);
+
+        assertThatThrownBy(() -> store.applyEntry(
+                        CatalogStore.createEntry(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED + 1)))))
+                .hasMessageContaining("needs a later release");
+        assertThat(CatalogStore.createEntry(List.of(new Change.DropNotNull(TABLE_ID, 1))).getFormatVersion())
+                .isEqualTo(CatalogStore.ENTRY_FORMAT_VERSION);
     }
 
     private TableStatistics getStatistics() {

@@ -1,5 +1,6 @@
 package io.nyala.metadata.state;
 
+import java.util.BitSet;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.util.Iterator;
@@ -13,27 +14,27 @@ final class CommitTimes {
     private CommitTimes() {}
 
     /**
-     * Returns the last version before the first commit that is later than timeMicros. Throws if the clocks disagree about
-     * that commit.
+     * Returns the last version before the first commit that is later than timeMicros. A commit whose time is doubtful is
+     * known only to lie between its neighbors, so this throws if the result depends on it.
      *
      * @param times the version of each commit by its time
-     * @param nowMicros a time after all those commits. A later one is wrong, so only the commits around it say when it was
+     * @param nowMicros a time after all those commits
      */
     static long findVersion(KeyLog times, long latestVersion, long timeMicros, long nowMicros) {
+        BitSet doubtfulIndexes = findDoubtfulIndexes(times.streamNewestFirst().mapToLong(KeyLog.Entry::key).toArray(), nowMicros);
         long version = latestVersion;
-        long minLaterMicros = Long.MAX_VALUE;
+        boolean hasLaterCommitBeforeTime = false;
         boolean isUndecided = false;
-        for (Iterator<KeyLog.Entry> commits = times.streamNewestFirst().iterator(); commits.hasNext(); ) {
+        Iterator<KeyLog.Entry> commits = times.streamNewestFirst().iterator();
+        for (int index = 0; commits.hasNext(); index++) {
             KeyLog.Entry commit = commits.next();
-            if (commit.key() > nowMicros) {
-                isUndecided |= minLaterMicros > timeMicros;
+            if (doubtfulIndexes.get(index)) {
+                isUndecided |= !hasLaterCommitBeforeTime;
             } else if (commit.key() <= timeMicros) {
                 if (isUndecided) {
                     throw createSkewError();
                 }
-                minLaterMicros = Math.min(minLaterMicros, commit.key());
-            } else if (minLaterMicros <= timeMicros && commit.key() - minLaterMicros > MAX_INVERSION_MICROS) {
-                throw createSkewError();
+                hasLaterCommitBeforeTime = true;
             } else {
                 version = commit.version() - 1;
                 isUndecided = false;
@@ -43,6 +44,31 @@ final class CommitTimes {
             throw createSkewError();
         }
         return version;
+    }
+
+    /**
+     * Returns the indexes of the times that are in the future, and of both times of each pair that contradicts its order by more than
+     * MAX_INVERSION_MICROS, since either may be the wrong one.
+     *
+     * @param timesMicros newest commit first
+     */
+    private static BitSet findDoubtfulIndexes(long[] timesMicros, long nowMicros) {
+        BitSet indexes = new BitSet();
+        long minLaterMicros = nowMicros;
+        for (int index = 0; index < timesMicros.length; index++) {
+            indexes.set(index, timesMicros[index] > nowMicros || timesMicros[index] - minLaterMicros > MAX_INVERSION_MICROS);
+            minLaterMicros = Math.min(minLaterMicros, timesMicros[index]);
+        }
+        long maxEarlierMicros = 0;
+        for (int index = timesMicros.length - 1; index >= 0; index--) {
+            if (maxEarlierMicros - timesMicros[index] > MAX_INVERSION_MICROS) {
+                indexes.set(index);
+            }
+            if (timesMicros[index] <= nowMicros) {
+                maxEarlierMicros = Math.max(maxEarlierMicros, timesMicros[index]);
+            }
+        }
+        return indexes;
     }
 
     private static NyalaException createSkewError() {

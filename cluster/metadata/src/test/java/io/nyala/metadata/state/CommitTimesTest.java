@@ -46,12 +46,22 @@ class CommitTimesTest {
     }
 
     @Test
-    void timeBetweenClocksThatDisagreeIsUnknown() {
-        commitAt(100, 800, 300, 900);
+    void timeAroundClocksThatDisagreeIsUnknown() {
+        commitAt(50, 100, 800, 300, 900, 950);
 
-        assertThat(countCommits(200)).isEqualTo(1);
+        assertThat(countCommits(70)).isEqualTo(1);
+        // The third commit was before 300, or the fourth after 800.
+        assertUnknown(200);
         assertUnknown(500);
-        assertThat(countCommits(850)).isEqualTo(3);
+        assertUnknown(850);
+        assertThat(countCommits(920)).isEqualTo(5);
+    }
+
+    @Test
+    void latestCommitFromAClockThatIsBehindIsNotDatedBack() {
+        commitAt(100, 800, 300);
+
+        assertUnknown(850);
     }
 
     @Test

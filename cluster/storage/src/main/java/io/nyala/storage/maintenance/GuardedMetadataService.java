@@ -1,5 +1,7 @@
 package io.nyala.storage.maintenance;
 
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
@@ -128,7 +130,7 @@ public final class GuardedMetadataService implements MetadataService {
             throw e;
         }
         writeIds.forEach(initialViewsByWriteId::remove);
-        return delegate.commitChanges(guardedChanges, writeIds, sync, remainingTimeout);
+        return delegate.commitChanges(renewTime(guardedChanges), writeIds, sync, remainingTimeout);
     }
 
     @Override
@@ -201,5 +203,11 @@ public final class GuardedMetadataService implements MetadataService {
             }
         }
         return names;
+    }
+
+    /** The checks can take minutes, and a commit that enters the log long after its time looks like one from a wrong clock. */
+    private static List<Change> renewTime(List<Change> changes) {
+        Change time = new Change.RecordTime(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+        return changes.stream().map(change -> change instanceof Change.RecordTime ? time : change).toList();
     }
 }

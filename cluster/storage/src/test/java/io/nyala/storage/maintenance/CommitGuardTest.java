@@ -1,5 +1,6 @@
 package io.nyala.storage.maintenance;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -324,6 +325,18 @@ class CommitGuardTest {
         }
 
         assertThat(workers.getState().getWorkerLifecycle("a")).isNotEqualTo(WorkerLifecycle.REMOVED);
+    }
+
+    @Test
+    void commitHasTheTimeAtWhichItsChecksHaveEnded() {
+        long startMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        workers.commit(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED));
+        workers.commit(new Change.RecordTime(startMicros - 2));
+        long expectedVersion = workers.getState().getVersion();
+
+        metadata.commitChanges(List.of(new Change.RecordTime(startMicros - TimeUnit.HOURS.toMicros(1))), List.of(), true);
+
+        assertThat(workers.getState().getHistory().findVersion(startMicros - 1, Long.MAX_VALUE)).isEqualTo(expectedVersion);
     }
 
     private long beginWrite() {
