@@ -7,7 +7,6 @@ import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
-import io.nyala.metadata.state.ChangeWriter;
 import io.nyala.metadata.state.MetadataState;
 import java.util.List;
 import java.util.Map;

@@ -1,18 +1,18 @@
 package io.nyala.catalog.state;
 
-import io.nyala.metadata.state.ChangeWriter;
-import io.nyala.metadata.Operation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.nyala.catalog.proto.AdoptionStep;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
+import io.nyala.metadata.state.ChangeWriter;
 import io.nyala.metadata.state.Delta;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
@@ -74,9 +74,12 @@ public final class CatalogStore implements TopicSource {
      */
     public static CatalogEntry createEntry(List<? extends Change> operations) {
         return createEntry(
-                CommitRequest.newBuilder().setChanges(ChangeWriter.encodeChanges(operations)).build(),
+                CommitRequest.newBuilder()
+                        .setChanges(ChangeWriter.encodeChanges(operations))
+                        .build(),
                 operations.stream()
-                        .mapToInt(operation -> operation instanceof Operation.RaiseFeatureLevel raise ? raise.level() : 0)
+                        .mapToInt(
+                                operation -> operation instanceof Operation.RaiseFeatureLevel raise ? raise.level() : 0)
                         .reduce(ENTRY_FORMAT_VERSION, Math::max));
     }
 
@@ -124,9 +127,9 @@ public final class CatalogStore implements TopicSource {
 
     public CommitResponse applyEntry(CatalogEntry entry) throws InvalidProtocolBufferException {
         if (entry.getFormatVersion() < 1 || entry.getFormatVersion() > FeatureLevel.SUPPORTED) {
-            throw new InvalidProtocolBufferException(
-                    "a catalog log entry has format version " + entry.getFormatVersion()
-                            + ", but this release reads versions 1 to " + FeatureLevel.SUPPORTED + ": the cluster needs a later release");
+            throw new InvalidProtocolBufferException("a catalog log entry has format version "
+                    + entry.getFormatVersion() + ", but this release reads versions 1 to " + FeatureLevel.SUPPORTED
+                    + ": the cluster needs a later release");
         }
         boolean isInitial = entry.getFormatVersion() == 1;
         if (isInitial) {

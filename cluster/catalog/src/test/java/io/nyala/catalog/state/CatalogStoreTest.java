@@ -1,7 +1,7 @@
 package io.nyala.catalog.state;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.nyala.catalog.proto.AdoptionStep;
@@ -161,7 +161,8 @@ class CatalogStoreTest {
         assertThatThrownBy(() -> store.applyEntry(
                         CatalogStore.createEntry(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED + 1)))))
                 .hasMessageContaining("needs a later release");
-        assertThat(CatalogStore.createEntry(List.of(new Change.DropNotNull(TABLE_ID, 1))).getFormatVersion())
+        assertThat(CatalogStore.createEntry(List.of(new Change.DropNotNull(TABLE_ID, 1)))
+                        .getFormatVersion())
                 .isEqualTo(CatalogStore.ENTRY_FORMAT_VERSION);
     }
 

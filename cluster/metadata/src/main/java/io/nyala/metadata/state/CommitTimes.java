@@ -1,8 +1,8 @@
 package io.nyala.metadata.state;
 
-import java.util.BitSet;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
 
@@ -21,7 +21,8 @@ final class CommitTimes {
      * @param nowMicros a time after all those commits
      */
     static long findVersion(KeyLog times, long latestVersion, long timeMicros, long nowMicros) {
-        BitSet doubtfulIndexes = findDoubtfulIndexes(times.streamNewestFirst().mapToLong(KeyLog.Entry::key).toArray(), nowMicros);
+        BitSet doubtfulIndexes = findDoubtfulIndexes(
+                times.streamNewestFirst().mapToLong(KeyLog.Entry::key).toArray(), nowMicros);
         long version = latestVersion;
         boolean hasLaterCommitBeforeTime = false;
         boolean isUndecided = false;
@@ -56,7 +57,9 @@ final class CommitTimes {
         BitSet indexes = new BitSet();
         long minLaterMicros = nowMicros;
         for (int index = 0; index < timesMicros.length; index++) {
-            indexes.set(index, timesMicros[index] > nowMicros || timesMicros[index] - minLaterMicros > MAX_INVERSION_MICROS);
+            indexes.set(
+                    index,
+                    timesMicros[index] > nowMicros || timesMicros[index] - minLaterMicros > MAX_INVERSION_MICROS);
             minLaterMicros = Math.min(minLaterMicros, timesMicros[index]);
         }
         long maxEarlierMicros = 0;

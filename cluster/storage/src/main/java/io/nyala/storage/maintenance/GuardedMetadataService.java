@@ -1,7 +1,5 @@
 package io.nyala.storage.maintenance;
 
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
@@ -13,6 +11,8 @@ import io.nyala.metadata.file.NewFile;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -208,6 +208,8 @@ public final class GuardedMetadataService implements MetadataService {
     /** The checks can take minutes, and a commit that enters the log long after its time looks like one from a wrong clock. */
     private static List<Change> renewTime(List<Change> changes) {
         Change time = new Change.RecordTime(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
-        return changes.stream().map(change -> change instanceof Change.RecordTime ? time : change).toList();
+        return changes.stream()
+                .map(change -> change instanceof Change.RecordTime ? time : change)
+                .toList();
     }
 }

@@ -1,6 +1,5 @@
 package io.nyala.storage.maintenance;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -334,9 +334,11 @@ class CommitGuardTest {
         workers.commit(new Change.RecordTime(startMicros - 2));
         long expectedVersion = workers.getState().getVersion();
 
-        metadata.commitChanges(List.of(new Change.RecordTime(startMicros - TimeUnit.HOURS.toMicros(1))), List.of(), true);
+        metadata.commitChanges(
+                List.of(new Change.RecordTime(startMicros - TimeUnit.HOURS.toMicros(1))), List.of(), true);
 
-        assertThat(workers.getState().getHistory().findVersion(startMicros - 1, Long.MAX_VALUE)).isEqualTo(expectedVersion);
+        assertThat(workers.getState().getHistory().findVersion(startMicros - 1, Long.MAX_VALUE))
+                .isEqualTo(expectedVersion);
     }
 
     private long beginWrite() {

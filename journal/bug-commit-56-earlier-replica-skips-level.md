@@ -1,0 +1,13 @@
+# commit-56: a catalog replica of 6b86ebf8 diverged after the feature level had risen
+
+**Found by** a model tester of upgrades. One replica of an upgraded cluster was started on 6b86ebf8 again. It skipped later commits without a word, and all workers halted as forks when it was elected.
+
+**Cause.** A replica turns every exception of a commit into its rejection, also that of a level which it lacks. It stops only at an entry of an unknown format version.
+
+**Fix.** The entry that raises the level has that level as its format version. Every release reads versions up to its own level, so the same holds for later ones.
+
+**Test.** `CatalogStoreTest.entryThatRaisesTheFeatureLevelHasThatLevelAsItsFormatVersion` failed before the fix. In the tester's script the replica of 6b86ebf8 now logs
+"a catalog log entry has format version 5" and stops its log. It won none of 15 elections, no worker halted, and it caught up once it was upgraded again. The script still exits with 1, because
+that release's `/health` answers 200 with its earlier version; this release cannot change that.
+
+**Cost.** Log entries of format versions 4 and 5.
