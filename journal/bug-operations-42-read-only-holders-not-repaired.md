@@ -11,4 +11,6 @@
 **Tests.** `ReplicaSetMoverTest.aHealthyWorkerRepairsASetWhoseOnlyRunningMemberHasAFailedDisk` failed without the fix. `FailedDiskTest.filesLeaveDisksThatHaveAllFailed` replaces a test
 that needed `chattr` and raced with `repair-delay`. It starts the healthy worker only after all three disks have failed, and fails without the fix too.
 
+**Original script.** `read_only_holders_are_not_repaired.py` passes with all three variants.
+
 **Cost.** None.

@@ -15,4 +15,5 @@ One is enough if the cluster keeps a single active worker, and for the removal o
 **Tests.** `ReplicaSetMoverTest.aDrainingMemberStaysUntilTwoOtherMembersRun`, `allMembersOfASetThatShrinksVerifyItsFiles` and
 `CommitGuardTest.aDrainingWorkerNeedsTwoMembersThatVerifyItsFiles`. All failed without the fix. There is no script.
 
-**Cost.** A drain waits while only one other worker runs and another is down; `node remove` names that worker. It also waits up to `repair-delay` for a set whose other two members are down.
+**Cost.** A drain waits while only one other worker runs and another is down; `node remove` names that worker. It also does so if only two run, where a drain has always waited
+for a third, without saying so. It also waits up to `repair-delay` for a set whose other two members are down.

@@ -11,4 +11,6 @@ too, so the error was that of a file which only it may have.
 
 **Tests.** `ReplicaSetMoverTest.aFileThatExpiresDuringAMoveDoesNotFailIt` and `CommitGuardTest.aFileThatExpiresDuringTheVerificationDoesNotFailARemoval`. Both failed without the fix.
 
+**Original script.** `repair_fails_while_files_expire.py` passes, also with `VARIANT=remove`.
+
 **Cost.** Such a batch, of up to 256 files, is verified again, after a pass over the manifests.

@@ -23,9 +23,9 @@ final class NodeCommand {
     private static final List<String> RETRIED_STATES =
             List.of(SqlState.OBJECT_IN_USE.getCode(), SqlState.SERIALIZATION_FAILURE.getCode());
 
-    /** The stopped workers for which a drain waits, or an empty string. */
+    /** The stopped workers for which a drain may wait, or an empty string. */
     private static final String AWAITED_WORKERS_QUERY = """
-            SELECT CASE WHEN count(*) FILTER (WHERE state = 'alive') < 2
+            SELECT CASE WHEN count(*) FILTER (WHERE state = 'alive') < 3
                 THEN coalesce(string_agg(name, ', ' ORDER BY name) FILTER (WHERE state <> 'alive'), '') ELSE '' END
             FROM system.nodes WHERE name <> ? AND lifecycle = 'active'""";
 
@@ -58,7 +58,7 @@ final class NodeCommand {
                 String stoppedNames = queryText(connection, AWAITED_WORKERS_QUERY, name);
                 if (!stoppedNames.isEmpty()) {
                     System.out.println(
-                            "Only one other worker is running. Files keep two running replicas, so start or remove: "
+                            "Fewer than three other workers are running, so the drain can wait until you start or remove: "
                                     + stoppedNames);
                 }
                 handover.awaitCompletion("Draining " + name);
