@@ -11,5 +11,7 @@ added. Such a file is treated like a hidden one: an error names it, and `--skip-
 because the layout of the markers comes from public descriptions, and no tree from Databricks itself was available.
 
 **Test.** `LoadExactnessTest.refusesAFileThatItsCommitMarkersExclude`. Its four cases each loaded the excluded row before the fix.
+A second tester saw that any name with such a prefix, as `_started_orders.csv`, was skipped as a marker. Now only one with a numeric id is;
+`takesNoDataFileForACommitMarker` failed before.
 
 **Cost.** A load of a tree with such a file now fails. Each `_committed_` file is read. A path that names one file is not checked.

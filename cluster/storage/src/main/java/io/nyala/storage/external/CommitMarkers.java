@@ -16,7 +16,7 @@ import tools.jackson.databind.json.JsonMapper;
  * files have "-tid-ID-" in their names, and uncommitted or replaced ones stay in place until a VACUUM.
  */
 final class CommitMarkers {
-    private static final Pattern MARKER_NAME = Pattern.compile("_(started|committed)_(.*)");
+    private static final Pattern MARKER_NAME = Pattern.compile("_(started|committed)_((?:vacuum)?\\d+)");
     private static final Pattern JOB_ID = Pattern.compile("-tid-(\\d+)-");
 
     /** A job is identified by the path of its ID in the directory. */

@@ -22,8 +22,8 @@ public final class SourceTree {
     public static final int MAX_FILE_COUNT = 1_000_000;
 
     /** What Hadoop, Spark, Dask, macOS and MovedSources leave beside data files. */
-    private static final Pattern MARKER_NAME = Pattern.compile(
-            "_SUCCESS|_(common_)?metadata|_temporary|_(started|committed)_.*|\\..*\\.crc|\\.DS_Store|\\._.*|\\.moving-.*");
+    private static final Pattern MARKER_NAME =
+            Pattern.compile("_SUCCESS|_(common_)?metadata|_temporary|\\..*\\.crc|\\.DS_Store|\\._.*|\\.moving-.*");
 
     public record SourceFile(Path path, BasicFileAttributes attributes) {}
 

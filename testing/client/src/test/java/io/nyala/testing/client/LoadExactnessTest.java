@@ -253,6 +253,17 @@ class LoadExactnessTest extends LoadTestBase {
         assertThat(query("SELECT id FROM t ORDER BY id")).containsExactly("1", "1", "2", "2");
     }
 
+    @ParameterizedTest
+    @CsvSource({"_started_orders.csv", "_committed_orders.csv"})
+    void takesNoDataFileForACommitMarker(String fileName) throws Exception {
+        execute("CREATE TABLE t (id bigint)");
+        writeText("a.csv", "id\n1\n");
+        writeText("_committed_vacuum7", "{\"added\":[],\"removed\":[\"_started_1\"]}");
+        writeText(fileName, "id\n2\n");
+
+        assertLoadFails(directory, fileName + "\" may hold rows");
+    }
+
     private void copyParquet(Path path, String options) throws IOException, SQLException {
         try (InputStream input = Files.newInputStream(path)) {
             connection
