@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryWriter;
@@ -61,11 +62,11 @@ final class ContentDigest {
     }
 
     static long hashFields(Object... fields) {
-        return hashBytes(new BinaryWriter().writeFields(fields));
+        return hashBytes(new BinaryWriter().writeFields(fields).toBytes());
     }
 
-    static long hashBytes(BinaryWriter writer) {
-        return BlobId.computeId(writer.toBytes().asReadOnlyByteBuffer()).high();
+    static long hashBytes(ByteString bytes) {
+        return BlobId.computeId(bytes.asReadOnlyByteBuffer()).high();
     }
 
     private static long hashSources(Change.RecordImport record) {
@@ -83,7 +84,7 @@ final class ContentDigest {
                 : files.stream()
                         .mapToLong(file -> hashBytes(new BinaryWriter()
                                 .writeFields(file.checksum(), file.sizeBytes())
-                                .writeValue(file.partitionValues())))
+                                .writeValue(file.partitionValues()).toBytes()))
                         .sum();
     }
 }

@@ -304,7 +304,7 @@ public final class Transaction {
                     ? insertBuffers.get(ChangeTargets.getObjectId(change))
                     : null;
             if (buffer == null) {
-                writeLog.recordChange(change, newSnapshot, isTemporary);
+                writeLog.recordChange(change, previousSnapshot, newSnapshot, isTemporary);
             }
             if (!isTemporary) {
                 definitionChecks.addAll(DefinitionChecks.listVerifications(
@@ -322,7 +322,7 @@ public final class Transaction {
     void skipChange(MetadataSnapshot committedSnapshot, Change change, ActingRoles roles) {
         MetadataSnapshot snapshot = applyChanges(committedSnapshot);
         boolean isTemporary = TemporarySchema.isTemporaryChange(change, snapshot, snapshot);
-        writeLog.recordChange(change, snapshot, isTemporary);
+        writeLog.recordChange(change, snapshot, snapshot, isTemporary);
         if (!isTemporary) {
             removalChecks.addChecks(List.of(change), committedSnapshot, snapshot);
             definitionChecks.addAll(DefinitionChecks.listVerifications(change, committedSnapshot, roles));
@@ -331,7 +331,7 @@ public final class Transaction {
 
     /** Makes the commit verify keys, because of whose values the current statement skips an object. */
     void skipObject(MetadataSnapshot committedSnapshot, List<DefinitionKey> keys, boolean isTemporary) {
-        writeLog.recordTarget(isTemporary);
+        writeLog.recordSkip(keys, applyChanges(committedSnapshot), isTemporary);
         if (!isTemporary) {
             keys.forEach(key -> definitionChecks.add(DefinitionVerifier.createVerification(committedSnapshot, key)));
         }

@@ -1,5 +1,8 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.DefinitionKey;
+import java.util.function.Function;
 import io.nyala.coordinator.session.WriteStatement.Kind;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
@@ -80,16 +83,22 @@ final class WriteLog {
         pendingSources.keySet().removeIf(statement -> !statements.contains(statement));
     }
 
-    /** Records that the current statement changes or skips an object. */
-    void recordTarget(boolean isTemporary) {
-        if (currentStatement != null) {
-            currentStatement.addTarget(isTemporary);
+    /** Records that the current statement skips an object because of the values of keys in snapshot. */
+    void recordSkip(List<DefinitionKey> keys, MetadataSnapshot snapshot, boolean isTemporary) {
+        recordTarget(isTemporary);
+        for (DefinitionKey key : keys) {
+            if (key.aspect() == DefinitionKey.Aspect.RELATION_NAME) {
+                recordSchema(key.objectId(), snapshot);
+            }
         }
     }
 
-    /** Records a change of the current statement. snapshot has its target, unless the change drops that. */
-    void recordChange(Change change, MetadataSnapshot snapshot, boolean isTemporary) {
-        snapshot.findRelation(ChangeTargets.getObjectId(change)).ifPresent(table -> recordName(table, snapshot));
+    /** Records a change of the current statement, which turns previousSnapshot into snapshot. */
+    void recordChange(Change change, MetadataSnapshot previousSnapshot, MetadataSnapshot snapshot, boolean isTemporary) {
+        int targetId = ChangeTargets.getObjectId(change);
+        snapshot.findRelation(targetId).ifPresent(table -> recordName(table, snapshot));
+        previousSnapshot.findRelation(targetId).or(() -> snapshot.findRelation(targetId))
+                .ifPresent(relation -> recordSchema(relation.getSchemaId(), previousSnapshot));
         recordTarget(isTemporary);
         if (currentStatement != null) {
             currentStatement.changes.add(change);
@@ -176,7 +185,7 @@ final class WriteLog {
                     .filter(statement -> statement.importsNewFiles && statement.changes.isEmpty())
                     .forEach(statement -> statement.rowTableId = 0);
         }
-        long statementDigest = computeStatementDigest(rewrittenIds, true);
+        long statementDigest = computeStatementDigest(rewrittenIds, statement -> hashStatement(statement, true));
         List<Change> comparedChanges = listComparedChanges(changes, rewrittenIds);
         long digest = ContentDigest.computeDigest(
                 statementDigest,
@@ -221,7 +230,8 @@ final class WriteLog {
      * A label of a table does not recognize a repetition that finds another table under the name, or that writes no rows.
      * Other transactions get no cluster label, so that a table can be dropped, created and loaded again under its label.
      * Another key means another transaction, so a key has only what every repetition shares. It has two forms, because a
-     * removal may be repeated with the same partitions and another text, or with the same text and other partitions.
+     * removal may be repeated with the same partitions and another text, or with the same text and other partitions. A third
+     * has the schemas of the targets instead of the search path, which another session may spell differently.
      */
     private void addClusterLabels(
             Set<Change.RecordLabel> labels, Set<Integer> rewrittenIds, List<Change> comparedChanges) {
@@ -233,6 +243,12 @@ final class WriteLog {
                 .map(write -> formatName(write.rowTableId))
                 .collect(Collectors.toCollection(TreeSet::new));
         Set<String> rowLabels = rowWrites.stream().map(write -> write.label).collect(Collectors.toSet());
+        List<String> clusterLabels = statements.stream()
+                .filter(statement -> isLabelled(statement)
+                        && (statement.kind == Kind.NAME_CHANGE
+                                || (statement.kind == Kind.OTHER && !rowLabels.contains(statement.label))))
+                .map(statement -> statement.label)
+                .toList();
         for (boolean resolvesRemovals : List.of(true, false)) {
             long key = ContentDigest.hashFields(
                     tableNames,
@@ -243,15 +259,16 @@ final class WriteLog {
                                     : statement.textDigest)
                             .toList());
             long digest = ContentDigest.computeDigest(
-                    computeStatementDigest(rewrittenIds, resolvesRemovals), comparedChanges, this::formatName);
-            for (WriteStatement statement : statements) {
-                if (isLabelled(statement)
-                        && (statement.kind == Kind.NAME_CHANGE
-                                || (statement.kind == Kind.OTHER && !rowLabels.contains(statement.label)))) {
-                    labels.add(LoadLabels.createClusterLabel(statement.label, key, digest));
-                }
-            }
+                    computeStatementDigest(rewrittenIds, statement -> hashStatement(statement, resolvesRemovals)), comparedChanges, this::formatName);
+            clusterLabels.forEach(label -> labels.add(LoadLabels.createClusterLabel(label, key, digest)));
         }
+        long key = ContentDigest.hashFields(
+                tableNames,
+                streamComparedStatements().filter(WriteStatement::isIdentifiedByText).map(statement -> statement.tokenDigest).toList(),
+                statements.stream().flatMap(statement -> statement.targetSchemaNames.stream()).collect(Collectors.toCollection(TreeSet::new)));
+        long digest = ContentDigest.computeDigest(
+                computeStatementDigest(rewrittenIds, WriteLog::hashWithTargetSchemas), comparedChanges, this::formatName);
+        clusterLabels.forEach(label -> labels.add(LoadLabels.createClusterLabel(label, key, digest)));
     }
 
     /** Lets has_load_label see a removal of rows, a rename or CREATE TABLE AS, without reserving the table's label. */
@@ -288,16 +305,27 @@ final class WriteLog {
     }
 
     /** The statements on temporary relations count as the input of a row change. */
-    private long computeStatementDigest(Set<Integer> rewrittenIds, boolean resolvesRemovals) {
+    private long computeStatementDigest(Set<Integer> rewrittenIds, Function<WriteStatement, Long> statementHasher) {
         boolean hasRowChange = hasPermanentTable(rewrittenIds);
         return ContentDigest.hashFields(streamComparedStatements()
                 .filter(statement -> statement.isIdentifiedByText()
                         || (hasRowChange && statement.kind != Kind.LOAD)
                         || readsRewrittenRows(statement, rewrittenIds))
-                .map(statement -> resolvesRemovals && isRemoval(statement)
-                        ? hashRemoval(statement)
-                        : ContentDigest.hashFields(statement.textDigest, statement.contextDigest))
+                .map(statementHasher)
                 .toList());
+    }
+
+    private long hashStatement(WriteStatement statement, boolean resolvesRemovals) {
+        return resolvesRemovals && isRemoval(statement)
+                ? hashRemoval(statement)
+                : ContentDigest.hashFields(statement.textDigest, statement.contextDigest);
+    }
+
+    private static long hashWithTargetSchemas(WriteStatement statement) {
+        return ContentDigest.hashFields(
+                statement.hasSourceNames ? statement.textDigest : statement.tokenDigest,
+                statement.targetSchemaNames,
+                statement.contextDigest);
     }
 
     /** Omits the creation of a table that the transaction loads, since a repetition finds that table. */
@@ -363,6 +391,18 @@ final class WriteLog {
         return hasPermanentTable(rewrittenIds)
                 && statement.readTableIds.stream()
                         .anyMatch(tableId -> rewrittenIds.contains(tableId) || namesByTableId.containsKey(tableId));
+    }
+
+    private void recordTarget(boolean isTemporary) {
+        if (currentStatement != null) {
+            currentStatement.addTarget(isTemporary);
+        }
+    }
+
+    private void recordSchema(int schemaId, MetadataSnapshot snapshot) {
+        if (currentStatement != null && schemaId != Schema.TEMPORARY.id()) {
+            snapshot.findSchema(schemaId).map(Schema::name).ifPresent(currentStatement.targetSchemaNames::add);
+        }
     }
 
     private void recordName(Relation table, MetadataSnapshot snapshot) {

@@ -1,5 +1,7 @@
 package io.nyala.coordinator.session;
 
+import java.util.LinkedHashSet;
+import com.google.protobuf.ByteString;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.metadata.Change;
@@ -47,6 +49,15 @@ final class WriteStatement {
     /** Covers the tokens, the parameters and the search path. Set by finish, except for a load that reads no table. */
     long textDigest;
 
+    /** Like textDigest, without the search path. */
+    long tokenDigest;
+
+    /** The schemas of the permanent relations that the statement has changed or skipped. */
+    final Set<String> targetSchemaNames = new LinkedHashSet<>();
+
+    /** Whether the search path can resolve names other than those of the statement's targets. */
+    final boolean hasSourceNames;
+
     /** Covers the current role, the time zone and the custom settings, on which the statement's effect may depend. */
     long contextDigest;
 
@@ -76,6 +87,7 @@ final class WriteStatement {
         label = settings.getValue(Setting.LOAD_LABEL);
         this.readTableIds = readTableIds;
         kind = findKind(statement);
+        hasSourceNames = (kind != Kind.NAME_CHANGE && kind != Kind.OTHER) || statement instanceof Statement.CreateView;
         createdTableName = statement instanceof Statement.CreateTable create
                 ? create.name().getName()
                 : null;
@@ -86,13 +98,11 @@ final class WriteStatement {
                         .allMatch(action -> action instanceof AlterAction.ImportFiles files && files.isNewOnly());
         digestComputation = () -> {
             String roleName = getRoleName(settings);
+            ByteString tokens = encodeTokens(parsed, parameters);
+            boolean appliesToRole = statement instanceof Statement.AlterDefaultPrivileges;
             // "$user" stays unresolved, since its schema may exist in only one of two executions.
-            List<String> scope = settings.getSearchPath("$user");
-            textDigest = computeTextDigest(
-                    parsed,
-                    parameters,
-                    label,
-                    statement instanceof Statement.AlterDefaultPrivileges ? List.of(roleName) : scope);
+            textDigest = hashTokens(statement, tokens, appliesToRole ? List.of(roleName) : settings.getSearchPath("$user"));
+            tokenDigest = appliesToRole ? textDigest : hashTokens(statement, tokens, List.of());
             contextDigest =
                     ContentDigest.hashFields(roleName, settings.getZone().getId(), listCustomValues(settings));
         };
@@ -159,15 +169,10 @@ final class WriteStatement {
         };
     }
 
-    /**
-     * Ignores comments, white space and the case of unquoted words.
-     *
-     * @param scope the names of the schemas or the role to which the statement applies if it names none
-     */
-    private static long computeTextDigest(
-            ParsedStatement parsed, Parameters parameters, String label, List<String> scope) {
+    /** Ignores comments, white space and the case of unquoted words. */
+    private static ByteString encodeTokens(ParsedStatement parsed, Parameters parameters) {
         String text = parsed.text();
-        BinaryWriter writer = new BinaryWriter().writeFields(scope);
+        BinaryWriter writer = new BinaryWriter();
         for (SourceToken token : SourceToken.listTokens(text)) {
             writer.writeFields(
                     token.syntax().isEmpty() ? text.substring(token.startIndex(), token.endIndex()) : token.syntax());
@@ -175,9 +180,14 @@ final class WriteStatement {
         if (parameters instanceof Parameters.Bound bound) {
             bound.values().forEach(literal -> writer.writeValue(literal.value()));
         }
-        long digest = ContentDigest.hashBytes(writer);
+        return writer.toBytes();
+    }
+
+    /** @param scope the names of the schemas or the role to which statement applies if it names none */
+    private long hashTokens(Statement statement, ByteString tokens, List<String> scope) {
+        long digest = ContentDigest.hashBytes(new BinaryWriter().writeFields(scope).toBytes().concat(tokens));
         // The metadata stores a hash of the result, which must not make guessing a password cheaper than its verifier.
-        return parsed.statement() instanceof Statement.CreateRole || parsed.statement() instanceof Statement.AlterRole
+        return statement instanceof Statement.CreateRole || statement instanceof Statement.AlterRole
                 ? ScramVerifier.stretchDigest(digest, label)
                 : digest;
     }

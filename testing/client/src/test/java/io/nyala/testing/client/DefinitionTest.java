@@ -206,6 +206,25 @@ class DefinitionTest extends ClientTestBase {
     }
 
     @Test
+    void replacementRetypesTheViewsThatSelectFromAWholeRowWithLaterFields() throws SQLException {
+        String replacement = "CREATE OR REPLACE VIEW gross AS SELECT price, price * %s AS total%s FROM net";
+        execute(
+                "CREATE TABLE net (price numeric(6,2)); INSERT INTO net VALUES (1.01)",
+                "CREATE VIEW gross AS SELECT price FROM net",
+                "CREATE VIEW records AS SELECT gross FROM gross",
+                "CREATE VIEW same_records AS TABLE records",
+                replacement.formatted("1.2", ""),
+                "CREATE VIEW totals AS SELECT (gross).total FROM same_records",
+                "CREATE VIEW report AS SELECT total, gross, net FROM gross, net",
+                "ALTER TABLE net ADD note text");
+
+        execute(replacement.formatted("1.195", ", 1 AS extra"));
+
+        assertThat(query("SELECT totals.total, report.total FROM totals, report"))
+                .containsExactly("1.20695|1.20695");
+    }
+
+    @Test
     void replacementRetypesTheDependentViewsOfOtherOwners() throws SQLException {
         String roleName = schemaName + "_owner";
         execute(

@@ -1,5 +1,6 @@
 package io.nyala.testing.client;
 
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -263,6 +264,44 @@ class LoadLabelTest extends ClientTestBase {
         query(labelled, "DROP TABLE t");
 
         execute("DROP SCHEMA " + otherSchema);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE @.t RENAME TO x; ALTER TABLE @.u RENAME TO t; ALTER TABLE @.x RENAME TO u |
+            ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u |
+            DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 n, 1 part | 42710
+            DROP TABLE IF EXISTS @.v |
+            ALTER TABLE t DROP PARTITION (part < 10 + metadata_version()::int) |
+            """)
+    void repetitionUnderAnotherSearchPathWithTheSameTargetsIsNotApplied(String pattern, @Nullable String expectedSqlState)
+            throws SQLException {
+        String sql = pattern.replace("@", schemaName);
+        query(labelled, sql);
+        execute("INSERT INTO t VALUES (9, 3); CREATE TABLE v AS SELECT 9 AS n");
+        query(labelled, "SET search_path = \"$user\", " + schemaName);
+
+        if (expectedSqlState == null) {
+            query(labelled, sql);
+        } else {
+            assertFails(labelled, sql, expectedSqlState);
+        }
+
+        assertThat(query("SELECT n FROM t JOIN v USING (n)")).containsExactly("9");
+    }
+
+    @Test
+    void sameViewTextOverAnotherSchemaIsAnError() throws SQLException {
+        String otherSchema = schemaName + "_other";
+        String sql = "CREATE OR REPLACE VIEW " + schemaName + ".v AS SELECT n FROM t";
+        execute("CREATE SCHEMA " + otherSchema, "CREATE TABLE " + otherSchema + ".t (n int)");
+        query(labelled, "DROP TABLE IF EXISTS absent");
+        query(labelled, sql);
+        query(labelled, "SET search_path = " + otherSchema);
+
+        query(labelled, "DROP TABLE IF EXISTS absent");
+        assertFails(labelled, sql, "42710");
+        execute("DROP SCHEMA " + otherSchema + " CASCADE");
     }
 
     private void writeSource(String path) throws IOException, SQLException {

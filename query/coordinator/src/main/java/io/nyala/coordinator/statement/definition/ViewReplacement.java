@@ -25,30 +25,31 @@ final class ViewReplacement {
      * columns during the change, and one that is created concurrently makes the commit fail.
      */
     static void replaceView(StatementContext context, ViewMetadata view, ViewDefinition definition) {
-        List<ViewMetadata> dependents = findDependents(context, view, definition);
+        Set<Integer> changedIds = view.getColumns().stream()
+                .filter(column -> !column.type().equals(definition.columns().get(column.id() - 1).type()))
+                .map(Column::id)
+                .collect(Collectors.toSet());
+        replaceColumns(context, view, definition, changedIds);
+    }
+
+    /** @param changedIds the columns whose values may have another type under definition */
+    private static void replaceColumns(StatementContext context, ViewMetadata view, ViewDefinition definition, Set<Integer> changedIds) {
+        List<ViewMetadata> dependents = changedIds.isEmpty() ? List.of() : findDependents(context, view, changedIds);
         dependents.forEach(dependent -> addDefinition(context, dependent, releaseColumns(dependent.getDefinition())));
         addDefinition(context, view, definition);
         dependents.forEach(dependent -> addDefinition(context, dependent, dependent.getDefinition()));
         dependents.forEach(dependent -> deriveTypes(context, dependent.getId()));
     }
 
-    /** Returns the views that use a column whose type differs in definition. */
-    private static List<ViewMetadata> findDependents(
-            StatementContext context, ViewMetadata view, ViewDefinition definition) {
-        Set<Integer> retypedIds = view.getColumns().stream()
-                .filter(column -> !column.type()
-                        .equals(definition.columns().get(column.id() - 1).type()))
-                .map(Column::id)
-                .collect(Collectors.toSet());
-        if (retypedIds.isEmpty()) {
-            return List.of();
-        }
+    /** A whole row of view also has the columns that were appended after its dependencies had been recorded. */
+    private static List<ViewMetadata> findDependents(StatementContext context, ViewMetadata view, Set<Integer> columnIds) {
         return context.getScope().getSnapshot().getRelations().stream()
                 .filter(ViewMetadata.class::isInstance)
                 .map(ViewMetadata.class::cast)
                 .filter(candidate -> candidate.getDefinition().dependencies().stream()
                         .anyMatch(dependency -> dependency.relationId() == view.getId()
-                                && dependency.columnIds().stream().anyMatch(retypedIds::contains)))
+                                && (dependency.columnIds().stream().anyMatch(columnIds::contains)
+                                        || candidate.getColumns().stream().anyMatch(ViewReplacement::holdsRecord))))
                 .toList();
     }
 
@@ -60,23 +61,25 @@ final class ViewReplacement {
         List<Column> columns = IntStream.range(0, view.getColumns().size())
                 .mapToObj(index -> retypeColumn(view.getColumns().get(index), types.get(index)))
                 .toList();
-        if (!columns.equals(view.getColumns())) {
-            replaceView(
-                    context,
-                    view,
-                    new ViewDefinition(
-                            definition.sqlText(),
-                            columns,
-                            definition.searchPath(),
-                            definition.dependencies(),
-                            definition.extensions()));
+        Set<Integer> changedIds = columns.stream()
+                .filter(column -> holdsRecord(column) || !view.getColumns().contains(column))
+                .map(Column::id)
+                .collect(Collectors.toSet());
+        if (!changedIds.isEmpty()) {
+            replaceColumns(context, view, new ViewDefinition(
+                    definition.sqlText(), columns, definition.searchPath(), definition.dependencies(), definition.extensions()), changedIds);
         }
     }
 
     private static Column retypeColumn(Column column, DataType derivedType) {
-        return column.type().containsKind(kind -> kind == TypeKind.NUMERIC)
+        return !holdsRecord(column) && column.type().containsKind(kind -> kind == TypeKind.NUMERIC)
                 ? new Column(column.id(), column.name(), derivedType, column.notNull())
                 : column;
+    }
+
+    /** Such a column has the type that its query derives at each use, whatever is stored. */
+    private static boolean holdsRecord(Column column) {
+        return column.type().containsKind(kind -> kind == TypeKind.RECORD);
     }
 
     private static ViewDefinition releaseColumns(ViewDefinition definition) {

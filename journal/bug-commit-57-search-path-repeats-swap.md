@@ -1,0 +1,13 @@
+# commit-57: a session with another search_path applied a labelled swap again
+
+**Found by** a model tester of drivers. A labelled swap of qualified tables was repeated with `search_path = public` instead of `"$user", public`, and published the old table again.
+
+**Cause.** The key of a cluster label has the search path as it was set ([commit-31](bug-commit-31-user-schema-in-label-key.md)), so another spelling was another transaction.
+
+**Fix.** Such a transaction records one more label, whose key has the schemas of the relations that it changed or skipped instead of the path. A repetition that only this label
+recognizes is skipped. It fails with 42710 if a statement can read through the path too, as `CREATE VIEW` and `CREATE TABLE AS` can. Leaving the path out of the key would have
+refused a job that runs one script on several schemas under one label.
+
+**Tests.** Two tests of `LoadLabelTest`, whose six cases failed before the fix. SCRIPT
+
+**Cost.** 16 bytes more per such transaction. Labels that were recorded before lack the new form.
