@@ -8,6 +8,6 @@
 recognizes is skipped. It fails with 42710 if a statement can read through the path too, as `CREATE VIEW` and `CREATE TABLE AS` can. Leaving the path out of the key would have
 refused a job that runs one script on several schemas under one label.
 
-**Tests.** Two tests of `LoadLabelTest`, whose six cases failed before the fix. SCRIPT
+**Tests.** Two tests of `LoadLabelTest`, whose six cases failed before the fix. The tester's script passes.
 
 **Cost.** 16 bytes more per such transaction. Labels that were recorded before lack the new form.

@@ -84,7 +84,8 @@ final class ContentDigest {
                 : files.stream()
                         .mapToLong(file -> hashBytes(new BinaryWriter()
                                 .writeFields(file.checksum(), file.sizeBytes())
-                                .writeValue(file.partitionValues()).toBytes()))
+                                .writeValue(file.partitionValues())
+                                .toBytes()))
                         .sum();
     }
 }

@@ -1,13 +1,12 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.metadata.relation.Schema;
-import io.nyala.metadata.DefinitionKey;
-import java.util.function.Function;
 import io.nyala.coordinator.session.WriteStatement.Kind;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.LoadLabels;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -94,10 +94,13 @@ final class WriteLog {
     }
 
     /** Records a change of the current statement, which turns previousSnapshot into snapshot. */
-    void recordChange(Change change, MetadataSnapshot previousSnapshot, MetadataSnapshot snapshot, boolean isTemporary) {
+    void recordChange(
+            Change change, MetadataSnapshot previousSnapshot, MetadataSnapshot snapshot, boolean isTemporary) {
         int targetId = ChangeTargets.getObjectId(change);
         snapshot.findRelation(targetId).ifPresent(table -> recordName(table, snapshot));
-        previousSnapshot.findRelation(targetId).or(() -> snapshot.findRelation(targetId))
+        previousSnapshot
+                .findRelation(targetId)
+                .or(() -> snapshot.findRelation(targetId))
                 .ifPresent(relation -> recordSchema(relation.getSchemaId(), previousSnapshot));
         recordTarget(isTemporary);
         if (currentStatement != null) {
@@ -259,15 +262,24 @@ final class WriteLog {
                                     : statement.textDigest)
                             .toList());
             long digest = ContentDigest.computeDigest(
-                    computeStatementDigest(rewrittenIds, statement -> hashStatement(statement, resolvesRemovals)), comparedChanges, this::formatName);
+                    computeStatementDigest(rewrittenIds, statement -> hashStatement(statement, resolvesRemovals)),
+                    comparedChanges,
+                    this::formatName);
             clusterLabels.forEach(label -> labels.add(LoadLabels.createClusterLabel(label, key, digest)));
         }
         long key = ContentDigest.hashFields(
                 tableNames,
-                streamComparedStatements().filter(WriteStatement::isIdentifiedByText).map(statement -> statement.tokenDigest).toList(),
-                statements.stream().flatMap(statement -> statement.targetSchemaNames.stream()).collect(Collectors.toCollection(TreeSet::new)));
+                streamComparedStatements()
+                        .filter(WriteStatement::isIdentifiedByText)
+                        .map(statement -> statement.tokenDigest)
+                        .toList(),
+                statements.stream()
+                        .flatMap(statement -> statement.targetSchemaNames.stream())
+                        .collect(Collectors.toCollection(TreeSet::new)));
         long digest = ContentDigest.computeDigest(
-                computeStatementDigest(rewrittenIds, WriteLog::hashWithTargetSchemas), comparedChanges, this::formatName);
+                computeStatementDigest(rewrittenIds, WriteLog::hashWithTargetSchemas),
+                comparedChanges,
+                this::formatName);
         clusterLabels.forEach(label -> labels.add(LoadLabels.createClusterLabel(label, key, digest)));
     }
 

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.session;
 
-import java.util.LinkedHashSet;
 import com.google.protobuf.ByteString;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.coordinator.security.ScramVerifier;
@@ -13,6 +12,7 @@ import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -101,7 +101,8 @@ final class WriteStatement {
             ByteString tokens = encodeTokens(parsed, parameters);
             boolean appliesToRole = statement instanceof Statement.AlterDefaultPrivileges;
             // "$user" stays unresolved, since its schema may exist in only one of two executions.
-            textDigest = hashTokens(statement, tokens, appliesToRole ? List.of(roleName) : settings.getSearchPath("$user"));
+            textDigest =
+                    hashTokens(statement, tokens, appliesToRole ? List.of(roleName) : settings.getSearchPath("$user"));
             tokenDigest = appliesToRole ? textDigest : hashTokens(statement, tokens, List.of());
             contextDigest =
                     ContentDigest.hashFields(roleName, settings.getZone().getId(), listCustomValues(settings));
@@ -185,7 +186,8 @@ final class WriteStatement {
 
     /** @param scope the names of the schemas or the role to which statement applies if it names none */
     private long hashTokens(Statement statement, ByteString tokens, List<String> scope) {
-        long digest = ContentDigest.hashBytes(new BinaryWriter().writeFields(scope).toBytes().concat(tokens));
+        long digest = ContentDigest.hashBytes(
+                new BinaryWriter().writeFields(scope).toBytes().concat(tokens));
         // The metadata stores a hash of the result, which must not make guessing a password cheaper than its verifier.
         return statement instanceof Statement.CreateRole || statement instanceof Statement.AlterRole
                 ? ScramVerifier.stretchDigest(digest, label)

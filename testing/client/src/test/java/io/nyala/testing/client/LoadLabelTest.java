@@ -1,6 +1,5 @@
 package io.nyala.testing.client;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -274,8 +274,8 @@ class LoadLabelTest extends ClientTestBase {
             DROP TABLE IF EXISTS @.v |
             ALTER TABLE t DROP PARTITION (part < 10 + metadata_version()::int) |
             """)
-    void repetitionUnderAnotherSearchPathWithTheSameTargetsIsNotApplied(String pattern, @Nullable String expectedSqlState)
-            throws SQLException {
+    void repetitionUnderAnotherSearchPathWithTheSameTargetsIsNotApplied(
+            String pattern, @Nullable String expectedSqlState) throws SQLException {
         String sql = pattern.replace("@", schemaName);
         query(labelled, sql);
         execute("INSERT INTO t VALUES (9, 3); CREATE TABLE v AS SELECT 9 AS n");

@@ -26,14 +26,16 @@ final class ViewReplacement {
      */
     static void replaceView(StatementContext context, ViewMetadata view, ViewDefinition definition) {
         Set<Integer> changedIds = view.getColumns().stream()
-                .filter(column -> !column.type().equals(definition.columns().get(column.id() - 1).type()))
+                .filter(column -> !column.type()
+                        .equals(definition.columns().get(column.id() - 1).type()))
                 .map(Column::id)
                 .collect(Collectors.toSet());
         replaceColumns(context, view, definition, changedIds);
     }
 
     /** @param changedIds the columns whose values may have another type under definition */
-    private static void replaceColumns(StatementContext context, ViewMetadata view, ViewDefinition definition, Set<Integer> changedIds) {
+    private static void replaceColumns(
+            StatementContext context, ViewMetadata view, ViewDefinition definition, Set<Integer> changedIds) {
         List<ViewMetadata> dependents = changedIds.isEmpty() ? List.of() : findDependents(context, view, changedIds);
         dependents.forEach(dependent -> addDefinition(context, dependent, releaseColumns(dependent.getDefinition())));
         addDefinition(context, view, definition);
@@ -42,7 +44,8 @@ final class ViewReplacement {
     }
 
     /** A whole row of view also has the columns that were appended after its dependencies had been recorded. */
-    private static List<ViewMetadata> findDependents(StatementContext context, ViewMetadata view, Set<Integer> columnIds) {
+    private static List<ViewMetadata> findDependents(
+            StatementContext context, ViewMetadata view, Set<Integer> columnIds) {
         return context.getScope().getSnapshot().getRelations().stream()
                 .filter(ViewMetadata.class::isInstance)
                 .map(ViewMetadata.class::cast)
@@ -66,8 +69,16 @@ final class ViewReplacement {
                 .map(Column::id)
                 .collect(Collectors.toSet());
         if (!changedIds.isEmpty()) {
-            replaceColumns(context, view, new ViewDefinition(
-                    definition.sqlText(), columns, definition.searchPath(), definition.dependencies(), definition.extensions()), changedIds);
+            replaceColumns(
+                    context,
+                    view,
+                    new ViewDefinition(
+                            definition.sqlText(),
+                            columns,
+                            definition.searchPath(),
+                            definition.dependencies(),
+                            definition.extensions()),
+                    changedIds);
         }
     }
 
