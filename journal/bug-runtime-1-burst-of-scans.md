@@ -29,3 +29,15 @@ sessions, 416 did with 512 MiB, 343 with 1 GiB and 289 with 4 GiB, and the other
 A later variant with 1,000 sessions also checked every answer, the incarnations and the gauges. 272 statements answered on four heaps of 512 MiB,
 290 on four of 1 GiB, and 62 on two of 4 GiB, at load averages of 9 to 39. All others ended with their timeout of 20 s, within 0.3 s of it. No
 answer was wrong, no worker was declared dead, and all memory and permits returned.
+
+That variant ran once more per heap at 1db25b18, with four workers, without the AOT cache, and at load averages of 186 to 245 on 32 cores. In each run, no answer was
+wrong, no worker was declared dead or logged an `OutOfMemoryError`, and all memory and permits returned.
+
+| Heap | Answers | Timeouts after 20 s | Longest statement, s |
+|---|--:|--:|--:|
+| 512 MiB | 26 | 974 | 25.4 |
+| 1 GiB | 88 | 912 | 21.0 |
+| 4 GiB | 0 | 1,000 | 24.4 |
+| 512 MiB, `max_query_attempts = 1` | 103 | 897 | 22.7 |
+
+A coordinator that dies with permits loses them with its connections. `PermitSimulationTest` covers a killed and a frozen one, and `QueryFaultTest` now also checks `nyala_permits` after each fault.

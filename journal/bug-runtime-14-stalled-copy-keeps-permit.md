@@ -10,7 +10,7 @@
 tries again when the spool is full or the input has ended. Keeping the partial row in the heap was rejected: without a permit, nothing
 would bound the memory of many stalled clients. A Parquet upload had the same wait after a file without rows, and no longer does.
 
-**Test.** `OverloadTest.aLoadThatStallsInsideALongRowGivesUpItsPermit`, which failed before the fix and now also completes the row.
+**Test.** `OverloadTest.aLoadThatStallsInsideALongRowGivesUpItsPermit`, which now also completes the row. On the commit before the fix, it timed out waiting for the permit.
 `RowSplitterTest` interrupts CSV and binary input at every chunk.
 
 **Cost.** The spool of a `COPY` has 256 KiB more, so that it holds the longest row. The start of an incomplete row is read twice.

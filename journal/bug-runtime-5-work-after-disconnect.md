@@ -28,7 +28,10 @@ before the fix too.
 The two new tests use the new parameter, so they could not run before the fix.
 
 **Behind `COPY` data** the first fix did not probe, because pgjdbc reads nothing until its `COPY` ends, and probes could fill its socket. A `COPY` that
-waited for admission with a full spool so outlived its client. It is now probed after 1 s, and each interval is 1/32 longer: about 150 probes of 26 bytes in an hour
+waited for admission with a full spool so outlived its client. It is now probed after 5 s, and each interval is 1/8 longer: about 40 probes in an hour
 of waiting. `DisconnectTest` has such a `COPY` through pgjdbc, which failed without the probes, and one that is probed and then completes.
+
+The first version sent `ParameterStatus` there too, after 1 s. A model tester of the fix showed that Go's lib/pq then drops its connection: three of six concurrent
+loads failed. That probe is now a notice, which psql prints, and therefore rarer (`theProbeBehindCopyDataIsANotice`). All nine loads of the tester's script then passed.
 
 **Cost.** A client that sends a statement and closes its socket without reading can no longer rely on the statement running to its end.

@@ -20,8 +20,11 @@ worker is not replaced. A stalled worker is still awaited if the file would othe
 
 A shorter timeout at the sender was rejected, since it cannot tell a blocked disk from a long queue of other senders' copies. The receiver can.
 While it has run a write of another worker for 3 s, `DiskWatchdog` fsyncs a small file. If neither that nor any copy completes in 30 s, the worker fails those
-copies and fragments, and refuses new ones until the probe returns. The same statements then failed after 33.8 s with a message that names the disk, their
+copies and fragments, and refuses new ones until the probe returns. Its `/health` answers 503 meanwhile. The same statements then failed after 33.8 s with a message that names the disk, their
 repetitions after 1.4 s, and writes succeeded after the thaw. `BlockedDiskTest` and `DiskWatchdogTest` failed without it.
+
+The first version also failed the fragments of a write that only scan. A model tester of this fix showed that three blocked disks of seven then used up the attempts
+of an `INSERT ... SELECT` that stored its file elsewhere. The start message now says which fragments write.
 
 **Cost.** A write now fails if too few disks complete an fsync in 30 s, where it used to wait. A long write adds one small fsync every 3 s.
 The coordinator's own disk is not watched, because no other worker can take its part. In a cluster of three, files get two replicas while one worker is stalled, and repair adds the third. A late copy on a replaced target stays until reclamation.

@@ -42,7 +42,7 @@ The generator now avoids each of these. `PostgresDefectRun` covers the shapes th
 | `last_value(x) OVER (ORDER BY x ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING EXCLUDE TIES)` over 1, 2, 2 | PostgreSQL returns NULL for the last row, although its `array_agg` over the same frame returns `{1}` |
 | `count(*) OVER (PARTITION BY k) ... WHERE k = 6 GROUP BY CUBE (v, k)` | PostgreSQL takes `k` as constant and omits the sort, although subtotal rows have NULL. It counted 10 rows where its own `CUBE` output has 11 |
 | A positional window over grouping sets | The generator left the `GROUPING` column out of the total order |
-| A timeout and memory errors with all rules disabled | Without predicate pushdown, a correlated subquery over two 9,000-row tables is a cross product. Four rules now stay on for large tables, and the test counts the remaining memory errors separately, allowing 0.5% |
+| A timeout and memory errors with all rules disabled | Without predicate pushdown, a correlated subquery over two 9,000-row tables is a cross product. Four rules now stay on for large tables. The test at first also allowed memory errors in 0.5% of the queries. None of 2,250 later queries had one, and each now counts as a difference |
 
 ## Unused seeds
 

@@ -11,6 +11,7 @@ import io.nyala.coordinator.statement.Commands;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.execution.ExecutionConfig;
 import io.nyala.execution.ExecutionEngine;
+import io.nyala.execution.spill.DiskLimit;
 import io.nyala.health.MembershipService;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.access.Role;
@@ -44,7 +45,7 @@ public final class Coordinator implements SessionProvider {
             ExecutionEngine engine,
             ExecutionConfig executionConfig,
             Path spoolDirectory,
-            long spoolLimitBytes) {
+            DiskLimit spoolLimit) {
         WorkerMemory memory = WorkerMemory.createQuotas(engine.getMemoryPool());
         services = new SessionServices(
                 metadata,
@@ -57,7 +58,7 @@ public final class Coordinator implements SessionProvider {
                         engine,
                         memory,
                         fileStore,
-                        new SpoolDirectory(spoolDirectory, memory.results(), spoolLimitBytes)),
+                        new SpoolDirectory(spoolDirectory, memory.results(), spoolLimit)),
                 new PreparedPlans(),
                 new QueryHistory(transport, membership),
                 memory,

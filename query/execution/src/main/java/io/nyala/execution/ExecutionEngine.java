@@ -6,11 +6,14 @@ import io.nyala.execution.compile.FragmentAssignment;
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.scan.TableAccess;
 import io.nyala.execution.spill.SpillManager;
+import io.nyala.execution.spill.SpillSpace;
 import io.nyala.execution.task.TaskScheduler;
 import io.nyala.function.EvaluationContext;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Runs the fragments of all queries on one worker, on one thread pool and within one memory pool. Thread-safe. */
 public final class ExecutionEngine implements AutoCloseable {
@@ -36,11 +39,24 @@ public final class ExecutionEngine implements AutoCloseable {
     /** Starts this node's part of a query attempt, and returns at once. Errors arrive through the handle. */
     public QueryHandle startQuery(
             List<FragmentAssignment> assignments, EvaluationContext evaluationContext, QueryShare share) {
+        return startQuery(assignments, evaluationContext, share, spillManager::createSpace);
+    }
+
+    /** Like startQuery, for work of no client. It fails with DISK_FULL when a query needs its spill space. */
+    QueryHandle startMaintenance(List<FragmentAssignment> assignments, EvaluationContext evaluationContext) {
+        return startQuery(assignments, evaluationContext, QueryShare.DEFAULT, spillManager::createBackgroundSpace);
+    }
+
+    private QueryHandle startQuery(
+            List<FragmentAssignment> assignments,
+            EvaluationContext evaluationContext,
+            QueryShare share,
+            Function<Consumer<Throwable>, SpillSpace> spillSpaceFactory) {
         QueryExecution query = new QueryExecution(
                 scheduler.createQueue(share.roleId(), share.isBackground(), share.delayNanos()),
                 memoryPool,
                 Math.min(config.queryMemoryLimitBytes(), share.memoryLimitBytes()),
-                spillManager,
+                spillSpaceFactory,
                 runningQueries::remove);
         runningQueries.add(query);
         query.startFragments(assignments, tableAccess, evaluationContext);

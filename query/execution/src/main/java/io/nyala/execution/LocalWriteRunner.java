@@ -40,7 +40,8 @@ public record LocalWriteRunner(ExecutionEngine engine) implements SortingWriter 
                 FragmentAssignment.AUTOMATIC_INSTANCE_COUNT,
                 new WriteContext(writeId, 0, FileIds.SEQUENCE_LIMIT));
         EvaluationContext context = new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE);
-        Futures.awaitResult(engine.startQuery(List.of(assignment), context).getCompletionFuture());
+        Futures.awaitResult(
+                engine.startMaintenance(List.of(assignment), context).getCompletionFuture());
         return WriteResult.decodeBatches(sink.batches).files();
     }
 

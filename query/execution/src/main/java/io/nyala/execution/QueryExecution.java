@@ -8,7 +8,6 @@ import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.memory.QueryMemory;
 import io.nyala.execution.scan.TableAccess;
-import io.nyala.execution.spill.SpillManager;
 import io.nyala.execution.spill.SpillSpace;
 import io.nyala.execution.task.TaskGroup;
 import io.nyala.execution.task.TaskScheduler;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,12 +39,12 @@ final class QueryExecution implements QueryHandle {
             TaskScheduler.QueryQueue queue,
             MemoryPool memoryPool,
             long memoryLimitBytes,
-            SpillManager spillManager,
+            Function<Consumer<Throwable>, SpillSpace> spillSpaceFactory,
             Consumer<QueryExecution> endListener) {
         this.queue = queue;
         this.endListener = endListener;
         this.memory = memoryPool.registerQuery(memoryLimitBytes, this::cancelQuery);
-        this.spillSpace = spillManager.createSpace(this::reportError);
+        this.spillSpace = spillSpaceFactory.apply(this::reportError);
     }
 
     void startFragments(List<FragmentAssignment> assignments, TableAccess tableAccess, EvaluationContext context) {

@@ -12,6 +12,7 @@ import io.nyala.common.WindowFrames.BoundKind;
 import io.nyala.common.WindowFrames.Exclusion;
 import io.nyala.common.WindowFrames.FrameUnit;
 import io.nyala.execution.batch.Columns;
+import io.nyala.execution.spill.DiskLimit;
 import io.nyala.execution.spill.SpillConfig;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
@@ -219,7 +220,7 @@ class SpillTest {
                 2,
                 MEMORY_BYTES,
                 MEMORY_BYTES,
-                new SpillConfig(spillDirectory, diskLimitBytes, SpillConfig.NO_THRESHOLD)));
+                new SpillConfig(spillDirectory, DiskLimit.ofBytes(diskLimitBytes), SpillConfig.NO_THRESHOLD)));
     }
 
     private void assertFails(PlanNode plan, SqlState expectedState, String expectedText) {

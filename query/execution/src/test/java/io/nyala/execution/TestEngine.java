@@ -15,6 +15,7 @@ import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.execution.pipeline.WriteSinkFactory;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.execution.scan.TableAccess;
+import io.nyala.execution.spill.DiskLimit;
 import io.nyala.execution.spill.SpillConfig;
 import io.nyala.execution.write.WriteContext;
 import io.nyala.function.EvaluationContext;
@@ -169,7 +170,10 @@ public final class TestEngine implements AutoCloseable, TableAccess {
             spillThresholdBytes = thresholdBytes;
             engine = new ExecutionEngine(
                     new ExecutionConfig(
-                            4, 1L << 30, 1L << 30, new SpillConfig(forcedSpillDirectory, 1L << 32, thresholdBytes)),
+                            4,
+                            1L << 30,
+                            1L << 30,
+                            new SpillConfig(forcedSpillDirectory, DiskLimit.ofBytes(1L << 32), thresholdBytes)),
                     this);
         }
     }

@@ -109,7 +109,8 @@ public final class FragmentHost {
                 addAttempt(start, message.getSender().name(), report -> connection.send(MessageTypes.REPORT, report));
         attempt.closeAtEnd(connection.watch());
         attempt.closeAtEnd(connection.addCloseListener(_ -> attempt.cancelAttempt()));
-        if (start.getWriteId() != 0) {
+        if (start.getAssignedFragmentIdsList().stream()
+                .anyMatch(id -> start.getFragments(id).getWritesFiles())) {
             attempt.closeAtEnd(getFileStore().addSuspectTargets(start.getWriteId(), start.getSuspectNamesList()));
             // A write is not hedged, and a blocked disk can hold every thread that would end the execution.
             attempt.closeAtEnd(getFileStore().watchDisk(attempt::failAttempt));

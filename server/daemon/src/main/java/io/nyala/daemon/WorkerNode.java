@@ -17,6 +17,7 @@ import io.nyala.execution.ExecutionEngine;
 import io.nyala.execution.LocalWriteRunner;
 import io.nyala.execution.memory.QuotaCharge;
 import io.nyala.execution.scan.FileTableAccess;
+import io.nyala.execution.spill.DiskLimit;
 import io.nyala.execution.spill.SpillConfig;
 import io.nyala.function.datetime.ZoneNames;
 import io.nyala.health.MembershipClient;
@@ -122,7 +123,8 @@ final class WorkerNode implements Node {
                 executionConfig,
                 dataDirectory.resolve("spool"),
                 settings.findValue(DaemonSetting.SPOOL_LIMIT)
-                        .orElse(Files.getFileStore(dataDirectory).getUsableSpace() / 4));
+                        .map(DiskLimit::ofBytes)
+                        .orElse(DiskLimit.ofFreeSpace(dataDirectory, 4)));
         QuotaCharge cacheCharge = new QuotaCharge(coordinator.getMemory().caches());
         context.addResource(transport
                 .getControlLoop()
@@ -338,11 +340,12 @@ final class WorkerNode implements Node {
         Path directory = settings.findValue(DaemonSetting.SPILL_DIRECTORY)
                 .orElse(settings.getValue(DaemonSetting.DATA_DIRECTORY).resolve("spill"));
         try {
-            long freeBytes =
-                    Files.getFileStore(Files.createDirectories(directory)).getUsableSpace();
+            DiskLimit defaultLimit = DiskLimit.ofFreeSpace(Files.createDirectories(directory), 2);
             return new SpillConfig(
                     directory,
-                    settings.findValue(DaemonSetting.SPILL_LIMIT).orElse(freeBytes / 2),
+                    settings.findValue(DaemonSetting.SPILL_LIMIT)
+                            .map(DiskLimit::ofBytes)
+                            .orElse(defaultLimit),
                     settings.findValue(DaemonSetting.SPILL_THRESHOLD).orElse(SpillConfig.NO_THRESHOLD));
         } catch (IOException e) {
             throw new NyalaException(

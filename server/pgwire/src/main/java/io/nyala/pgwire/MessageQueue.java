@@ -21,13 +21,13 @@ final class MessageQueue {
     private static final int MESSAGE_OVERHEAD_BYTES = 128;
     static final Duration READ_AHEAD_DELAY = Duration.ofMillis(100);
     private static final Duration MAX_PROBE_INTERVAL = Duration.ofSeconds(5);
-    private static final Duration FIRST_COPY_PROBE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration FIRST_COPY_PROBE_INTERVAL = Duration.ofSeconds(5);
 
     /**
-     * A client may read nothing until its COPY ends, so the probes must fit in its socket. Each interval is longer by this
-     * fraction, which makes about 150 probes of 26 bytes in an hour of waiting, and 450 in a year.
+     * A client may read nothing until its COPY ends, so the probes must fit in its socket, and psql prints them. Each interval is longer by this
+     * fraction, which makes about 40 probes of 80 bytes in an hour of waiting, and 115 in a year.
      */
-    private static final int COPY_PROBE_GROWTH_DIVISOR = 32;
+    private static final int COPY_PROBE_GROWTH_DIVISOR = 8;
 
     /** Which thread may read the socket. */
     private enum Owner {
@@ -41,6 +41,7 @@ final class MessageQueue {
     private final MessageReceiver receiver;
     private final SharedTimer readAheadTimer;
     private final Runnable prober;
+    private final Runnable copyProber;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition consumerCondition = lock.newCondition();
     private final Condition readerCondition = lock.newCondition();
@@ -60,8 +61,10 @@ final class MessageQueue {
     /**
      * @param readAheadTimer has the interval READ_AHEAD_DELAY
      * @param prober writes to the client, and throws a ConnectionException if that fails
+     * @param copyProber replaces prober while COPY data is unread
      */
-    MessageQueue(MessageReceiver receiver, SharedTimer readAheadTimer, Runnable prober) {
+    MessageQueue(MessageReceiver receiver, SharedTimer readAheadTimer, Runnable prober, Runnable copyProber) {
+        this.copyProber = copyProber;
         this.prober = prober;
         this.readAheadTimer = readAheadTimer;
         this.receiver = receiver;
@@ -227,7 +230,7 @@ final class MessageQueue {
                     }
                     lock.unlock();
                     try {
-                        prober.run();
+                        (isCopying ? copyProber : prober).run();
                     } finally {
                         lock.lock();
                     }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 
 /** Encodes backend messages into a buffer, which is sent by flush or when result rows fill it. */
 final class MessageWriter {
@@ -181,10 +182,19 @@ final class MessageWriter {
      * methods, any thread may call it. It does nothing during another write, which would fail itself.
      */
     void sendProbe() {
+        sendProbe(probe -> probe.writeParameterStatus("server_encoding", "UTF8"));
+    }
+
+    /** Like sendProbe, for a client that sends COPY data. Go's lib/pq closes its connection at a ParameterStatus then. */
+    void sendCopyProbe() {
+        sendProbe(probe -> probe.writeNotice(Notice.ofInformation("COPY is waiting, and will read more input later")));
+    }
+
+    private void sendProbe(Consumer<MessageWriter> encoder) {
         if (socketLock.tryLock()) {
             try {
                 MessageWriter probe = new MessageWriter(socketOutput);
-                probe.writeParameterStatus("server_encoding", "UTF8");
+                encoder.accept(probe);
                 probe.flush();
             } finally {
                 socketLock.unlock();

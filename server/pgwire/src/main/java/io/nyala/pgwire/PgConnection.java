@@ -142,7 +142,7 @@ final class PgConnection {
     }
 
     private void runSession(StartupHandler.Login login, MessageReceiver receiver, MessageWriter writer) {
-        MessageQueue messages = new MessageQueue(receiver, readAheadTimer, writer::sendProbe);
+        MessageQueue messages = new MessageQueue(receiver, readAheadTimer, writer::sendProbe, writer::sendCopyProbe);
         queue = messages;
         registry.acquireSessionPermit(login.role());
         WireChannel channel =

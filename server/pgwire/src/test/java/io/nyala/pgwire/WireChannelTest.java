@@ -35,7 +35,7 @@ class WireChannelTest {
         channel = new WireChannel(
                 1,
                 receiver,
-                new MessageQueue(receiver, new SharedTimer(MessageQueue.READ_AHEAD_DELAY), () -> {}),
+                new MessageQueue(receiver, new SharedTimer(MessageQueue.READ_AHEAD_DELAY), () -> {}, () -> {}),
                 new MessageWriter(server.getOutputStream()),
                 new PauseCounter(),
                 () -> {});

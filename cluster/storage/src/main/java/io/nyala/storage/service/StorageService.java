@@ -239,9 +239,9 @@ public final class StorageService implements FileStore, AutoCloseable {
         return shortWriteExecutor;
     }
 
-    /** Returns the cause while the disk of the data files has failed. */
+    /** Returns the cause while the disk of the data files has failed or is blocked. */
     public Optional<String> findDiskFailure() {
-        return maintenance.findDiskFailure();
+        return maintenance.findDiskFailure().or(copier.getWatchdog()::findFailure);
     }
 
     public StorageStatistics getStatistics() {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -65,6 +66,11 @@ public final class DiskWatchdog {
         }
         failureListener.accept(createError());
         return () -> {};
+    }
+
+    /** Returns the cause while the disk is blocked. */
+    public synchronized Optional<String> findFailure() {
+        return isBlocked() ? Optional.of(createError().getMessage()) : Optional.empty();
     }
 
     /** Call every CHECK_INTERVAL. */

@@ -58,7 +58,7 @@ final class CompactionReversal {
     /** Returns the files of the Change.DeleteFiles of transaction, by table id. */
     private static Map<Integer, Set<Long>> groupDeletedFileIds(Transaction transaction) {
         Map<Integer, Set<Long>> fileIdsByTableId = new LinkedHashMap<>();
-        transaction.streamChanges().forEach(change -> {
+        transaction.getChanges().forEach(change -> {
             if (change instanceof Change.DeleteFiles delete) {
                 fileIdsByTableId
                         .computeIfAbsent(delete.tableId(), _ -> new HashSet<>())

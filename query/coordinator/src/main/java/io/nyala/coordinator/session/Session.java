@@ -480,14 +480,9 @@ public final class Session implements ClientSession {
     }
 
     private void updateRetainedBytes() {
-        long byteCount =
-                statements.getRetainedBytes() + portals.getRetainedBytes() + temporarySchema.getRetainedBytes();
-        if (transaction != null) {
-            for (InsertBuffer buffer : transaction.getInsertBuffers().values()) {
-                byteCount += buffer.getByteCount();
-            }
-        }
-        memory.setRetainedBytes(byteCount);
+        memory.setRetainedBytes(
+                statements.getRetainedBytes() + portals.getRetainedBytes() + temporarySchema.getRetainedBytes(),
+                transaction);
     }
 
     private void finishRequest() {

@@ -4,12 +4,15 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.memory.MemoryQuota;
+import io.nyala.metadata.Change;
 import io.nyala.parser.ParserLimits;
 import io.nyala.runtime.admission.WorkerMemory;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One session's charges to the quotas of its worker. Only addEvaluationBytes may be called by another thread. */
 final class SessionMemory {
@@ -27,8 +30,10 @@ final class SessionMemory {
     private static final long GUARANTEED_BYTES = 256 << 10;
 
     private final WorkerMemory quotas;
+    private final ChangeSizes changeSizes = new ChangeSizes();
     private long statementBytes;
     private long retainedBytes;
+    private long changeBytes;
 
     @GuardedBy("this")
     private long evaluationBytes;
@@ -88,7 +93,7 @@ final class SessionMemory {
 
     synchronized void close() {
         releaseStatement();
-        setRetainedBytes(0);
+        setRetainedBytes(0, null);
         isClosed = true;
     }
 
@@ -100,11 +105,43 @@ final class SessionMemory {
         }
     }
 
-    /** Charges what the session keeps between requests. */
-    void setRetainedBytes(long byteCount) {
+    /** Charges what the session keeps between requests: transaction, and sessionBytes outside it. */
+    void setRetainedBytes(long sessionBytes, @Nullable Transaction transaction) {
+        long byteCount = sessionBytes;
+        if (transaction != null) {
+            for (InsertBuffer buffer : transaction.getInsertBuffers().values()) {
+                byteCount += buffer.getByteCount();
+            }
+        }
+        chargeChanges(transaction == null ? List.of() : transaction.getChanges());
         if (byteCount != retainedBytes) {
             quotas.sessions().addBytes(byteCount - retainedBytes);
             retainedBytes = byteCount;
+        }
+    }
+
+    /**
+     * Call before a statement that writes. Throws if the open transactions of this worker retain too much, unless transaction
+     * stays small or ends with that statement. A commit is never refused.
+     */
+    void checkTransactionQuota(Transaction transaction) {
+        chargeChanges(transaction.getChanges());
+        MemoryQuota quota = quotas.transactions();
+        if (changeBytes + (transaction.isBlock() ? statementBytes : 0) > GUARANTEED_BYTES
+                && quota.getUsedBytes() > quota.getLimitBytes()) {
+            throw new NyalaException(
+                            SqlState.OUT_OF_MEMORY,
+                            "out of memory: the uncommitted changes of this worker's transactions exceed %d MiB, and those of this one take %d MiB"
+                                    .formatted(quota.getLimitBytes() >> 20, changeBytes >> 20))
+                    .withHint("Commit more often, or end the transactions that are idle.");
+        }
+    }
+
+    private void chargeChanges(List<Change> changes) {
+        long byteCount = changeSizes.estimateTotalBytes(changes);
+        if (byteCount != changeBytes) {
+            quotas.transactions().addBytes(byteCount - changeBytes);
+            changeBytes = byteCount;
         }
     }
 

@@ -326,6 +326,7 @@ public final class StatementContext {
                     "cannot execute " + commandName + " in a read-only transaction");
         }
         if (!isDescribing()) {
+            session.getMemory().checkTransactionQuota(getTransaction());
             ParsedStatement parsed = Objects.requireNonNull(prepared).getParsedStatement();
             WriteStatement statement =
                     new WriteStatement(Objects.requireNonNull(parsed), parameters, session.getSettings(), readTableIds);

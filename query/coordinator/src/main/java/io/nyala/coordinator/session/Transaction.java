@@ -25,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -350,8 +351,8 @@ public final class Transaction {
         return writeQueryIds;
     }
 
-    Stream<Change> streamChanges() {
-        return changes.stream();
+    List<Change> getChanges() {
+        return Collections.unmodifiableList(changes);
     }
 
     Map<Integer, InsertBuffer> getInsertBuffers() {

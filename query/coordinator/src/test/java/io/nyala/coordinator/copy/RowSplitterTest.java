@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nyala.coordinator.copy.InputBuffer.IncompleteInputException;
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.memory.MemoryQuota;
+import io.nyala.execution.spill.DiskLimit;
 import io.nyala.runtime.spool.InputSpool;
 import io.nyala.runtime.spool.SpoolDirectory;
 import io.nyala.vector.BytesVectorBuilder;
@@ -88,8 +89,8 @@ class RowSplitterTest {
         };
         MemoryQuota quota = new MemoryQuota(new MemoryPool(1L << 40), "results", 0);
         List<SplitRow> rows = new ArrayList<>();
-        try (InputSpool spool =
-                new InputSpool(source, new SpoolDirectory(directory, quota, Long.MAX_VALUE), 5L * CHUNK_BYTES)) {
+        try (InputSpool spool = new InputSpool(
+                source, new SpoolDirectory(directory, quota, DiskLimit.ofBytes(Long.MAX_VALUE)), 5L * CHUNK_BYTES)) {
             InputBuffer input = new InputBuffer(spool.openReader());
             RowSplitter splitter = splitterFactory.apply(input);
             for (long receivedBytes = 0; ; ) {

@@ -62,8 +62,8 @@ class SessionMemoryTest {
 
     @Test
     void aSessionThatRetainsLittleIsUnaffectedByOneThatRetainsMuch() {
-        first.setRetainedBytes(6 << 20);
-        second.setRetainedBytes(100 << 10);
+        first.setRetainedBytes(6 << 20, null);
+        second.setRetainedBytes(100 << 10, null);
 
         assertThat(first.isOverQuota()).isTrue();
         assertThat(second.isOverQuota()).isFalse();

@@ -1,11 +1,13 @@
 package io.nyala.execution.spill;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** The spill files of one worker: their disk quota, and the threads that read and write them. Thread-safe. */
@@ -21,7 +23,14 @@ public final class SpillManager implements AutoCloseable {
     /** Runs the steps that need random access to spilled rows. A pipeline instance has at most one at a time. */
     final ExecutorService blockingExecutor = Executors.newCachedThreadPool(createThreadFactory("spill-paging-"));
 
-    private final AtomicLong usedBytes = new AtomicLong();
+    @GuardedBy("this")
+    private final Map<SpillSpace, Consumer<Throwable>> backgroundErrorHandlers = new HashMap<>();
+
+    @GuardedBy("this")
+    private long queryBytes;
+
+    @GuardedBy("this")
+    private long backgroundBytes;
 
     public SpillManager(SpillConfig config, int queryThreadCount) {
         this.config = config;
@@ -31,12 +40,19 @@ public final class SpillManager implements AutoCloseable {
 
     /** @param errorHandler stops the query after a failed write; must not block */
     public SpillSpace createSpace(Consumer<Throwable> errorHandler) {
-        return new SpillSpace(this, errorHandler);
+        return new SpillSpace(this, errorHandler, false);
+    }
+
+    /** Like createSpace, for work that is repeated later. errorHandler also stops it when a query needs its space. */
+    public synchronized SpillSpace createBackgroundSpace(Consumer<Throwable> errorHandler) {
+        SpillSpace space = new SpillSpace(this, errorHandler, true);
+        backgroundErrorHandlers.put(space, errorHandler);
+        return space;
     }
 
     /** Returns the size of the open spill files. */
-    public long getUsedBytes() {
-        return usedBytes.get();
+    public synchronized long getUsedBytes() {
+        return queryBytes + backgroundBytes;
     }
 
     @Override
@@ -45,25 +61,45 @@ public final class SpillManager implements AutoCloseable {
         blockingExecutor.shutdown();
     }
 
-    void reserveDisk(long byteCount) {
-        usedBytes.updateAndGet(oldBytes -> {
-            checkQuota(oldBytes + byteCount);
-            return oldBytes + byteCount;
-        });
-    }
-
-    /** Throws DISK_FULL if totalBytes exceeds the quota. */
-    void checkQuota(long totalBytes) {
-        if (totalBytes > config.limitBytes()) {
-            throw new NyalaException(
-                    SqlState.DISK_FULL,
-                    "out of spill space: the queries on one worker need more than its spill-limit of %d MiB"
-                            .formatted(config.limitBytes() >> 20));
+    /** A query may take the space of background work, which is then stopped. The quota is exceeded until it has. */
+    void reserveDisk(SpillSpace space, long byteCount) {
+        synchronized (this) {
+            checkQuota(space, byteCount);
+            addBytes(space, byteCount);
+            if (backgroundErrorHandlers.isEmpty() || !config.limit().isExceededBy(getUsedBytes())) {
+                return;
+            }
+            NyalaException error = new NyalaException(SqlState.DISK_FULL, "a query needs the spill space");
+            // The caller holds the monitor of space.
+            backgroundErrorHandlers.values().forEach(handler -> Thread.startVirtualThread(() -> handler.accept(error)));
+            backgroundErrorHandlers.clear();
         }
     }
 
-    void releaseDisk(long byteCount) {
-        usedBytes.addAndGet(-byteCount);
+    /** Throws DISK_FULL if byteCount more bytes of space exceed the quota. */
+    synchronized void checkQuota(SpillSpace space, long byteCount) {
+        if (config.limit().isExceededBy((space.isBackground ? getUsedBytes() : queryBytes) + byteCount)) {
+            throw new NyalaException(
+                    SqlState.DISK_FULL,
+                    "out of spill space: the queries on one worker need more than its spill-limit of %d MiB"
+                            .formatted(config.limit().getBytes() >> 20));
+        }
+    }
+
+    void releaseDisk(SpillSpace space, long byteCount) {
+        addBytes(space, -byteCount);
+    }
+
+    synchronized void removeSpace(SpillSpace space) {
+        backgroundErrorHandlers.remove(space);
+    }
+
+    private synchronized void addBytes(SpillSpace space, long byteCount) {
+        if (space.isBackground) {
+            backgroundBytes += byteCount;
+        } else {
+            queryBytes += byteCount;
+        }
     }
 
     /** The threads have the priority of query threads, whose work they do. */

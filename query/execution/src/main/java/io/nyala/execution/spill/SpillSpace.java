@@ -37,6 +37,8 @@ public final class SpillSpace implements AutoCloseable {
     /** A new file takes this fraction of the query's files, which bounds both unreleased space and open files. */
     private static final int FILE_SIZE_DIVISOR = 32;
 
+    final boolean isBackground;
+
     private final SpillManager manager;
     private final Consumer<Throwable> errorHandler;
 
@@ -56,7 +58,8 @@ public final class SpillSpace implements AutoCloseable {
 
     private volatile boolean isClosed;
 
-    SpillSpace(SpillManager manager, Consumer<Throwable> errorHandler) {
+    SpillSpace(SpillManager manager, Consumer<Throwable> errorHandler, boolean isBackground) {
+        this.isBackground = isBackground;
         this.manager = manager;
         this.errorHandler = errorHandler;
     }
@@ -99,7 +102,7 @@ public final class SpillSpace implements AutoCloseable {
 
     /** @param operatorName the owner of batches, which an error names */
     public SpillBlock writeBlock(List<Batch> batches, String operatorName) {
-        if (manager.config.limitBytes() == 0) {
+        if (manager.config.limit().isExceededBy(1)) {
             throw new NyalaException(
                     SqlState.OUT_OF_MEMORY,
                     "out of memory in " + operatorName
@@ -153,6 +156,9 @@ public final class SpillSpace implements AutoCloseable {
     public synchronized void close() {
         isClosed = true;
         List.copyOf(files).forEach(this::deleteFile);
+        if (isBackground) {
+            manager.removeSpace(this);
+        }
     }
 
     private <T> CompletableFuture<T> submitJob(Supplier<T> job, ExecutorService executor) {
@@ -176,7 +182,7 @@ public final class SpillSpace implements AutoCloseable {
             if (block != null) {
                 return block;
             }
-            manager.checkQuota(manager.getUsedBytes() + byteCount);
+            manager.checkQuota(this, byteCount);
             return appendToNewFile(new SpillFile(manager.config.directory()), byteCount, checksum);
         } finally {
             appendLock.unlock();
@@ -201,7 +207,7 @@ public final class SpillSpace implements AutoCloseable {
 
     @GuardedBy("this")
     private SpillBlock appendBlock(SpillFile file, int byteCount, int checksum) {
-        manager.reserveDisk(byteCount);
+        manager.reserveDisk(this, byteCount);
         SpillBlock block = new SpillBlock(file, file.sizeBytes, byteCount, checksum);
         file.sizeBytes += byteCount;
         file.liveBlockCount++;
@@ -217,7 +223,7 @@ public final class SpillSpace implements AutoCloseable {
         }
         newestFile = newestFile == file ? null : newestFile;
         fileBytes -= file.sizeBytes;
-        manager.releaseDisk(file.sizeBytes);
+        manager.releaseDisk(this, file.sizeBytes);
         Thread.startVirtualThread(() -> {
             try {
                 file.channel.close();

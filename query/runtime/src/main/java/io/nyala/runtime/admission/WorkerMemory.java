@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param messages large protocol messages, which wait for it
  * @param statements the syntax trees of large statements, which wait for it
  * @param sessions prepared statements and buffered inserts
+ * @param transactions uncommitted changes; beyond it a large transaction can only end
  * @param decoders the input that running COPY statements are decoding; beyond it they do not read ahead
  * @param senders the copies of long values that sessions make while they send a result; they wait for it
  * @param caches Parquet footers and the checksums of imported files; it is not enforced, since each cache bounds itself
@@ -26,6 +27,7 @@ public record WorkerMemory(
         MemoryQuota messages,
         MemoryQuota statements,
         MemoryQuota sessions,
+        MemoryQuota transactions,
         MemoryQuota decoders,
         MemoryQuota senders,
         MemoryQuota caches) {
@@ -37,6 +39,7 @@ public record WorkerMemory(
                 new MemoryQuota(pool, "messages", poolBytes / 8),
                 new MemoryQuota(pool, "statements", poolBytes / 2),
                 new MemoryQuota(pool, "sessions", poolBytes / 8),
+                new MemoryQuota(pool, "transactions", poolBytes / 2),
                 new MemoryQuota(pool, "decoders", poolBytes / 8),
                 new MemoryQuota(pool, "senders", poolBytes / 2),
                 new MemoryQuota(pool, "caches", poolBytes));
@@ -44,7 +47,7 @@ public record WorkerMemory(
 
     /** Returns the bytes in use by quota name. */
     public Map<String, Long> getUsedBytes() {
-        return Stream.of(inboxes, results, messages, statements, sessions, decoders, senders, caches)
+        return Stream.of(inboxes, results, messages, statements, sessions, transactions, decoders, senders, caches)
                 .collect(Collectors.toMap(MemoryQuota::getName, MemoryQuota::getUsedBytes));
     }
 

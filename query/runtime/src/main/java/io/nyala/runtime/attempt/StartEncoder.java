@@ -202,6 +202,8 @@ final class StartEncoder {
             FragmentSpec.Builder spec = start.addFragmentsBuilder()
                     .setFragmentId(fragment.id())
                     .setNodeCount(nodes.size())
+                    .setWritesFiles(writeId != 0
+                            && PlanTraversal.containsNode(fragment.root(), PlanNode.TableWrite.class::isInstance))
                     .setIsReplaceable(schedule.replaceableFragmentIds().contains(fragment.id()))
                     .setFileCount(fileTallies.get(fragment.id()).fileCount())
                     .setFileDigest(fileTallies.get(fragment.id()).digest());

@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.common.ThreadPools;
 import io.nyala.execution.memory.MemoryQuota;
+import io.nyala.execution.spill.DiskLimit;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -18,19 +19,19 @@ public final class SpoolDirectory {
 
     private final Path directory;
     final MemoryQuota memory;
-    private final long diskLimitBytes;
+    private final DiskLimit diskLimit;
     private final AtomicLong diskBytes = new AtomicLong();
     private final Executor writeExecutor;
 
-    public SpoolDirectory(Path directory, MemoryQuota memory, long diskLimitBytes) {
-        this(directory, memory, diskLimitBytes, ThreadPools.createOnDemandPool("spool", WRITER_THREAD_COUNT));
+    public SpoolDirectory(Path directory, MemoryQuota memory, DiskLimit diskLimit) {
+        this(directory, memory, diskLimit, ThreadPools.createOnDemandPool("spool", WRITER_THREAD_COUNT));
     }
 
     /** Spool files are unlinked as soon as they are open, so directory holds nothing after a crash. */
-    SpoolDirectory(Path directory, MemoryQuota memory, long diskLimitBytes, Executor writeExecutor) {
+    SpoolDirectory(Path directory, MemoryQuota memory, DiskLimit diskLimit, Executor writeExecutor) {
         this.directory = directory;
         this.memory = memory;
-        this.diskLimitBytes = diskLimitBytes;
+        this.diskLimit = diskLimit;
         this.writeExecutor = writeExecutor;
     }
 
@@ -48,12 +49,12 @@ public final class SpoolDirectory {
     }
 
     void reserveDisk(long byteCount) {
-        if (diskBytes.addAndGet(byteCount) > diskLimitBytes) {
+        if (diskLimit.isExceededBy(diskBytes.addAndGet(byteCount))) {
             releaseDisk(byteCount);
             throw new NyalaException(
                             SqlState.PROGRAM_LIMIT_EXCEEDED,
                             "the results and uploads on this worker exceed its spool-limit of %d MiB"
-                                    .formatted(diskLimitBytes >> 20))
+                                    .formatted(diskLimit.getBytes() >> 20))
                     .withHint("Close cursors, add a LIMIT, or store the result with CREATE TABLE AS.");
         }
     }

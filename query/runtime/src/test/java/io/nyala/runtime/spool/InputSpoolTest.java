@@ -7,6 +7,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.memory.MemoryQuota;
+import io.nyala.execution.spill.DiskLimit;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,7 +45,7 @@ class InputSpoolTest {
     void returnsTheInputOnceOrRepeatedlyIfItFits(int length) throws IOException {
         byte[] input = new byte[length];
         new Random(length).nextBytes(input);
-        SpoolDirectory spools = new SpoolDirectory(directory, NO_MEMORY, Long.MAX_VALUE);
+        SpoolDirectory spools = new SpoolDirectory(directory, NO_MEMORY, DiskLimit.ofBytes(Long.MAX_VALUE));
         try (InputSpool spool = new InputSpool(new ByteArrayInputStream(input), spools, CAPACITY_BYTES)) {
             spool.getBufferedFuture(Long.MAX_VALUE).join();
 
@@ -62,7 +63,7 @@ class InputSpoolTest {
     void growsAfterItHasWrappedAround() throws IOException {
         byte[] input = new byte[20 * CHUNK_BYTES + 7];
         new Random(1).nextBytes(input);
-        SpoolDirectory spools = new SpoolDirectory(directory, NO_MEMORY, Long.MAX_VALUE);
+        SpoolDirectory spools = new SpoolDirectory(directory, NO_MEMORY, DiskLimit.ofBytes(Long.MAX_VALUE));
         try (InputSpool spool = new InputSpool(new ByteArrayInputStream(input), spools, CAPACITY_BYTES)) {
             InputStream stream = spool.openStream();
             byte[] head = stream.readNBytes(5 * CHUNK_BYTES + 1);
@@ -87,8 +88,8 @@ class InputSpoolTest {
             }
         };
         InputStream source = new SequenceInputStream(new ByteArrayInputStream(new byte[2 * CHUNK_BYTES]), failing);
-        try (InputSpool spool =
-                new InputSpool(source, new SpoolDirectory(directory, NO_MEMORY, Long.MAX_VALUE), CAPACITY_BYTES)) {
+        try (InputSpool spool = new InputSpool(
+                source, new SpoolDirectory(directory, NO_MEMORY, DiskLimit.ofBytes(Long.MAX_VALUE)), CAPACITY_BYTES)) {
             assertThatThrownBy(spool.getBufferedFuture(Long.MAX_VALUE)::join)
                     .hasMessageContaining("the client has gone");
             assertThatThrownBy(spool.openStream()::readAllBytes).hasMessage("the client has gone");

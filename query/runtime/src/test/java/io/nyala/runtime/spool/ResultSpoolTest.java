@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.memory.MemoryQuota;
+import io.nyala.execution.spill.DiskLimit;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
@@ -27,7 +28,7 @@ class ResultSpoolTest {
     @Test
     void keepsTheOrderAcrossMemoryAndDiskAndLeavesNoFile(@TempDir Path directory) {
         MemoryQuota memory = new MemoryQuota(new MemoryPool(1L << 40), "results", 1000);
-        SpoolDirectory spools = new SpoolDirectory(directory, memory, Long.MAX_VALUE);
+        SpoolDirectory spools = new SpoolDirectory(directory, memory, DiskLimit.ofBytes(Long.MAX_VALUE));
         List<Object> values = new ArrayList<>();
         try (ResultSpool spool = spools.createSpool()) {
             for (long value = 0; value < 100; value++) {
@@ -47,7 +48,9 @@ class ResultSpoolTest {
     @Test
     void aSlowDiskMakesTheSinkUnwritableWithoutBlockingItsCaller(@TempDir Path directory) {
         Queue<Runnable> writes = new ArrayDeque<>();
-        try (ResultSpool spool = new SpoolDirectory(directory, NO_MEMORY, Long.MAX_VALUE, writes::add).createSpool()) {
+        try (ResultSpool spool = new SpoolDirectory(
+                        directory, NO_MEMORY, DiskLimit.ofBytes(Long.MAX_VALUE), writes::add)
+                .createSpool()) {
             while (spool.getWritableFuture().isDone()) {
                 spool.broadcastBatch(TEXT_BATCH);
             }
@@ -65,8 +68,9 @@ class ResultSpoolTest {
     @Test
     void aFailedWriteFailsTheWriterAndLosesNoBatch(@TempDir Path directory) throws IOException {
         Path notADirectory = Files.createFile(directory.resolve("file"));
-        try (ResultSpool spool =
-                new SpoolDirectory(notADirectory, NO_MEMORY, Long.MAX_VALUE, Runnable::run).createSpool()) {
+        try (ResultSpool spool = new SpoolDirectory(
+                        notADirectory, NO_MEMORY, DiskLimit.ofBytes(Long.MAX_VALUE), Runnable::run)
+                .createSpool()) {
             spool.broadcastBatch(TEXT_BATCH);
 
             assertThat(spool.getWritableFuture()).isCompletedExceptionally();
@@ -76,7 +80,7 @@ class ResultSpoolTest {
 
     @Test
     void allSpoolsShareOneDiskLimit(@TempDir Path directory) {
-        SpoolDirectory spools = new SpoolDirectory(directory, NO_MEMORY, 150_000, Runnable::run);
+        SpoolDirectory spools = new SpoolDirectory(directory, NO_MEMORY, DiskLimit.ofBytes(150_000), Runnable::run);
         try (ResultSpool second = spools.createSpool()) {
             try (ResultSpool first = spools.createSpool()) {
                 first.broadcastBatch(TEXT_BATCH);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.memory.MemoryQuota;
+import io.nyala.execution.spill.DiskLimit;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import java.io.ByteArrayInputStream;
@@ -47,7 +48,8 @@ class SpoolCorruptionTest {
     }
 
     private SpoolDirectory createDirectory() {
-        return new SpoolDirectory(directory, new MemoryQuota(new MemoryPool(1L << 40), "results", 0), Long.MAX_VALUE);
+        return new SpoolDirectory(
+                directory, new MemoryQuota(new MemoryPool(1L << 40), "results", 0), DiskLimit.ofBytes(Long.MAX_VALUE));
     }
 
     /** A spool file has no name, so it is opened through its descriptor. */

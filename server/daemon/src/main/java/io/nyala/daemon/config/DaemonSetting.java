@@ -195,14 +195,14 @@ public record DaemonSetting<T>(
             ValueParsers::parseSize,
             null,
             EnumSet.of(WORKER),
-            "The disk space that all queries on this worker may spill to together. Default: half of the space that is free at startup.");
+            "The disk space that all queries on this worker may spill to together. Default: half of the free space, at startup or whenever the limit is reached if that is more.");
     public static final DaemonSetting<Long> SPOOL_LIMIT = define(
             "spool-limit",
             "SIZE",
             ValueParsers::parseSize,
             null,
             EnumSet.of(WORKER),
-            "The disk space that the query results and the COPY input on this worker may take together. Default: a quarter of the space that is free at startup.");
+            "The disk space that the query results and the COPY input on this worker may take together. Default: a quarter of the free space, at startup or whenever the limit is reached if that is more.");
     public static final DaemonSetting<Long> SPILL_THRESHOLD = define(
             "spill-threshold",
             "SIZE",

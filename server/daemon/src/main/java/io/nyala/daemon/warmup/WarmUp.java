@@ -7,6 +7,7 @@ import io.nyala.daemon.session.LocalSession;
 import io.nyala.execution.ExecutionConfig;
 import io.nyala.execution.ExecutionEngine;
 import io.nyala.execution.scan.FileTableAccess;
+import io.nyala.execution.spill.DiskLimit;
 import io.nyala.health.FixedMembership;
 import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.NodeIdentity;
@@ -152,7 +153,7 @@ public final class WarmUp implements AutoCloseable {
                     engines.getLast(),
                     EXECUTION_CONFIG,
                     directory.resolve(worker.name()),
-                    Long.MAX_VALUE);
+                    DiskLimit.ofBytes(Long.MAX_VALUE));
             sessions.add(new LocalSession(coordinator, "admin"));
         }
     }

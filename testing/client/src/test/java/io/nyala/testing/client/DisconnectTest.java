@@ -9,6 +9,7 @@ import java.io.StringReader;
 import java.sql.Connection;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,7 +66,7 @@ class DisconnectTest extends ClientTestBase {
             Thread.startVirtualThread(copy);
             waitUntil(
                     "the COPY has been probed",
-                    () -> query(countSql + "queued_ms > 2500").contains("1"));
+                    () -> query(countSql + "queued_ms > 6500").contains("1"));
 
             if (disconnects) {
                 loader.abort(Runnable::run);
@@ -79,6 +80,19 @@ class DisconnectTest extends ClientTestBase {
             }
         }
         assertThat(query("SELECT count(*) FROM t")).containsExactly(Integer.toString(disconnects ? 0 : COPY_ROW_COUNT));
+    }
+
+    /** Go's lib/pq accepts only notices, errors and the completion while it sends COPY data. */
+    @Test
+    void theProbeBehindCopyDataIsANotice() throws Exception {
+        try (WireClient client = openWireClient()) {
+            client.sendBytes(encodeMessage('Q', "SELECT pg_sleep(3600)"), encodeMessage('d', "1"));
+            sendInput(client, UnreadInput.COPY_DATA);
+
+            assertThat(client.readMessages('N'))
+                    .extracting(WireClient.Message::type)
+                    .containsExactly('N');
+        }
     }
 
     private static void sendInput(WireClient client, UnreadInput input) throws IOException {

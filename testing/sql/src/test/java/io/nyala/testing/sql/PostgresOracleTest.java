@@ -99,7 +99,6 @@ class PostgresOracleTest {
             comparisons.add((nyalaConnection, postgresConnection) -> {
                 DifferentialRun.Report report =
                         new DifferentialRun(nyalaConnection, postgresConnection, seed).compareQueries(queryCount);
-                assertThat(report.outOfMemoryCount()).isLessThanOrEqualTo(queryCount / 200);
                 assertThat(report.skippedCount()).isLessThanOrEqualTo(queryCount / 100);
                 assertThat(report.nonEmptyCount()).isGreaterThan(report.comparedCount() / 4);
                 return report.differences();

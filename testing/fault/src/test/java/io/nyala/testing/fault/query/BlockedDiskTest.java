@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,22 +25,31 @@ import org.junit.jupiter.api.io.TempDir;
 class BlockedDiskTest {
     @Test
     void writeAvoidsOneBlockedDiskAndFailsWithTwoOfThree(@TempDir Path directory) throws Exception {
-        try (LocalCluster cluster = LocalCluster.start(directory, 3);
+        try (LocalCluster cluster = LocalCluster.start(directory, 3, 1, 512 << 20, Map.of("query-threads", "1"));
                 Connection connection = cluster.openConnection(0)) {
             LocalCluster.executeSql(connection, """
-                    CREATE TABLE facts PARTITIONED BY (part) AS SELECT id, id % 12 AS part FROM generate_series(1, 600000) AS id;
+                    CREATE TABLE facts PARTITIONED BY (part) AS SELECT id, id % 12 AS part FROM generate_series(1, 6000000) AS id;
                     CREATE TABLE copied (id int, part int);
-                    SET node_opening_micros = 0""");
+                    CREATE TABLE unchanged PARTITIONED BY (part) AS SELECT * FROM facts;
+                    CREATE TABLE totals (total float8);
+                    SET node_opening_micros = 0; SET query_cache = off""");
             LocalCluster.executeSql(connection, "SET statement_timeout = '110s'");
 
             List<Path> pipes = new ArrayList<>(blockDisk(cluster, "worker-3"));
             // Each worker rewrites the files that it scans.
             LocalCluster.executeSql(connection, "UPDATE facts SET id = -id");
+            LocalCluster.executeSql(connection, "INSERT INTO totals SELECT sum(id) FROM unchanged");
+            assertThat(LocalCluster.executeSql(
+                            connection,
+                            "SELECT attempt_count FROM system.queries WHERE text LIKE 'INSERT INTO totals%'"))
+                    .as("a write that only scans on the blocked disk")
+                    .containsExactly(List.of("1"));
 
             pipes.addAll(blockDisk(cluster, "worker-2"));
             assertThatThrownBy(() -> LocalCluster.executeSql(connection, "INSERT INTO copied VALUES (0, 0)"))
                     .hasFieldOrPropertyWithValue("SQLState", "08006")
                     .hasMessageContaining("has completed no write for 30 s");
+            assertThat(cluster.fetchPage("worker-2", "/health")).contains("disk_failed");
 
             for (Path pipe : pipes) {
                 removePipe(pipe);
@@ -49,7 +59,7 @@ class BlockedDiskTest {
                 return true;
             });
             assertThat(cluster.executeSql(1, "SELECT count(*), max(id) FROM copied"))
-                    .containsExactly(List.of("600000", "-1"));
+                    .containsExactly(List.of("6000000", "-1"));
         }
     }
 

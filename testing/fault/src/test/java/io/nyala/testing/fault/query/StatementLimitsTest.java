@@ -1,8 +1,10 @@
 package io.nyala.testing.fault.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.Futures;
+import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements within the documented limits must fit the stack and the heap of a worker. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -126,6 +129,57 @@ class StatementLimitsTest {
             assertThat(LocalCluster.executeSql(connection, "FETCH c0")).containsExactly(List.of("10"));
         }
         assertThat(cluster.readLog("worker-2")).doesNotContain("OutOfMemoryError");
+    }
+
+    /** The comments would take 800 MB. Earlier ones stay in their transaction, although later ones replace them. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 200})
+    void uncommittedChangesStayWithinTheirQuota(int sessionCount) throws SQLException {
+        String comments = ("COMMENT ON TABLE d IS '" + "x".repeat(1 << 16) + "';").repeat(64);
+        List<Connection> connections = new ArrayList<>();
+        try {
+            assertThatThrownBy(() -> {
+                        for (int index = 0; index < 200; index++) {
+                            if (index < sessionCount) {
+                                connections.add(cluster.openConnection(1));
+                                connections.getLast().setAutoCommit(false);
+                            }
+                            LocalCluster.executeSql(connections.getLast(), comments);
+                        }
+                    })
+                    .hasFieldOrPropertyWithValue("SQLState", "53200")
+                    .hasMessageContaining("uncommitted changes");
+
+            cluster.executeSql(
+                    1, "BEGIN; CREATE TABLE small (id int); INSERT INTO small VALUES (1); DROP TABLE small; COMMIT");
+        } finally {
+            for (Connection connection : connections) {
+                connection.close();
+            }
+        }
+        Await.waitUntil(
+                "the quota is free",
+                () -> cluster.readMetric("worker-2", "nyala_buffer_memory_bytes{quota=\"transactions\"}") == 0);
+    }
+
+    @Test
+    void aSecondCursorBeyondTheQuotaOfTheSessionsIsRefused() throws SQLException {
+        String query = "SELECT '" + "x".repeat(1 << 20) + "'";
+        try (Connection connection = cluster.openConnection(1)) {
+            assertThatThrownBy(() -> {
+                        for (int index = 0; index < 100; index++) {
+                            LocalCluster.executeSql(connection, "PREPARE p" + index + " AS " + query);
+                        }
+                    })
+                    .hasFieldOrPropertyWithValue("SQLState", "53200");
+
+            assertThatThrownBy(() -> LocalCluster.executeSql(
+                            connection,
+                            "DECLARE a CURSOR WITH HOLD FOR SELECT 1; DECLARE b CURSOR WITH HOLD FOR SELECT 2"))
+                    .hasFieldOrPropertyWithValue("SQLState", "53200")
+                    .hasMessageContaining("the cursors, portals and prepared statements");
+            LocalCluster.executeSql(connection, "DEALLOCATE ALL; DECLARE c CURSOR WITH HOLD FOR SELECT 3");
+        }
     }
 
     @Test

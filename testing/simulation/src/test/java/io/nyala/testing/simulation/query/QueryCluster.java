@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.memory.MemoryQuota;
+import io.nyala.execution.spill.DiskLimit;
 import io.nyala.health.FailureDetectorConfig;
 import io.nyala.health.MembershipClient;
 import io.nyala.rpc.Registration;
@@ -58,7 +59,9 @@ final class QueryCluster {
 
     private final Map<String, Worker> workers = new TreeMap<>();
     private final SpoolDirectory spools = new SpoolDirectory(
-            Path.of("unused"), new MemoryQuota(new MemoryPool(1L << 40), "results", Long.MAX_VALUE), 0);
+            Path.of("unused"),
+            new MemoryQuota(new MemoryPool(1L << 40), "results", Long.MAX_VALUE),
+            DiskLimit.ofBytes(0));
 
     QueryCluster(long seed, int workerCount) {
         simulator = new Simulator(seed);

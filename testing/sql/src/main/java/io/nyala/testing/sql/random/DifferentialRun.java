@@ -21,11 +21,9 @@ public final class DifferentialRun {
     /**
      * @param comparedCount the queries that PostgreSQL answered, each of which Nyala ran twice
      * @param nonEmptyCount those of them that returned rows
-     * @param outOfMemoryCount those of them that exceeded the memory or spill limit on large tables with rules disabled
      * @param skippedCount the other queries that met a timeout or a run-time error on PostgreSQL, which depends on its plan
      */
-    public record Report(
-            int comparedCount, int nonEmptyCount, int outOfMemoryCount, int skippedCount, List<String> differences) {}
+    public record Report(int comparedCount, int nonEmptyCount, int skippedCount, List<String> differences) {}
 
     private static final Pattern PLAN_DEPENDENT_STATE = Pattern.compile("57014|2[12]...");
 
@@ -33,7 +31,6 @@ public final class DifferentialRun {
     private static final Pattern ACCEPTED_REFUSAL =
             Pattern.compile("FULL JOIN is only supported with|aggregate functions are not allowed in FILTER");
 
-    private static final Set<String> RESOURCE_LIMIT_STATES = Set.of("53100", "53200");
     private static final Set<OptionalRule> SHUFFLE_AVOIDING_RULES =
             Set.of(OptionalRule.REPLICATE_SCANS, OptionalRule.BROADCAST_JOINS, OptionalRule.GATHER_SMALL_INPUTS);
     /** Without these, a correlated subquery over large tables needs too much time and memory. */
@@ -73,7 +70,6 @@ public final class DifferentialRun {
         List<String> differences = new ArrayList<>();
         int comparedCount = 0;
         int nonEmptyCount = 0;
-        int outOfMemoryCount = 0;
         int skippedCount = 0;
         for (long seed = schemaSeed << 32; comparedCount < queryCount && !nyala.isClosed(); seed++) {
             QueryGenerator.GeneratedQuery query = new QueryGenerator(schema, seed).generateStatement();
@@ -110,12 +106,7 @@ public final class DifferentialRun {
                 LocalCluster.executeSql(nyala, "SET disabled_optimizer_rules = '" + disabledRules + "'");
                 QueryOutcome actual = executeInvocation(nyala, invocation);
                 String difference = OutcomeComparison.findDifference(expected, actual, invocation.isOrdered());
-                if (actual.isError()
-                        && RESOURCE_LIMIT_STATES.contains(actual.sqlState())
-                        && query.readsLargeTables()
-                        && !disabledRules.isEmpty()) {
-                    outOfMemoryCount++;
-                } else if (difference != null) {
+                if (difference != null) {
                     differences.add("%s%n  SET search_path = random_%d; SET disabled_optimizer_rules = '%s';%n  %s; %s;"
                             .formatted(
                                     difference,
@@ -127,7 +118,7 @@ public final class DifferentialRun {
                 }
             }
         }
-        return new Report(comparedCount, nonEmptyCount, outOfMemoryCount, skippedCount, differences);
+        return new Report(comparedCount, nonEmptyCount, skippedCount, differences);
     }
 
     /** A view or a prepared statement is defined in one time zone, and runs in another. */
