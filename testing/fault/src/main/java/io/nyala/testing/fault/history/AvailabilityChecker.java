@@ -44,8 +44,7 @@ final class AvailabilityChecker {
             checkDuration(call, Workload.DEFAULT_ATTEMPT_COUNT);
             checkMissingFile(call);
             if (call.error() != null
-                    && (write.kind().isConflictFree()
-                            || !call.hasErrorState(write.kind().getConflictStates()))
+                    && !hasLostConflict(write)
                     && !hasRemovedCoordinator(call)
                     && !isMissingFromWholeSet(call)
                     && findFaults(call).isEmpty()) {
@@ -53,6 +52,20 @@ final class AvailabilityChecker {
             }
         }
         return violations;
+    }
+
+    /** Whether write failed with 40001, and a write that may conflict with it can have committed meanwhile. */
+    private boolean hasLostConflict(Write write) {
+        Call call = write.call();
+        return call.hasErrorState("40001")
+                && history.getEvents(Write.class).stream()
+                        .filter(other -> write.kind().mayConflictWith(write.writeId(), other.kind())
+                                && other.call().startMillis() <= call.endMillis())
+                        .anyMatch(other -> switch (other.outcome()) {
+                            case ACKNOWLEDGED -> other.call().endMillis() >= call.startMillis();
+                            case UNKNOWN -> other.call().endMillis() + FAILURE_DEADLINE_MILLIS >= call.startMillis();
+                            case FAILED, PREPARED -> false;
+                        });
     }
 
     /** A version must stay readable for RETENTION_MILLIS after a read has shown that no later one was current. */
@@ -63,14 +76,13 @@ final class AvailabilityChecker {
         if (call.error() == null || hasRemovedCoordinator(call) || isMissingFromWholeSet(call)) {
             return;
         }
-        boolean isExplained = call.hasErrorState("72000")
-                ? history.getEvents(Read.class).stream()
-                        .noneMatch(current -> current.call().error() == null
-                                && current.version() <= read.version()
-                                && current.call().startMillis() > call.endMillis() - RETENTION_MILLIS
-                                && findFaults(current.call()).isEmpty())
-                : !findFaults(call).isEmpty();
-        if (!isExplained) {
+        if (!call.hasErrorState("72000")) {
+            checkFailedRead(read);
+        } else if (history.getEvents(Read.class).stream()
+                .anyMatch(current -> current.call().error() == null
+                        && current.version() <= read.version()
+                        && current.call().startMillis() > call.endMillis() - RETENTION_MILLIS
+                        && findFaults(current.call()).isEmpty())) {
             violations.add(Violation.createForCall(
                     "P6",
                     call,

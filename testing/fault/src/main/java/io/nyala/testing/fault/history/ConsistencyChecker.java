@@ -71,6 +71,7 @@ final class ConsistencyChecker {
                     .filter(observation -> !cacheableReads.contains(observation.read))
                     .sorted(Comparator.comparingLong(observation -> observation.read.version()))
                     .toList());
+            checkInclusionOrder(observations, cacheableReads);
             List<Observation> currentObservations = observations.stream()
                     .filter(observation -> !pastReads.contains(observation.read))
                     .toList();
@@ -82,7 +83,7 @@ final class ConsistencyChecker {
         history.listCurrentReads().forEach(read -> checkErrorState(read.call(), FAULT_STATES));
         history.getEvents(Write.class)
                 .forEach(write -> checkErrorState(
-                        write.call(), FAULT_STATES + "|" + write.kind().getConflictStates()));
+                        write.call(), FAULT_STATES + "|40001"));
         if (reads.stream().noneMatch(Read::isFinal)) {
             violations.add(new Violation("P6", "the history has no successful final read"));
         }
@@ -126,6 +127,25 @@ final class ConsistencyChecker {
                                         later.probe,
                                         later.read.version(),
                                         WriteIds.formatRanges(missing)));
+            }
+        }
+    }
+
+    /** A cacheable read has no version, but a set only grows, so of two contents that versions have had one includes the other. */
+    private void checkInclusionOrder(List<Observation> observations, Set<Read> cacheableReads) {
+        List<Observation> sorted = observations.stream()
+                .sorted(Comparator.comparingInt(observation -> observation.writeIds.cardinality()))
+                .toList();
+        for (int index = 1; index < sorted.size(); index++) {
+            Observation smaller = sorted.get(index - 1);
+            Observation larger = sorted.get(index);
+            BitSet missing = WriteIds.computeDifference(smaller.writeIds, larger.writeIds);
+            if (!missing.isEmpty() && (cacheableReads.contains(smaller.read) || cacheableReads.contains(larger.read))) {
+                addViolation(
+                        "P1",
+                        cacheableReads.contains(smaller.read) ? smaller.read : larger.read,
+                        "%s and %s match no order of versions, since only the smaller result has the writes %s"
+                                .formatted(smaller.probe, larger.probe, WriteIds.formatRanges(missing)));
             }
         }
     }

@@ -145,17 +145,22 @@ enum WriteKind {
     }
 
     private static String createBegin(int writeId) {
-        return writeId % 2 == 0 ? "BEGIN" : "BEGIN ISOLATION LEVEL REPEATABLE READ";
+        return isRepeatableRead(writeId) ? "BEGIN ISOLATION LEVEL REPEATABLE READ" : "BEGIN";
     }
 
-    /** Returns a pattern of the SQLSTATEs with which a concurrent write may make this one fail. */
-    String getConflictStates() {
-        return getSetName().equals("ledger") ? "40001|42P01" : "40001";
+    /** Whether a concurrent commit of otherKind may make the write writeId of this kind fail with 40001. */
+    boolean mayConflictWith(int writeId, WriteKind otherKind) {
+        boolean hasSameSet = getSetName().equals(otherKind.getSetName());
+        return switch (this) {
+            case OVERWRITE, READ_OVERWRITE, READ_TRUNCATE, READ_DROP_PARTITION, READ_DROP_TABLE -> hasSameSet;
+            case UPDATE_ROWS -> hasSameSet && isRepeatableRead(writeId);
+            case LEDGER_APPEND -> otherKind == READ_DROP_TABLE;
+            case LOAD, APPEND, COPY, TEMPORARY_APPEND, UNDROP, DELETE_ROWS, MERGE_ROWS, UPDATE_LIST, ALTER -> false;
+        };
     }
 
-    /** Whether this kind only appends to tables that nobody drops, so that only a fault may abort it. */
-    boolean isConflictFree() {
-        return this == LOAD || this == APPEND || this == COPY;
+    private static boolean isRepeatableRead(int writeId) {
+        return writeId % 2 == 1;
     }
 
     /** Writes with the same set name are observed by the same probes. */

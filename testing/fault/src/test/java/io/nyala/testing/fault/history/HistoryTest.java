@@ -1,5 +1,7 @@
 package io.nyala.testing.fault.history;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.fault.history.Event.Call;
@@ -205,14 +207,44 @@ class HistoryTest {
         Call call = new Call(WRITER, COORDINATOR, 2000, 2010, "40001 could not serialize access");
         assertThat(findPromises(new Write(call, WriteKind.APPEND, 2, true, Outcome.FAILED)))
                 .containsExactly("P6");
-        assertThat(findPromises(new Write(call, WriteKind.OVERWRITE, 2, true, Outcome.FAILED)))
-                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "40001, OVERWRITE, 3, APPEND, 2005, ACKNOWLEDGED, true",
+        "40001, OVERWRITE, 3, APPEND, 1999, ACKNOWLEDGED, false",
+        "40001, OVERWRITE, 3, APPEND, 2005, FAILED, false",
+        "40001, OVERWRITE, 3, APPEND, 1999, UNKNOWN, true",
+        "40001, OVERWRITE, 3, LEDGER_APPEND, 2005, ACKNOWLEDGED, false",
+        "40001, TEMPORARY_APPEND, 3, OVERWRITE, 2005, ACKNOWLEDGED, false",
+        "40001, LEDGER_APPEND, 3, READ_TRUNCATE, 2005, ACKNOWLEDGED, false",
+        "40001, UPDATE_LIST, 3, UPDATE_LIST, 2005, ACKNOWLEDGED, false",
+        "40001, UPDATE_ROWS, 3, MERGE_ROWS, 2005, ACKNOWLEDGED, true",
+        "40001, UPDATE_ROWS, 4, MERGE_ROWS, 2005, ACKNOWLEDGED, false",
+        "40001, READ_TRUNCATE, 3, READ_DROP_TABLE, 2005, ACKNOWLEDGED, true",
+        "42P01, READ_TRUNCATE, 3, READ_DROP_TABLE, 2005, ACKNOWLEDGED, false"
+    })
+    void writeMayFailWithoutAFaultOnlyForAConcurrentWriteThatConflictsWithIt(
+            String sqlState, WriteKind kind, int writeId, WriteKind otherKind, long otherEndMillis, Outcome otherOutcome, boolean isValid) {
+        Write write = new Write(new Call(WRITER, COORDINATOR, 2000, 2010, sqlState + " error"), kind, writeId, true, Outcome.FAILED);
+        Write other = new Write(new Call(4, COORDINATOR, 1900, otherEndMillis, null), otherKind, 2, true, otherOutcome);
+
+        assertThat(findPromises(write, other)).isEqualTo(isValid ? List.of() : List.of("P6"));
+    }
+
+    @Test
+    void cachedResultOfNoVersionViolatesP1() {
+        Write second = createWrite(2, true, Outcome.UNKNOWN);
+        assertThat(findPromises(second, new Event.CacheableRead(createRead(READER, 50, -1, "2"))))
+                .containsExactly("P1");
     }
 
     @Test
     void earlierVersionMayFailOnlyForAFaultOrAfterItsRetention() {
         Event unavailable = new Event.PastRead(createFailedRead(3, 10));
         assertThat(findPromises(unavailable)).containsExactly("P6");
+        assertThat(findPromises(unavailable, createFault("health", "health"))).containsExactly("P5");
+        assertThat(findPromises(unavailable, createFault("worker", "worker-2"))).containsExactly("P6");
         assertThat(findPromises(unavailable, createFault("worker", COORDINATOR)))
                 .isEmpty();
 
