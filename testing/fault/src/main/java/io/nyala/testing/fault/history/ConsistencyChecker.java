@@ -81,9 +81,7 @@ final class ConsistencyChecker {
         checkSessionVersions(reads);
         pastReads.forEach(read -> checkErrorState(read.call(), FAULT_STATES + "|72000"));
         history.listCurrentReads().forEach(read -> checkErrorState(read.call(), FAULT_STATES));
-        history.getEvents(Write.class)
-                .forEach(write -> checkErrorState(
-                        write.call(), FAULT_STATES + "|40001"));
+        history.getEvents(Write.class).forEach(write -> checkErrorState(write.call(), FAULT_STATES + "|40001"));
         if (reads.stream().noneMatch(Read::isFinal)) {
             violations.add(new Violation("P6", "the history has no successful final read"));
         }

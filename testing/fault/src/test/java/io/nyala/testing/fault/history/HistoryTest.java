@@ -1,7 +1,5 @@
 package io.nyala.testing.fault.history;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.fault.history.Event.Call;
@@ -14,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Adds events to a valid history, in which sync load 1 is acknowledged at 100 ms and a final read shows it. */
 class HistoryTest {
@@ -225,8 +225,15 @@ class HistoryTest {
         "42P01, READ_TRUNCATE, 3, READ_DROP_TABLE, 2005, ACKNOWLEDGED, false"
     })
     void writeMayFailWithoutAFaultOnlyForAConcurrentWriteThatConflictsWithIt(
-            String sqlState, WriteKind kind, int writeId, WriteKind otherKind, long otherEndMillis, Outcome otherOutcome, boolean isValid) {
-        Write write = new Write(new Call(WRITER, COORDINATOR, 2000, 2010, sqlState + " error"), kind, writeId, true, Outcome.FAILED);
+            String sqlState,
+            WriteKind kind,
+            int writeId,
+            WriteKind otherKind,
+            long otherEndMillis,
+            Outcome otherOutcome,
+            boolean isValid) {
+        Write write = new Write(
+                new Call(WRITER, COORDINATOR, 2000, 2010, sqlState + " error"), kind, writeId, true, Outcome.FAILED);
         Write other = new Write(new Call(4, COORDINATOR, 1900, otherEndMillis, null), otherKind, 2, true, otherOutcome);
 
         assertThat(findPromises(write, other)).isEqualTo(isValid ? List.of() : List.of("P6"));
