@@ -18,8 +18,8 @@ The first version still halted if the recovery had relied on empty disks. Beyond
 The same held for a recovery by a leader of an earlier release, whose queries read every commit. Now the worker leaves its history only once the catalog holds all files for it, as for a halted worker,
 and the hold lasts as long as the archive. So nothing is lost that halting would have kept. `EmptyDiskRecoveries` tells such a recovery from an operator's.
 
-The bug's second case, a lost epoch with commits of its own, needs more faults than before, because a leader takes no commit before a majority of the witnesses has its epoch. It stays a documented exception, since it was not shown to be
-impossible. In 1,500 random schedules without an operator, 15 clusters needed one, and each of those had had foreign disks on a majority of its catalog replicas.
+The bug's second case, a lost epoch with commits of its own, needs more faults than before, because a leader takes no commit before a majority of the witnesses has its epoch. It is
+[catalog-39](bug-catalog-39-lost-epoch.md). In 1,500 random schedules without an operator, 15 clusters needed one, and each of those had had foreign disks on a majority of its catalog replicas.
 
 **Test.** The scenario `OBSERVED_COMMIT_LACKS_WITNESSES` requires the worker to write again without an operator, and to show the alert. `COMMIT_OF_ONE_WORKER_IS_LOST_WITH_EMPTY_DISKS`, an expected failure before, also checks the archive's files. The simulation's check that a worker
 discards none of its rows now exempts archived rows that were neither acknowledged nor read.

@@ -35,8 +35,7 @@ bad escape in `raft-meta` still stopped a replica; that case failed before its o
 of `transient_read_error_deletes_raft_segment.py`, `snapshot_error_breaks_next_catalog_start.py` and
 `corrupt_catalog_file_wedges_all_writes.py`.
 
-**Not covered.** `cluster-id` has no checksum. After a flipped digit the replica counts as foreign, and raises an alert, until an operator
-copies the file from another node.
+`cluster-id` had no checksum, which is [catalog-34](bug-catalog-34-cluster-id-checksum.md).
 
 **Cost.** A start reads the snapshot two more times and the segments once more, and needs space for a copy of the open segment.
 A flipped bit in the format version of a snapshot still stops that replica with an error, since it may be a later release's file.

@@ -23,5 +23,7 @@ Two later tests found no defect. `SessionVisibilityTest.descriptionOfAWritePasse
 `WriteBarrierSimulationTest` changes the leader before and after the commit's deadline; four of its eight cases fail if the barrier does not wait for the epoch.
 
 **Original script.** `unknown_commit_overtakes_later_write.py` exits with 0 for both variants, and so does `write_skips_barrier.py`.
+With two new workers, three replicas of `6b86ebf8` and a frozen witness, the later `DELETE` saw the commit in one run, and a `REPEATABLE READ` query during the fault failed with 57P03.
+Such a leader enforces no deadline and names no overdue commit, so the rest of the fix applies only once the catalog is upgraded.
 
 **Cost.** One round trip to the leader, and one from it to a follower, per writing transaction, and in the background per `REPEATABLE READ` transaction that is not read-only. During an outage the first write fails, where a transaction used to get as far as its `COMMIT`. Two optional fields; a leader of an earlier release logs an empty entry instead.

@@ -1,4 +1,4 @@
-# runtime-18: slow reads after restarts, and two unexplained failures
+# runtime-18: slow reads after restarts, and two single failures under overload
 
 **Found by** the history checker, with seeds 9001 and 9004, and by single runs of two overload tests.
 
@@ -15,9 +15,25 @@ more, side by side at nice 15 and 0, with the threads' scheduler statistics samp
 slowest correct reads took 10.3 and 9.1 s, during which the coordinator's threads waited five times as long as they ran. Seed 9004 was not repeated,
 since its options were not recorded. The original runs had no such trace, so for them this cause is an inference.
 
-No fix was made: a statement's execution has no deadline, and failing a correct read that is still running would help nobody.
+**The wait for the witnesses is the time for which they are down.** In 600 simulated restarts of all nodes, with 1 to 8 workers in a random order and up to 4 s apart, a read succeeded at most 1.62 s after the last start,
+and no earlier read took more than 5.9 s to succeed or fail. The 12 s are the timeout for nodes that stay silent. A shorter one would only turn right answers into errors.
 
-**The two failures stay unexplained.** The overload case of `QueryFaultTest` passed three times on two shared processors. The error of the
-failed query among 66,074 was never recorded.
+No fix was made, and no promise is broken. P4 bounds a query during which a worker dies, and the limit of 14.5 s for the catalog and the witnesses excludes execution.
 
-**Test.** `RestartLatencyTest` has the schedule of seed 9001, and is marked as intermittent. It passed in its first run.
+**The 08006 in the overload case of `QueryFaultTest`** most likely came from exhausted heaps. Its workload, 120 shuffle joins at once on five new workers with 500 MB, ran without the proxy, at a load average of 80 to 200:
+
+| Run | `6b86ebf8` | `10a3146d` |
+|---|---|---|
+| No fault, on a new cluster | 16, 3 and 1 queries failed with "GC overhead limit exceeded", after 137, 44 and 24 s. A fourth run had not ended after 190 s, set-up included | All right in four runs, after 5 to 8 s |
+| One, three or all workers stopped for 8 s | All right | All right |
+| Three workers stopped for 16 s | 43 failed with 08006 | 10 failed with 08006 |
+
+So that release spent up to minutes in collections under this workload, and two silences of 7 s in a row give 08006, as documented. The heaps are no longer exhausted.
+No run without a stop gave 08006 itself, and the original run left no trace, so the link between the two is an inference.
+
+**The failed query among 66,074** cannot be explained: its error was not recorded. It ran on a cold cluster that was overloaded to a p99 of 17 s, where an error is within the promises. The benchmark's report prints each kind of error.
+
+**Test.** `RestartWaitSimulationTest` bounds both waits in virtual time, and passed without a change. `RestartLatencyTest` had been marked as an intermittent known bug, for an assertion of 15 s
+that included execution and was never seen to fail. It now requires only the right rows or an error. The history checker keeps its limit.
+
+**The figure in the guarantees,** "no violation in 317 faults", had counted the rerun of seed 9001 and not its first run. It is replaced by new runs, all of which count; see [history-checker.md](history-checker.md#runs-for-the-published-figure).

@@ -263,3 +263,14 @@ while that worker and one more lack that file, since a set may have two members.
 | 8014, 5 workers | 46 | 13, one after retries | That one violated the rule: [operations-52](bug-operations-52-unreachable-holder-counts-as-damaged.md) |
 
 The load average was 90 to 200. A seed fixes the faults but not their timing, so these runs need not have met the case of the first run of 8003.
+
+## Runs for the published figure
+
+The figure "317 faults" had left out the first run of seed 9001, with its violation. These runs were chosen in advance, each ran once for 300 s, and all of them count. The load average was 105 to 235.
+
+| Commit | Seed | Mode, workers | Faults | Successful reads | Acknowledged writes | Violations |
+|---|---|---|---|---|---|---|
+| `10a3146d` | 9001 | `COMBINED_SYNC`, 5, spilling | 49 | 2,929 | 1,190 | 0 |
+| `10a3146d` | 9011 | `SINGLE`, 5, spilling | 28 | 8,599 | 2,054 | 0 |
+| `10a3146d` | 9012 | `COMBINED`, 7 | 61 | 3,750 | 1,085 | 0 |
+| `10a3146d` | 9013 | `COMBINED_SYNC`, 3 | 56 | 6,478 | 1,455 | 0 |

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Schedules that no node can tell from one in which the opposite behavior is right. */
+/** Schedules that the recovery does not survive. The journal file of each bug says why. */
 class KnownRecoveryBugsTest {
     @Test
     @KnownBug(id = "catalog-20", failure = "a read after the pause")
@@ -42,6 +42,33 @@ class KnownRecoveryBugsTest {
             run.killNodes(run.nodeNames);
             run.cluster.catalog.bootstrapDisks();
             FirstStartSimulationTest.startCopiesWithAnEmptyWorker(run);
+        });
+    }
+
+    /** A change of a lifecycle is the only commit that a leader takes before a majority of the witnesses has its epoch. */
+    @Test
+    @KnownBug(id = "catalog-39", failure = "the halt of the worker")
+    void workerWithACommitOfALostEpochCatchesUp() {
+        RecoveryRun.assertNoViolation(3, 6, run -> {
+            List<String> witnessNames = run.getWitnessNames();
+            String otherName = run.listOtherWorkers(witnessNames).getFirst();
+            run.isolateNodes(witnessNames);
+            run.pauseNodes(List.of(run.cluster.catalog.findLeaderName().orElseThrow()));
+            run.simulator.runFor(Duration.ofSeconds(15));
+            assertThat(run.waitFor(run.removeWorker("absent", otherName))).isTrue();
+            run.workload.removedNames.clear();
+            run.simulator.runFor(Duration.ofSeconds(1));
+            run.killNodes(run.cluster.catalog.names);
+            run.cluster.catalog.names.forEach(name -> run.replaceDisk(name, RecoveryRun.Disk.EMPTY));
+            run.simulator.runFor(Duration.ofSeconds(15));
+            run.regroupNodes(List.of(otherName));
+            run.startNodes(run.cluster.catalog.names);
+            run.runClients(Duration.ofSeconds(15));
+            run.healNetwork();
+            run.runClients(Duration.ofSeconds(15));
+            assertThat(run.cluster.getService(otherName).getHaltReason())
+                    .as("the halt of the worker")
+                    .isNotDone();
         });
     }
 
