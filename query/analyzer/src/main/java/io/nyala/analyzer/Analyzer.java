@@ -56,7 +56,9 @@ public final class Analyzer {
         AnalyzedQuery analyzed =
                 runAnalysis(LiteralBinder.createRecording(context.evaluationContext(), literalValues), scope -> {
                     scope.state().skipChecksOfViewOwners();
-                    return QueryAnalyzer.analyzeQuery(scope, query);
+                    QueryPlan plan = QueryAnalyzer.analyzeQuery(scope, query);
+                    scope.state().addRowFieldDependencies();
+                    return plan;
                 });
         if (analyzed.tableIds().stream().anyMatch(ScanTableIds::isHistorical)) {
             throw AsOfBinder.createUnsupportedError("in a view");

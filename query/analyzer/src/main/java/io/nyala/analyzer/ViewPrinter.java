@@ -11,6 +11,7 @@ import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.analyzer.scope.QueryPlan;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.SourceMap;
+import io.nyala.analyzer.scope.SourceMap.RecordUse;
 import io.nyala.analyzer.scope.SourceMap.RelationUse;
 import io.nyala.analyzer.scope.StatementState;
 import io.nyala.analyzer.scope.ViewExpansion;
@@ -139,8 +140,13 @@ public final class ViewPrinter {
             }
         }
         // The whole row of a wrapped relation has the fields that the text selects, but is another value.
-        String result = editText(usesWholeRows && sourceMap.records.isEmpty() ? Style.MIXED : Style.WRAPPED, true);
-        return (!usesWholeRows && sourceMap.literalCasts.isEmpty()) || hasValues(result, expected)
+        boolean selectsOwnFields = sourceMap.records.stream().anyMatch(RecordUse::isOwnRow);
+        String result = editText(usesWholeRows && !selectsOwnFields ? Style.MIXED : Style.WRAPPED, true);
+        boolean canListFields = sourceMap.records.stream()
+                .filter(use -> use.isChanged() && !use.isOwnRow())
+                .allMatch(
+                        use -> use.syntax().fieldName() != null || use.syntax().row() instanceof ColumnReference);
+        return canListFields && ((!usesWholeRows && sourceMap.literalCasts.isEmpty()) || hasValues(result, expected))
                 ? result
                 : UNPRINTABLE_PREFIX + text;
     }
@@ -154,8 +160,7 @@ public final class ViewPrinter {
             return PlanValues.collectValues(analyzeQuery(SqlParser.parseQuery(candidate), List.of()))
                     .containsValues(PlanValues.collectValues(expected));
         } catch (NyalaException _) {
-            // Whoever runs the text gets the same error.
-            return true;
+            return false;
         }
     }
 
@@ -196,8 +201,16 @@ public final class ViewPrinter {
                         new ViewLiteral(casts, expansion.getLiteralBinder(), context.evaluationContext())
                                 .formatValue(keepsLocalTimes))));
         sourceMap.relations.forEach(use -> editRelation(use, style));
-        if (style == Style.ALIASED) {
-            sourceMap.records.forEach(this::editFieldAccess);
+        sourceMap.records.stream()
+                .filter(use -> use.isChanged() && (style != Style.WRAPPED || !use.isOwnRow()))
+                .forEach(this::editFieldAccess);
+        for (Star star : sourceMap.rowStars) {
+            String name = star.qualifier().getLast();
+            String qualifier = style.keepsNames() ? name : getCurrentQualifier(name);
+            if (star.qualifier().size() > 1 || !qualifier.equals(name)) {
+                replaceTokens(
+                        getTokenIndex(star.position()), 2 * star.qualifier().size() - 1, quoteIdentifier(qualifier));
+            }
         }
         if (style.keepsNames()) {
             sourceMap.changedSystemTables.forEach(use -> wrapRelation(
@@ -279,13 +292,19 @@ public final class ViewPrinter {
     }
 
     /** A whole row has the current names and columns of its relation, whatever aliases the relation has. */
-    private void editFieldAccess(SourceMap.RecordUse use) {
+    private void editFieldAccess(RecordUse use) {
         FieldAccess access = use.syntax();
         String fieldName = access.fieldName();
         int dotIndex = getTokenIndex(access.position());
         if (fieldName != null) {
             String name = quoteIdentifier(requireNonNull(use.currentNames().get(fieldName)));
-            replaceTokens(dotIndex + 1, 1, isResultItem(access) ? name + " AS " + quoteIdentifier(fieldName) : name);
+            replaceTokens(dotIndex + 1, 1, name);
+            sourceMap.derivedNames.forEach((endPosition, itemName) -> {
+                if (itemName.equals(fieldName)) {
+                    int endIndex = tokens.get(getTokenIndex(endPosition) - 1).endIndex();
+                    editsByStartIndex.put(endIndex, new Edit(endIndex, " AS " + quoteIdentifier(itemName)));
+                }
+            });
         } else if (access.row() instanceof ColumnReference row) {
             String prefix =
                     row.parts().stream().map(SqlQuoting::quoteIdentifier).collect(Collectors.joining(".", ", (", ")."));

@@ -141,10 +141,11 @@ final class SelectParser {
         if (expression instanceof Star star) {
             expression = new Star(star.qualifier(), parseExcludedColumns(tokens), star.position());
         }
+        int endPosition = tokens.getPosition();
         boolean hasAlias = tokens.acceptToken("as")
                 || tokens.isAt(Kind.QUOTED_IDENTIFIER)
                 || (tokens.isAt(Kind.WORD) && !Keywords.requiresAs(tokens.peekSyntax()) && !isAtQualify(tokens));
-        return new SelectItem(expression, hasAlias ? tokens.readLabel() : null);
+        return new SelectItem(expression, hasAlias ? tokens.readLabel() : null, endPosition);
     }
 
     private static List<ColumnReference> parseExcludedColumns(TokenStream tokens) {

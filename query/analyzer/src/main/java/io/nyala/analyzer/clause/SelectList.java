@@ -16,6 +16,7 @@ import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.analyzer.scope.Placeholders;
 import io.nyala.analyzer.scope.QueryPlan.OutputColumn;
 import io.nyala.analyzer.scope.Scope;
+import io.nyala.analyzer.scope.SourceMap;
 import io.nyala.analyzer.scope.TypeResolver;
 import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression;
@@ -79,6 +80,10 @@ public final class SelectList {
             default -> {
                 Expression value = bindExpression(scope, syntax);
                 String name = item.alias() != null ? item.alias() : ColumnNames.deriveName(syntax, value);
+                SourceMap sourceMap = scope.findSourceMap();
+                if (sourceMap != null && item.alias() == null) {
+                    sourceMap.derivedNames.put(item.endPosition(), name);
+                }
                 addField(name, new Field(name, value, null), position);
             }
         }

@@ -26,9 +26,15 @@ import org.jspecify.annotations.Nullable;
  * bindings instead of the current catalog and session, so neither a rename nor a reader's setting changes its meaning.
  *
  * @param literalValues the value of each string literal whose input function reads the session
- * @param dialect stored last, since release 6b86ebf ends before it
+ * @param dialect stored after them, since release 6b86ebf ends before it
+ * @param bindsRowFields whether relations also has the fields that the text selects from the whole rows of other views.
+ *     Earlier releases recorded none
  */
-public record ViewBindings(List<BoundRelation> relations, Map<TypedText, Object> literalValues, ViewDialect dialect) {
+public record ViewBindings(
+        List<BoundRelation> relations,
+        Map<TypedText, Object> literalValues,
+        ViewDialect dialect,
+        boolean bindsRowFields) {
     private static final int FORMAT_VERSION = 1;
 
     /** A table or view, and those of its columns that the text uses, under the names that the text knows. */
@@ -52,7 +58,7 @@ public record ViewBindings(List<BoundRelation> relations, Map<TypedText, Object>
             relations.add(new BoundRelation(
                     relation.getId(), snapshot.getSchemaName(relation), relation.getName(), columnNames));
         }
-        return new ViewBindings(relations, literalValues, ViewDialect.CURRENT);
+        return new ViewBindings(relations, literalValues, ViewDialect.CURRENT, true);
     }
 
     /** A view stored without bindings blocks the renaming of its dependencies, so their current names are its own. */
@@ -60,7 +66,10 @@ public record ViewBindings(List<BoundRelation> relations, Map<TypedText, Object>
         ViewDefinition definition = view.getDefinition();
         if (!view.hasBindings()) {
             return new ViewBindings(
-                    create(snapshot, definition.dependencies(), Map.of()).relations, Map.of(), ViewDialect.INITIAL);
+                    create(snapshot, definition.dependencies(), Map.of()).relations,
+                    Map.of(),
+                    ViewDialect.INITIAL,
+                    false);
         }
         BinaryReader reader = new BinaryReader(view.getExtensions().getValue(Extension.VIEW_RESOLVED_QUERY));
         int version = reader.readInt();
@@ -79,7 +88,8 @@ public record ViewBindings(List<BoundRelation> relations, Map<TypedText, Object>
                 reader.readMap(
                         () -> new TypedText(reader.readString(), reader.readInt()),
                         () -> requireNonNull(reader.readValue())),
-                reader.isAtEnd() ? ViewDialect.FIRST_BOUND : new ViewDialect(reader.readInt()));
+                reader.isAtEnd() ? ViewDialect.FIRST_BOUND : new ViewDialect(reader.readInt()),
+                !reader.isAtEnd() && reader.readBoolean());
     }
 
     public ByteString toBytes() {
@@ -90,7 +100,7 @@ public record ViewBindings(List<BoundRelation> relations, Map<TypedText, Object>
         writer.writeFields(literalValues.size());
         literalValues.forEach((literal, value) ->
                 writer.writeFields(literal.text, literal.typeOid).writeValue(value));
-        return writer.writeFields(dialect.version()).toBytes();
+        return writer.writeFields(dialect.version(), bindsRowFields).toBytes();
     }
 
     public @Nullable BoundRelation findRelation(String schemaName, String name) {

@@ -1,6 +1,7 @@
 package io.nyala.analyzer.expression;
 
 import static io.nyala.analyzer.scope.Errors.createError;
+import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.AnalyzerLimits;
 import io.nyala.analyzer.scope.Clause;
@@ -9,6 +10,7 @@ import io.nyala.analyzer.scope.Errors;
 import io.nyala.analyzer.scope.Namespace;
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.analyzer.scope.Placeholders;
+import io.nyala.analyzer.scope.RelationRows.RelationRow;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.SourceMap;
 import io.nyala.analyzer.scope.TypeResolver;
@@ -172,7 +174,7 @@ public final class ExpressionBinder {
                         bindIndex(scope, slice.upper(), Integer.MAX_VALUE));
             case FieldAccess access -> bindFieldAccess(scope, access);
             case Collate collate -> bindCollate(scope, collate);
-            case Star star -> NameBinder.bindWholeRow(scope, star.qualifier());
+            case Star star -> NameBinder.bindWholeRow(scope, star);
             case DefaultValue _ ->
                 throw new NyalaException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
         };
@@ -339,24 +341,40 @@ public final class ExpressionBinder {
         return listRecordFields(scope, access, bindExpression(scope, access.row()));
     }
 
-    private static List<Field> listRecordFields(Scope scope, FieldAccess access, Expression row) {
+    /** Returns the fields of row, the bound value of access.row(). In a view, those that its text knows. */
+    public static List<Field> listRecordFields(Scope scope, FieldAccess access, Expression row) {
         if (row.type().getPhysicalType() != PhysicalType.STRUCT) {
             throw createError(
                     SqlState.WRONG_OBJECT_TYPE, access.position(), "type " + row.type() + " is not composite");
         }
+        RelationRow relationRow = scope.state().getRelationRows().findRow(row.type());
         List<Field> fields = new ArrayList<>();
         for (int index = 0; index < row.type().children().size(); index++) {
-            fields.add(new Field(row.type().getFieldName(index), FunctionRegistry.buildFieldAccess(row, index), null));
+            fields.add(new Field(
+                    row.type().getFieldName(index),
+                    FunctionRegistry.buildFieldAccess(row, index),
+                    relationRow == null ? null : relationRow.fields().get(index).origin()));
         }
-        if (scope.views().isEmpty() || row.type().isNested()) {
+        if (relationRow == null) {
             return fields;
         }
-        List<Field> knownFields = scope.views().getLast().bindRecordFields(fields);
+        List<Field> knownFields = fields;
+        if (scope.views().isEmpty()) {
+            fields.stream()
+                    .filter(field -> access.fieldName() == null || field.name().equals(access.fieldName()))
+                    .forEach(field -> scope.state().recordRowFieldUse(requireNonNull(field.origin())));
+        } else {
+            knownFields = scope.views().getLast().bindRecordFields(relationRow, fields);
+        }
         SourceMap sourceMap = scope.findSourceMap();
         if (sourceMap != null) {
-            sourceMap.recordFieldAccess(access, knownFields, fields);
+            sourceMap.recordFieldAccess(
+                    access, knownFields, fields, scope.views().getLast().equals(relationRow.view()));
         }
-        return knownFields;
+        // The result is computed, and needs no privilege on the column.
+        return knownFields.stream()
+                .map(field -> new Field(field.name(), field.value(), null))
+                .toList();
     }
 
     private static Expression bindFieldAccess(Scope scope, FieldAccess access) {

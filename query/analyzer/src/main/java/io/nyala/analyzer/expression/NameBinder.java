@@ -150,13 +150,18 @@ public final class NameBinder {
         return Namespace.removeHidden(scope.namespace().fields());
     }
 
-    static Expression bindWholeRow(Scope scope, List<String> qualifier) {
+    static Expression bindWholeRow(Scope scope, Star star) {
+        SourceMap sourceMap = scope.findSourceMap();
+        if (sourceMap != null) {
+            sourceMap.rowStars.add(star);
+        }
+        return bindWholeRow(scope, star.qualifier());
+    }
+
+    private static Expression bindWholeRow(Scope scope, List<String> qualifier) {
         NamedItem item = resolveItem(scope, qualifier);
         if (item.isScalar()) {
             return item.rowFields().getFirst().value();
-        }
-        if (!scope.views().isEmpty()) {
-            scope.views().getLast().recordWholeRow(item.rowFields());
         }
         SourceMap sourceMap = scope.findSourceMap();
         if (sourceMap != null) {
@@ -165,6 +170,7 @@ public final class NameBinder {
         Expression row = FunctionRegistry.buildNamedRow(
                 item.rowFields().stream().map(Field::name).toList(),
                 item.rowFields().stream().map(scope::useField).toList());
+        scope.state().getRelationRows().addRowType(row.type(), item.rowFields());
         if (item.isPresent() == null) {
             scope.state().requestRowMarkers();
         }

@@ -6,6 +6,7 @@ import static io.nyala.analyzer.scope.Errors.createError;
 import io.nyala.analyzer.expression.CallBinder;
 import io.nyala.analyzer.expression.ColumnNames;
 import io.nyala.analyzer.expression.DeferredPlanner;
+import io.nyala.analyzer.expression.ExpressionBinder;
 import io.nyala.analyzer.expression.ProjectionBuilder;
 import io.nyala.analyzer.scope.Errors;
 import io.nyala.analyzer.scope.FromItem;
@@ -20,6 +21,7 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.parser.ast.SqlExpression;
+import io.nyala.parser.ast.SqlExpression.FieldAccess;
 import io.nyala.parser.ast.SqlExpression.FunctionCall;
 import io.nyala.parser.ast.TableReference.FunctionTable;
 import io.nyala.plan.PlanNode;
@@ -44,7 +46,7 @@ final class FunctionTableAnalyzer {
         boolean expandsStructs = !namesWholeStruct(table, plan);
         boolean hasRecord = plan.getColumns().stream().anyMatch(column -> isExpanded(column, expandsStructs));
         Column onlyOutput = plan.getColumns().size() == 1 ? plan.getColumns().getFirst() : null;
-        plan = hasRecord ? expandRecords(scope, plan, expandsStructs, firstCall.position()) : plan;
+        plan = hasRecord ? expandRecords(scope, plan, expandsStructs, firstCall) : plan;
         List<Field> fields = new ArrayList<>(plan.getFields());
         boolean hasOneValue = !hasRecord && fields.size() == (table.hasOrdinality() ? 2 : 1);
         if (hasOneValue && table.alias() != null && fields.getFirst().name().equals(functionName)) {
@@ -70,7 +72,7 @@ final class FunctionTableAnalyzer {
     }
 
     /** A function that returns structs or the rows of a table has one column per field. */
-    private static QueryPlan expandRecords(Scope scope, QueryPlan plan, boolean expandsStructs, int position) {
+    private static QueryPlan expandRecords(Scope scope, QueryPlan plan, boolean expandsStructs, SqlExpression call) {
         ProjectionBuilder projection = new ProjectionBuilder(scope, plan.root());
         List<Column> outputs = new ArrayList<>();
         for (Column column : plan.getColumns()) {
@@ -84,8 +86,12 @@ final class FunctionTableAnalyzer {
             } else if (fieldNames.isEmpty()) {
                 throw createError(
                         SqlState.SYNTAX_ERROR,
-                        position,
+                        call.position(),
                         "a column definition list is required for functions returning \"record\"");
+            } else {
+                ExpressionBinder.listRecordFields(scope, new FieldAccess(call, null, call.position()), column)
+                        .forEach(field -> outputs.add(projection.addUnique(field.name(), field.value())));
+                continue;
             }
             for (int index = 0; index < fieldNames.size(); index++) {
                 outputs.add(

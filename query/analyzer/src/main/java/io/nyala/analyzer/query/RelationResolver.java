@@ -13,6 +13,7 @@ import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.analyzer.scope.PlanErrors;
 import io.nyala.analyzer.scope.QueryPlan;
 import io.nyala.analyzer.scope.RelationNames;
+import io.nyala.analyzer.scope.RelationRows.RelationRow;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.SourceMap;
 import io.nyala.analyzer.scope.ViewExpansion;
@@ -227,6 +228,7 @@ public final class RelationResolver {
             var column = relation.getColumns().get(rowFields.size());
             rowFields.add(new Field(column.name(), output, new ColumnOrigin(relation.getId(), column.id())));
         }
+        scope.state().getRelationRows().addRelation(new RelationRow(relation.getId(), rowFields, view));
         List<Field> fields = view == null || bound == null ? rowFields : view.bindRelationFields(bound, rowFields);
         SourceMap sourceMap = scope.findSourceMap();
         if (sourceMap != null) {

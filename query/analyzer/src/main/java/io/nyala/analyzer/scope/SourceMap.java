@@ -35,8 +35,15 @@ public final class SourceMap {
     /** @param qualifiers the name of the FROM item of each of fields, or "" if it has none */
     public record StarUse(List<Field> fields, List<String> qualifiers) {}
 
-    /** @param currentNames the current name of each field that the text knows, by the name that it knows */
-    public record RecordUse(FieldAccess syntax, Map<String, String> currentNames) {}
+    /**
+     * The selection of fields from a relation's whole row.
+     *
+     * @param currentNames the current name of each field that the text knows, by the name that it knows
+     * @param isChanged whether syntax would now select something else
+     * @param isOwnRow whether the text names the relation, as opposed to a view that returns its row
+     */
+    public record RecordUse(
+            FieldAccess syntax, Map<String, String> currentNames, boolean isChanged, boolean isOwnRow) {}
 
     public final List<RelationUse> relations = new ArrayList<>();
     public final List<SystemTableUse> changedSystemTables = new ArrayList<>();
@@ -47,6 +54,12 @@ public final class SourceMap {
     public final Set<List<Field>> wholeRows = Collections.newSetFromMap(new IdentityHashMap<>());
 
     public final List<RecordUse> records = new ArrayList<>();
+
+    /** The asterisks that stand for a whole row, as in to_json(t.*). */
+    public final List<Star> rowStars = new ArrayList<>();
+
+    /** The name of each computed select item that has no alias, by the position of the token after it. */
+    public final Map<Integer, String> derivedNames = new HashMap<>();
 
     /** The casts of each string literal that LiteralBinder binds, by the literal's position. */
     public final Map<Integer, Set<Cast>> literalCasts = new HashMap<>();
@@ -74,12 +87,15 @@ public final class SourceMap {
         }
     }
 
-    public void recordFieldAccess(FieldAccess access, List<Field> knownFields, List<Field> currentFields) {
+    public void recordFieldAccess(
+            FieldAccess access, List<Field> knownFields, List<Field> currentFields, boolean isOwnRow) {
         IdentityHashMap<Expression, String> namesByValue = new IdentityHashMap<>();
         currentFields.forEach(field -> namesByValue.put(field.value(), field.name()));
         Map<String, String> currentNames = new LinkedHashMap<>();
         knownFields.forEach(field -> currentNames.put(field.name(), requireNonNull(namesByValue.get(field.value()))));
-        records.add(new RecordUse(access, currentNames));
+        String name = access.fieldName();
+        boolean isChanged = name == null ? !knownFields.equals(currentFields) : !name.equals(currentNames.get(name));
+        records.add(new RecordUse(access, currentNames, isChanged, isOwnRow));
     }
 
     public void recordStar(Star star, List<Field> fields, Namespace namespace) {

@@ -28,6 +28,8 @@ public final class StatementState {
     private final ParameterTypes parameters;
     private final Placeholders placeholders = new Placeholders();
     private final Map<Integer, Set<Integer>> columnIdsByRelationId = new LinkedHashMap<>();
+    private final RelationRows relationRows = new RelationRows();
+    private final List<ColumnOrigin> selectedRowFields = new ArrayList<>();
     private final Set<Long> tableIds = new LinkedHashSet<>();
     private final boolean hasRowMarkers;
 
@@ -150,6 +152,23 @@ public final class StatementState {
 
     void recordColumnUse(ColumnOrigin origin) {
         requireNonNull(columnIdsByRelationId.get(origin.relationId())).add(origin.columnId());
+    }
+
+    public RelationRows getRelationRows() {
+        return relationRows;
+    }
+
+    /** Records that the statement itself selects this column from a whole row, which may be the result of a view. */
+    public void recordRowFieldUse(ColumnOrigin origin) {
+        selectedRowFields.add(origin);
+    }
+
+    /** Makes the columns of recordRowFieldUse dependencies, as those of a view that is being defined. */
+    public void addRowFieldDependencies() {
+        for (ColumnOrigin origin : selectedRowFields) {
+            recordRelationUse(origin.relationId());
+            recordColumnUse(origin);
+        }
     }
 
     public void recordTableRead(long tableId) {

@@ -8,10 +8,7 @@ import io.nyala.analyzer.context.ViewDialect;
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.metadata.relation.ViewMetadata;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** One reference to a view, while its text is being analyzed. */
@@ -19,12 +16,6 @@ public final class ViewExpansion {
     private final ViewMetadata view;
     private final ViewBindings bindings;
     private final LiteralBinder literalBinder;
-
-    /** For the current fields of each relation: the name of each field that the text knows, by its index. */
-    private final Map<List<Field>, Map<Integer, String>> namesByRow = new HashMap<>();
-
-    /** The entries of namesByRow for the whole-row references so far, by their current field names. */
-    private final Map<List<String>, Map<Integer, String>> boundRowFields = new HashMap<>();
 
     public ViewExpansion(ViewMetadata view, AnalysisContext context) {
         this.view = view;
@@ -70,39 +61,24 @@ public final class ViewExpansion {
 
     /** Returns those of a relation's currentFields that the text knows, under the names that it knows. */
     public List<Field> bindRelationFields(ViewBindings.BoundRelation relation, List<Field> currentFields) {
-        Map<Integer, String> namesByIndex = new TreeMap<>();
-        for (int index = 0; index < currentFields.size(); index++) {
+        List<Field> knownFields = new ArrayList<>();
+        for (Field field : currentFields) {
             String name = relation.columnNamesById()
-                    .get(requireNonNull(currentFields.get(index).origin()).columnId());
+                    .get(requireNonNull(field.origin()).columnId());
             if (name != null) {
-                namesByIndex.put(index, name);
+                knownFields.add(new Field(name, field.value(), field.origin()));
             }
         }
-        namesByRow.put(currentFields, namesByIndex);
-        return selectFields(currentFields, namesByIndex);
+        return knownFields;
     }
 
-    public void recordWholeRow(List<Field> rowFields) {
-        Map<Integer, String> namesByIndex = namesByRow.get(rowFields);
-        if (namesByIndex != null) {
-            boundRowFields.put(listNames(rowFields), namesByIndex);
-        }
-    }
-
-    /** Like bindRelationFields for the fields of a record, which are unchanged unless it is a relation's whole row. */
-    public List<Field> bindRecordFields(List<Field> currentFields) {
-        Map<Integer, String> namesByIndex = boundRowFields.get(listNames(currentFields));
-        return namesByIndex == null ? currentFields : selectFields(currentFields, namesByIndex);
-    }
-
-    private static List<String> listNames(List<Field> fields) {
-        return fields.stream().map(Field::name).toList();
-    }
-
-    private static List<Field> selectFields(List<Field> fields, Map<Integer, String> namesByIndex) {
-        List<Field> selected = new ArrayList<>();
-        namesByIndex.forEach((index, name) -> selected.add(
-                new Field(name, fields.get(index).value(), fields.get(index).origin())));
-        return selected;
+    /** Like bindRelationFields for the fields of a whole row. They are unchanged if the view has no record of them. */
+    public List<Field> bindRecordFields(RelationRows.RelationRow row, List<Field> currentFields) {
+        return bindings.relations().stream()
+                .filter(relation ->
+                        relation.relationId() == row.relationId() && (bindings.bindsRowFields() || equals(row.view())))
+                .findFirst()
+                .map(relation -> bindRelationFields(relation, currentFields))
+                .orElse(currentFields);
     }
 }

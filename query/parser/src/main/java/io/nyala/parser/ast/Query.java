@@ -30,8 +30,13 @@ public record Query(
 
     public sealed interface Body {}
 
+    /** @param endPosition that of the token after expression, or 0 if the item is not written */
     public record SelectItem(
-            SqlExpression expression, @Nullable String alias) {}
+            SqlExpression expression, @Nullable String alias, int endPosition) {
+        public SelectItem(SqlExpression expression, @Nullable String alias) {
+            this(expression, alias, 0);
+        }
+    }
 
     public record NamedWindow(String name, WindowDefinition definition) {}
 

@@ -1,0 +1,92 @@
+package io.nyala.testing.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Views that select fields from whole rows. */
+class ViewRowFieldTest extends ClientTestBase {
+    @BeforeEach
+    void createTables() throws SQLException {
+        execute(
+                "CREATE TABLE parcels AS SELECT 2 AS kg, 2000 AS grams",
+                "CREATE TABLE staging AS SELECT 3 AS grams, 3000 AS kg, 0 AS added",
+                "CREATE VIEW parcel_rows AS SELECT parcels FROM parcels");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT (parcels).kg FROM parcel_rows",
+                "SELECT (parcels).*, 7 AS last FROM parcel_rows",
+                "SELECT kg FROM (SELECT (parcels).kg::text, (parcels).grams FROM parcel_rows) s",
+                "SELECT (max_by(parcels, 1)).kg, ((array_agg(parcels))[1]).grams FROM parcel_rows",
+                "SELECT (lag(parcels, 0) OVER ()).kg, (coalesce(NULL, parcels)).grams FROM parcel_rows",
+                "SELECT (r).kg FROM (SELECT NULL AS r UNION ALL TABLE parcel_rows) s",
+                "SELECT (r.parcels).kg, p.grams FROM parcel_rows r, parcels p",
+                "SELECT grams AS second, u.* FROM unnest((SELECT array_agg(parcels) FROM parcels)) WITH ORDINALITY u (first)",
+                "SELECT (p).kg FROM (SELECT p, s FROM parcels p, staging s) pair",
+                "SELECT (s).kg FROM (SELECT s, p FROM parcels p, staging s) pair",
+                "SELECT (s).kg FROM (SELECT 5 AS grams, 6 AS kg, 0 AS added) s, parcels WHERE to_json(parcels) IS NOT NULL",
+                "SELECT (parcels).kg::text, to_json(parcels) IS NULL AS is_null FROM parcels",
+                "SELECT to_json(%1$s.parcels.*) IS NULL AS is_null FROM %1$s.parcels"
+            })
+    void viewAndItsDefinitionKeepTheirFieldsWhenNamesAreSwapped(String sql) throws SQLException {
+        execute("CREATE VIEW v AS " + sql.formatted(schemaName));
+        List<String> expectedRows = query("SELECT to_json(v) FROM v");
+
+        execute(
+                "ALTER TABLE parcels RENAME kg TO spare",
+                "ALTER TABLE parcels RENAME grams TO kg",
+                "ALTER TABLE parcels RENAME spare TO grams",
+                "ALTER TABLE parcels ADD COLUMN added int",
+                "ALTER TABLE parcels RENAME TO consignments");
+
+        assertThat(query("SELECT to_json(v) FROM v")).containsExactlyInAnyOrderElementsOf(expectedRows);
+        String definition = query("SELECT pg_get_viewdef('v')").getFirst();
+        execute("CREATE VIEW restored AS " + definition);
+        assertThat(query("SELECT to_json(restored) FROM restored"))
+                .as(definition)
+                .containsExactlyInAnyOrderElementsOf(expectedRows);
+    }
+
+    @Test
+    void viewDependsOnAFieldThatItSelectsFromAnotherView() throws SQLException {
+        execute(
+                "ALTER TABLE parcels ADD COLUMN rate numeric(6,1), ADD COLUMN note text",
+                "CREATE VIEW rates AS SELECT (parcels).rate FROM parcel_rows");
+
+        assertFails("ALTER TABLE parcels ALTER rate TYPE numeric(9,3)", "0A000");
+        assertFails("ALTER TABLE parcels DROP COLUMN rate", "2BP01");
+        execute("ALTER TABLE parcels DROP COLUMN note");
+    }
+
+    @Test
+    void definitionThatCannotListTheFieldsOfAnotherViewDoesNotRestore() throws SQLException {
+        execute(
+                "CREATE VIEW v AS SELECT u.* FROM parcel_rows, unnest(ARRAY[parcels]) u",
+                "ALTER TABLE parcels ADD COLUMN added int");
+
+        assertThat(query("TABLE v")).containsExactly("2|2000");
+        assertFails(
+                "CREATE VIEW restored AS " + query("SELECT pg_get_viewdef('v')").getFirst(), "42601");
+    }
+
+    @Test
+    void selectingAFieldFromAViewNeedsNoPrivilegeOnItsTable() throws SQLException {
+        String analyst = schemaName + "_analyst";
+        execute(
+                "CREATE ROLE " + analyst,
+                "GRANT ALL ON SCHEMA %s TO %s".formatted(schemaName, analyst),
+                "GRANT SELECT ON parcel_rows TO " + analyst,
+                "SET ROLE " + analyst,
+                "CREATE VIEW weights AS SELECT (parcels).kg FROM parcel_rows");
+
+        assertThat(query("SELECT kg, (parcels).* FROM weights, parcel_rows")).containsExactly("2|2|2000");
+    }
+}
