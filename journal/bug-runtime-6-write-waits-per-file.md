@@ -24,7 +24,8 @@ copies and fragments, and refuses new ones until the probe returns. Its `/health
 repetitions after 1.4 s, and writes succeeded after the thaw. `BlockedDiskTest` and `DiskWatchdogTest` failed without it.
 
 The first version also failed the fragments of a write that only scan. A model tester of this fix showed that three blocked disks of seven then used up the attempts
-of an `INSERT ... SELECT` that stored its file elsewhere. The start message now says which fragments write.
+of an `INSERT ... SELECT` that stored its file elsewhere. The start message now says which fragments write. With two carrier threads, `BlockedDiskTest` then showed
+that such a fragment never started, since blocked copies held the carriers of the virtual thread that decodes it. Both now run on platform threads.
 
 **Cost.** A write now fails if too few disks complete an fsync in 30 s, where it used to wait. A long write adds one small fsync every 3 s.
 The coordinator's own disk is not watched, because no other worker can take its part. In a cluster of three, files get two replicas while one worker is stalled, and repair adds the third. A late copy on a replaced target stays until reclamation.

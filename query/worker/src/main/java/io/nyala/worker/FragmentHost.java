@@ -1,5 +1,6 @@
 package io.nyala.worker;
 
+import io.nyala.common.ThreadPools;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.InboundMessage;
@@ -15,11 +16,14 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** Runs the fragments that coordinators assign to this worker, and drops those of a coordinator that has gone. */
 public final class FragmentHost {
+    private static final int WRITE_DECODER_COUNT = 4;
+
     private record Key(long attemptId, int backupId) {
         static Key of(AttemptReference reference) {
             return new Key(reference.getAttemptId(), reference.getBackupId());
@@ -27,6 +31,10 @@ public final class FragmentHost {
     }
 
     private final HostServices services;
+
+    /** A write is not hedged, so it must start also while a blocked disk holds the carriers of all virtual threads. */
+    private final Executor writeDecoder = ThreadPools.createOnDemandPool("write-start", WRITE_DECODER_COUNT);
+
     private final Map<Key, HostedAttempt> attempts = new ConcurrentHashMap<>();
     private final LongAdder receivedStartCount = new LongAdder();
 
@@ -117,7 +125,7 @@ public final class FragmentHost {
         }
         // Decoding a plan can load classes and takes time in proportion to the files, so it leaves the control loop.
         if (!attempt.getEndFuture().isDone()) {
-            services.decoder().execute(() -> startFragments(attempt, start));
+            (start.getWriteId() == 0 ? services.decoder() : writeDecoder).execute(() -> startFragments(attempt, start));
         }
     }
 

@@ -3,6 +3,7 @@ package io.nyala.storage.transfer;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.common.ThreadPools;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ReplicaSet;
@@ -62,7 +63,10 @@ public final class ReplicaCopier {
     private final DiskWatchdog watchdog;
     private final long reservedBytes;
     private final Throttle repairThrottle;
-    private final Semaphore writePermits = new Semaphore(MAX_CONCURRENT_COPIES, true);
+
+    /** Platform threads, because copies on a blocked disk would hold the carriers of all virtual threads. */
+    private final Executor writeExecutor = ThreadPools.createOnDemandPool("storage-copy", MAX_CONCURRENT_COPIES);
+
     private final Semaphore repairPermits = new Semaphore(MAX_CONCURRENT_REPAIRS, true);
 
     /** @param executor runs tasks that block */
@@ -81,7 +85,8 @@ public final class ReplicaCopier {
         this.directory = directory;
         this.executor = executor;
         downloader = new FileDownloader(services, directory);
-        watchdog = new DiskWatchdog(services.getLocalName(), directory, executor);
+        watchdog = new DiskWatchdog(
+                services.getLocalName(), directory, ThreadPools.createOnDemandPool("storage-probe", 1));
         reservedBytes = config.reservedBytes();
         repairThrottle = new Throttle(config.repairBytesPerSecond(), MIN_REPAIR_COST_BYTES);
     }
@@ -221,7 +226,8 @@ public final class ReplicaCopier {
     }
 
     private CompletableFuture<Acknowledgement> startCopy(CopyRequest request) {
-        return CompletableFuture.supplyAsync(() -> copyFiles(request), executor);
+        return CompletableFuture.supplyAsync(
+                () -> copyFiles(request), request.getIsRepair() ? executor : writeExecutor);
     }
 
     private Acknowledgement copyFiles(CopyRequest request) {
@@ -245,18 +251,13 @@ public final class ReplicaCopier {
     }
 
     private void copyUncommittedFiles(List<FileIdentity> files, CopyRequest request) throws IOException {
-        writePermits.acquireUninterruptibly();
-        try {
-            for (FileIdentity file : files) {
-                checkFreeSpace(0);
-                if (copyFile(file, request, Throttle.UNLIMITED)) {
-                    checkWriteIsOpen(file.fileId());
-                }
+        for (FileIdentity file : files) {
+            checkFreeSpace(0);
+            if (copyFile(file, request, Throttle.UNLIMITED)) {
+                checkWriteIsOpen(file.fileId());
             }
-            directory.syncDirectory();
-        } finally {
-            writePermits.release();
         }
+        directory.syncDirectory();
     }
 
     /**
