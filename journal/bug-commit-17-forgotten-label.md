@@ -19,5 +19,8 @@ and looked up every thousandth:
 | Level 3 | 1,048 | 4 µs | 1,366 µs | 16 kB | 16.8 MB |
 | Level 4 | 1,200 | 12 µs | 3 µs | 42 kB | 19.2 MB |
 
+On real processes with heaps of 400 MB, six sessions recorded 555,000 labels, with 1.1 million entries, after one labelled load, in 180 s. After a kill of all nodes, that load was still
+recognized, and other rows under its label failed with 42710. Each worker's data took 19 MB.
+
 **Cost.** A new feature level and a new section of the root. Each label takes 16 bytes on every node and in every backup for good, also after its
 table is dropped: 500 MB a year at one label a second. Labels that an earlier release has already dropped stay forgotten.

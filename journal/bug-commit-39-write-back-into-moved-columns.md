@@ -19,3 +19,7 @@ must not conflict. Both testers' scripts pass.
 found that a condition on that name is worse: `DELETE ... WHERE w IS DISTINCT FROM (SELECT w FROM copy)` erased rows that both serial orders keep.
 A `DELETE`, `UPDATE` or `MERGE` now fails with 40001 if a column that it reads or assigns has the name that another had at the transaction's first read, also if it
 finds no row. The four cases of `DefinitionConflictTest.rowChangeDoesNotUseANewColumnUnderTheNameOfOneThatWasRead` failed before. A plain append is still exempt (promise T5).
+
+A model tester of that fix moved the condition into an earlier statement, or a view. After such a statement, and with a view, any replaced column of the table now counts.
+The tester also got 40001 for an `ALTER` after an `INSERT ... VALUES`, whose buffered rows were compared at the commit. They are now compared as of their statement.
+Three more cases of `DefinitionConflictTest` failed before those two changes.

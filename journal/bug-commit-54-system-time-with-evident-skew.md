@@ -7,6 +7,8 @@ omitted. A `DELETE` from a clock that was an hour behind showed at times before 
 
 **Fix.** Both commits count like one from the future: they lie somewhere between their nearest neighbors that nothing contradicts.
 
-**Tests.** Two cases of `CommitTimesTest` failed before the fix. One replaces a test that had asserted the two wrong answers. The tester's script passes.
+The first fix dropped the earlier rule, and a model tester got wrong rows when a second commit of the wrong clock, inverted by less than a minute, decided alone. Both rules now apply.
+
+**Tests.** Three cases of `CommitTimesTest` failed before the fix. One replaces a test that had asserted the two wrong answers. The tester's script passes.
 
 **Cost.** 55000 covers the time up to those neighbors; if the latest commit is such a one, all later times until the next commit. A lookup reads the commit times twice, and holds 8 bytes for each.

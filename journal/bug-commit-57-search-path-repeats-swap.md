@@ -8,6 +8,9 @@
 recognizes is skipped. It fails with 42710 if a statement can read through the path too, as `CREATE VIEW` and `CREATE TABLE AS` can. Leaving the path out of the key would have
 refused a job that runs one script on several schemas under one label.
 
-**Tests.** Two tests of `LoadLabelTest`, whose six cases failed before the fix. The tester's script passes.
+A model tester of that fix found that a skipped `DROP TABLE IF EXISTS` counted every schema of the path, which the repetition, that finds the table, does not. A skip now counts the first
+schema only, and a further label omits it.
 
-**Cost.** 16 bytes more per such transaction. Labels that were recorded before lack the new form.
+**Tests.** Three tests of `LoadLabelTest`, whose eight cases failed before the fixes. The tester's script passes.
+
+**Cost.** 16 or 32 bytes more per such transaction. Labels that were recorded before lack the new form.

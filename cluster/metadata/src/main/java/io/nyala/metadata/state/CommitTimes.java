@@ -25,10 +25,19 @@ final class CommitTimes {
                 times.streamNewestFirst().mapToLong(KeyLog.Entry::key).toArray(), nowMicros);
         long version = latestVersion;
         boolean hasLaterCommitBeforeTime = false;
+        long minLaterMicros = Long.MAX_VALUE;
         boolean isUndecided = false;
         Iterator<KeyLog.Entry> commits = times.streamNewestFirst().iterator();
         for (int index = 0; commits.hasNext(); index++) {
             KeyLog.Entry commit = commits.next();
+            // Other commits of the wrong clock need not be doubtful, so none may decide a time within an inversion.
+            if (minLaterMicros <= timeMicros
+                    && commit.key() > timeMicros
+                    && commit.key() <= nowMicros
+                    && commit.key() - minLaterMicros > MAX_INVERSION_MICROS) {
+                throw createSkewError();
+            }
+            minLaterMicros = Math.min(minLaterMicros, commit.key());
             if (doubtfulIndexes.get(index)) {
                 isUndecided |= !hasLaterCommitBeforeTime;
             } else if (commit.key() <= timeMicros) {

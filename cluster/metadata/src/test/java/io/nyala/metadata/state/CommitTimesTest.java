@@ -58,6 +58,14 @@ class CommitTimesTest {
     }
 
     @Test
+    void anotherCommitOfAClockThatIsOffDecidesNoTimeWithinAnInversion() {
+        commitAt(50, 170, 185, 120, 500, 430, 445, 900);
+
+        assertUnknown(121);
+        assertUnknown(499);
+    }
+
+    @Test
     void latestCommitFromAClockThatIsBehindIsNotDatedBack() {
         commitAt(100, 800, 300);
 

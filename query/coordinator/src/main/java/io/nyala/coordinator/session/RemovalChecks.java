@@ -1,9 +1,12 @@
 package io.nyala.coordinator.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
@@ -46,6 +49,9 @@ final class RemovalChecks {
     /** The index of the first change that removes the name of each table, or that of one of its columns. */
     private final Map<Integer, Integer> nameRemovalIndexesByTableId = new TreeMap<>();
 
+    /** The first statement that has read each table after one of its columns was replaced. */
+    private final Map<Integer, StatementContext> rereadersByTableId = new HashMap<>();
+
     private final WriteBackChecks writeBackChecks = new WriteBackChecks();
     private int changeCount;
     private @Nullable TableRead lastRead;
@@ -84,6 +90,11 @@ final class RemovalChecks {
         firstDefinitionReadsById.putIfAbsent(relationId, read);
         if (readsRows) {
             firstReadsByTableId.putIfAbsent(relationId, read);
+            compareWithFirstRead(committedSnapshot, relationId, (readTable, table) -> {
+                if (!WriteBackChecks.findReplacedColumns(readTable, table).isEmpty()) {
+                    rereadersByTableId.putIfAbsent(relationId, statement);
+                }
+            });
         }
     }
 
@@ -108,17 +119,31 @@ final class RemovalChecks {
         }
     }
 
-    /** Throws if a column that rows reads or assigns has taken the name of another since the first read of its table. */
-    void checkUsedColumns(MetadataSnapshot committedSnapshot, ChangedRows rows) {
+    /**
+     * Throws if rows may depend on a column that has taken the name of another since the first read of its table. Which columns
+     * a view or an earlier statement has used is unknown.
+     */
+    void checkUsedColumns(MetadataSnapshot committedSnapshot, MetadataSnapshot changedSnapshot, ChangedRows rows) {
         int tableId = rows.table().getId();
         Set<Integer> columnIds = new HashSet<>(rows.valuesByColumnId().keySet());
         rows.dependencies().stream()
                 .filter(dependency -> dependency.relationId() == tableId)
                 .forEach(dependency -> columnIds.addAll(dependency.columnIds()));
-        compareWithFirstRead(
-                committedSnapshot,
-                tableId,
-                (readTable, table) -> WriteBackChecks.checkUsedColumns(columnIds, readTable, table));
+        StatementContext rereader = rereadersByTableId.get(tableId);
+        boolean mayUseAny =
+                (rereader != null && rereader != requireNonNull(lastRead).statement())
+                        || rows.dependencies().stream()
+                                .anyMatch(dependency -> changedSnapshot
+                                        .findTable(dependency.relationId())
+                                        .isEmpty());
+        compareWithFirstRead(committedSnapshot, tableId, (readTable, table) -> {
+            for (Column column : WriteBackChecks.findReplacedColumns(readTable, table)) {
+                if (mayUseAny || columnIds.contains(column.id())) {
+                    throw WriteBackChecks.createConflict(
+                            "replacement of column \"%s\" of table \"%s\"".formatted(column.name(), table.getName()));
+                }
+            }
+        });
     }
 
     /** Passes comparison the table as of the transaction's first read and as of committedSnapshot, if both exist. */

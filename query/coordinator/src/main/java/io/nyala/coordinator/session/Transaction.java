@@ -224,7 +224,7 @@ public final class Transaction {
     }
 
     public void checkUsedColumns(MetadataSnapshot committedSnapshot, ChangedRows rows) {
-        removalChecks.checkUsedColumns(committedSnapshot, rows);
+        removalChecks.checkUsedColumns(committedSnapshot, applyChanges(committedSnapshot), rows);
     }
 
     void recordNotice() {
@@ -294,22 +294,24 @@ public final class Transaction {
     void addChanges(MetadataSnapshot committedSnapshot, List<? extends Change> newChanges, ActingRoles roles) {
         MetadataSnapshot previousSnapshot = applyChanges(committedSnapshot);
         MetadataSnapshot newSnapshot = previousSnapshot.withUncommitted(newChanges);
-        removalChecks.addChecks(newChanges, committedSnapshot, previousSnapshot);
+        // A buffer outlives the addition of its files and their statistics, which belong to earlier statements.
+        InsertBuffer buffer = newChanges.stream()
+                .filter(change -> change instanceof Change.AddFiles || change instanceof Operation.SetStatistics)
+                .findFirst()
+                .map(change -> insertBuffers.get(ChangeTargets.getObjectId(change)))
+                .orElse(null);
+        MetadataSnapshot analyzedSnapshot = buffer == null ? committedSnapshot : buffer.getCommittedSnapshot();
+        removalChecks.addChecks(newChanges, analyzedSnapshot, previousSnapshot);
         changedSnapshot = newSnapshot;
         baseSnapshot = committedSnapshot;
         for (Change change : newChanges) {
             boolean isTemporary = temporarySchema.isCreated()
                     && TemporarySchema.isTemporaryChange(change, previousSnapshot, newSnapshot);
-            // A buffer outlives the addition of its files and their statistics, which belong to earlier statements.
-            InsertBuffer buffer = change instanceof Change.AddFiles || change instanceof Operation.SetStatistics
-                    ? insertBuffers.get(ChangeTargets.getObjectId(change))
-                    : null;
             if (buffer == null) {
                 writeLog.recordChange(change, previousSnapshot, newSnapshot, isTemporary);
             }
             if (!isTemporary) {
-                definitionChecks.addAll(DefinitionChecks.listVerifications(
-                        change, buffer == null ? committedSnapshot : buffer.getCommittedSnapshot(), roles));
+                definitionChecks.addAll(DefinitionChecks.listVerifications(change, analyzedSnapshot, roles));
             } else if (change instanceof Change.CreateView view) {
                 definitionChecks.addAll(DefinitionChecks.listColumnVerifications(view, committedSnapshot));
             }

@@ -8,7 +8,6 @@ import io.nyala.metadata.relation.TableMetadata;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -64,16 +63,15 @@ final class WriteBackChecks {
         }
     }
 
-    /** Throws if one of usedColumnIds has the name that another column had in readTable. */
-    static void checkUsedColumns(Set<Integer> usedColumnIds, TableMetadata readTable, TableMetadata table) {
-        Map<String, Integer> readIdsByName = indexIdsByName(readTable);
-        for (Column column : table.getColumns()) {
-            if (usedColumnIds.contains(column.id())
-                    && readIdsByName.getOrDefault(column.name(), column.id()) != column.id()) {
-                throw createConflict(
-                        "replacement of column \"%s\" of table \"%s\"".formatted(column.name(), table.getName()));
-            }
+    /** Returns the columns of table that have the name that another column had in readTable. */
+    static List<Column> findReplacedColumns(TableMetadata readTable, TableMetadata table) {
+        if (table.getColumns().equals(readTable.getColumns())) {
+            return List.of();
         }
+        Map<String, Integer> readIdsByName = indexIdsByName(readTable);
+        return table.getColumns().stream()
+                .filter(column -> readIdsByName.getOrDefault(column.name(), column.id()) != column.id())
+                .toList();
     }
 
     /** Follows checkColumns. Throws if the transaction now both removes rows of a table and has a shifted insertion into it. */

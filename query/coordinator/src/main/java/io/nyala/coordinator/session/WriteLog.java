@@ -86,11 +86,10 @@ final class WriteLog {
     /** Records that the current statement skips an object because of the values of keys in snapshot. */
     void recordSkip(List<DefinitionKey> keys, MetadataSnapshot snapshot, boolean isTemporary) {
         recordTarget(isTemporary);
-        for (DefinitionKey key : keys) {
-            if (key.aspect() == DefinitionKey.Aspect.RELATION_NAME) {
-                recordSchema(key.objectId(), snapshot);
-            }
-        }
+        keys.stream()
+                .filter(key -> key.aspect() == DefinitionKey.Aspect.RELATION_NAME)
+                .findFirst()
+                .ifPresent(key -> recordSchema(key.objectId(), snapshot, false));
     }
 
     /** Records a change of the current statement, which turns previousSnapshot into snapshot. */
@@ -101,7 +100,7 @@ final class WriteLog {
         previousSnapshot
                 .findRelation(targetId)
                 .or(() -> snapshot.findRelation(targetId))
-                .ifPresent(relation -> recordSchema(relation.getSchemaId(), previousSnapshot));
+                .ifPresent(relation -> recordSchema(relation.getSchemaId(), previousSnapshot, true));
         recordTarget(isTemporary);
         if (currentStatement != null) {
             currentStatement.changes.add(change);
@@ -233,8 +232,8 @@ final class WriteLog {
      * A label of a table does not recognize a repetition that finds another table under the name, or that writes no rows.
      * Other transactions get no cluster label, so that a table can be dropped, created and loaded again under its label.
      * Another key means another transaction, so a key has only what every repetition shares. It has two forms, because a
-     * removal may be repeated with the same partitions and another text, or with the same text and other partitions. A third
-     * has the schemas of the targets instead of the search path, which another session may spell differently.
+     * removal may be repeated with the same partitions and another text, or with the same text and other partitions. Further
+     * ones have the schemas of the targets instead of the search path, which another session may spell differently.
      */
     private void addClusterLabels(
             Set<Change.RecordLabel> labels, Set<Integer> rewrittenIds, List<Change> comparedChanges) {
@@ -267,20 +266,39 @@ final class WriteLog {
                     this::formatName);
             clusterLabels.forEach(label -> labels.add(LoadLabels.createClusterLabel(label, key, digest)));
         }
-        long key = ContentDigest.hashFields(
-                tableNames,
-                streamComparedStatements()
-                        .filter(WriteStatement::isIdentifiedByText)
-                        .map(statement -> statement.tokenDigest)
-                        .toList(),
-                statements.stream()
-                        .flatMap(statement -> statement.targetSchemaNames.stream())
-                        .collect(Collectors.toCollection(TreeSet::new)));
-        long digest = ContentDigest.computeDigest(
-                computeStatementDigest(rewrittenIds, WriteLog::hashWithTargetSchemas),
-                comparedChanges,
-                this::formatName);
-        clusterLabels.forEach(label -> labels.add(LoadLabels.createClusterLabel(label, key, digest)));
+        List<Long> tokenDigests = streamComparedStatements()
+                .filter(WriteStatement::isIdentifiedByText)
+                .map(statement -> statement.tokenDigest)
+                .toList();
+        for (Function<WriteStatement, Set<String>> schemaGetter : listSchemaGetters()) {
+            long key = ContentDigest.hashFields(tableNames, tokenDigests, collectSchemaNames(schemaGetter));
+            long digest = ContentDigest.computeDigest(
+                    computeStatementDigest(
+                            rewrittenIds,
+                            statement -> ContentDigest.hashFields(
+                                    statement.hasSourceNames ? statement.textDigest : statement.tokenDigest,
+                                    schemaGetter.apply(statement),
+                                    statement.contextDigest)),
+                    comparedChanges,
+                    this::formatName);
+            clusterLabels.forEach(label -> labels.add(LoadLabels.createClusterLabel(label, key, digest)));
+        }
+    }
+
+    /** A repetition may find a skipped relation where it was first looked for, or beside the relations that were changed. */
+    private List<Function<WriteStatement, Set<String>>> listSchemaGetters() {
+        Function<WriteStatement, Set<String>> targets = statement -> statement.targetSchemaNames;
+        Function<WriteStatement, Set<String>> changed = statement -> statement.changedSchemaNames;
+        Set<String> changedNames = collectSchemaNames(changed);
+        return changedNames.isEmpty() || changedNames.equals(collectSchemaNames(targets))
+                ? List.of(targets)
+                : List.of(targets, changed);
+    }
+
+    private Set<String> collectSchemaNames(Function<WriteStatement, Set<String>> schemaGetter) {
+        return statements.stream()
+                .flatMap(statement -> schemaGetter.apply(statement).stream())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** Lets has_load_label see a removal of rows, a rename or CREATE TABLE AS, without reserving the table's label. */
@@ -331,13 +349,6 @@ final class WriteLog {
         return resolvesRemovals && isRemoval(statement)
                 ? hashRemoval(statement)
                 : ContentDigest.hashFields(statement.textDigest, statement.contextDigest);
-    }
-
-    private static long hashWithTargetSchemas(WriteStatement statement) {
-        return ContentDigest.hashFields(
-                statement.hasSourceNames ? statement.textDigest : statement.tokenDigest,
-                statement.targetSchemaNames,
-                statement.contextDigest);
     }
 
     /** Omits the creation of a table that the transaction loads, since a repetition finds that table. */
@@ -411,9 +422,13 @@ final class WriteLog {
         }
     }
 
-    private void recordSchema(int schemaId, MetadataSnapshot snapshot) {
-        if (currentStatement != null && schemaId != Schema.TEMPORARY.id()) {
-            snapshot.findSchema(schemaId).map(Schema::name).ifPresent(currentStatement.targetSchemaNames::add);
+    private void recordSchema(int schemaId, MetadataSnapshot snapshot, boolean isChanged) {
+        Schema schema = snapshot.findSchema(schemaId).orElse(Schema.TEMPORARY);
+        if (currentStatement != null && schema.id() != Schema.TEMPORARY.id()) {
+            currentStatement.targetSchemaNames.add(schema.name());
+            if (isChanged) {
+                currentStatement.changedSchemaNames.add(schema.name());
+            }
         }
     }
 

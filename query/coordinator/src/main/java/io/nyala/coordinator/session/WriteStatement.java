@@ -52,7 +52,10 @@ final class WriteStatement {
     /** Like textDigest, without the search path. */
     long tokenDigest;
 
-    /** The schemas of the permanent relations that the statement has changed or skipped. */
+    /** The schemas of the permanent relations that the statement has changed. */
+    final Set<String> changedSchemaNames = new LinkedHashSet<>();
+
+    /** Also has the first schema in which it has looked for each relation that it skipped. */
     final Set<String> targetSchemaNames = new LinkedHashSet<>();
 
     /** Whether the search path can resolve names other than those of the statement's targets. */

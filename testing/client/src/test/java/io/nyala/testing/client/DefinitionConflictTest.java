@@ -82,6 +82,8 @@ class DefinitionConflictTest extends ClientTestBase {
             RENAME w TO pounds; ALTER TABLE plain ADD w int | UPDATE plain SET w = (SELECT w + 1 FROM copy)
             RENAME w TO pounds; ALTER TABLE plain ADD w int | UPDATE plain SET id = 2 FROM copy WHERE plain.w = copy.w
             RENAME w TO pounds; ALTER TABLE plain ADD w int | DELETE FROM plain WHERE w IS DISTINCT FROM (SELECT w FROM copy)
+            DROP w, ADD w int | CREATE TEMP TABLE ids AS SELECT id FROM plain WHERE w IS NULL; DELETE FROM plain WHERE id IN (TABLE ids)
+            DROP w, ADD w int | CREATE TEMP VIEW ids AS SELECT id FROM plain WHERE w IS NULL; DELETE FROM plain WHERE id IN (TABLE ids)
             DROP w, ADD w int | MERGE INTO plain USING copy ON plain.id = copy.id WHEN MATCHED THEN UPDATE SET w = copy.w
             """)
     void rowChangeDoesNotUseANewColumnUnderTheNameOfOneThatWasRead(String action, String sql) throws SQLException {
@@ -125,6 +127,19 @@ class DefinitionConflictTest extends ClientTestBase {
 
         assertFails("SELECT * FROM mine", "40001");
         execute("ROLLBACK");
+    }
+
+    @Test
+    void bufferedRowsOfAReloadFollowALaterChangeOfPositions() throws SQLException {
+        execute(
+                "CREATE TABLE plain AS SELECT 1 id, 5 v, 10 w",
+                "BEGIN",
+                "DELETE FROM plain",
+                "INSERT INTO plain (id, w) VALUES (1, 11)");
+        query(other, "ALTER TABLE plain DROP v");
+        execute("COMMIT");
+
+        assertThat(query("TABLE plain")).containsExactly("1|11");
     }
 
     @Test

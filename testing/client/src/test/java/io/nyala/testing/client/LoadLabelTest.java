@@ -290,6 +290,24 @@ class LoadLabelTest extends ClientTestBase {
         assertThat(query("SELECT n FROM t JOIN v USING (n)")).containsExactly("9");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"@, public", "public, @"})
+    void repetitionUnderAnotherSearchPathDoesNotDropWhatItHadSkipped(String searchPath) throws SQLException {
+        String sql = "DROP TABLE IF EXISTS previous; ALTER TABLE t RENAME TO previous; ALTER TABLE u RENAME TO t";
+        query(labelled, "SET search_path = " + searchPath.replace("@", schemaName));
+        query(labelled, sql);
+        execute("CREATE TABLE u (n int)");
+        query(labelled, "SET search_path = " + schemaName);
+
+        try {
+            query(labelled, sql);
+        } catch (SQLException e) {
+            assertThat(e.getSQLState()).isEqualTo("42710");
+        }
+
+        assertThat(query("SELECT count(*) FROM previous")).containsExactly("2");
+    }
+
     @Test
     void sameViewTextOverAnotherSchemaIsAnError() throws SQLException {
         String otherSchema = schemaName + "_other";
