@@ -1,6 +1,7 @@
 # commit-16: a lack of memory after a commit was reported as a definite failure
 
-**Found by** a model tester, by reading. 4,500 inserts did not show it, so there is no script.
+**Found by** a model tester, by reading. 4,500 inserts did not show it. A model developer later threw the error with a debugger in an unchanged worker, once its commit had returned.
+6b86ebf8 reported 53200 for an `INSERT` whose row was stored, and the fixed build 40003.
 
 **Cause.** An `OutOfMemoryError` between sending a commit and writing its command tag became 53200, which says that nothing was changed.
 

@@ -3,7 +3,7 @@
 **Found by** a model developer, from a gap that the fix of the metadata budget had noted.
 
 **Symptom.** Six sessions renamed a column of 100 tables per transaction, on nodes with 256 MB of heap. After 2.1 million renames in 4 minutes, the rate had
-fallen from 15,000 a second to 2,300. The run ended before any node had failed. With larger heaps the root would pass its limit of 256 MiB instead.
+fallen from 15,000 a second to 2,300. The run ended before any node had failed. In a later run on 6b86ebf8, a worker ran out of heap after 1.4 million renames. With larger heaps the root would pass its limit of 256 MiB instead.
 
 **Cause.** The retention was bounded by time and by commits, but a commit can have any number of entries. Only a purge frees them, which needs a working catalog.
 

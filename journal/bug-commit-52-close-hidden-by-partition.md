@@ -10,7 +10,7 @@ That included all 10 in which the client had sent Terminate, as libpq does.
 20 ms and sends another, and fails if that write fails or the input has ended. That alone left all 10 cases with Terminate, because the relay absorbed both probes. After
 Terminate, as after a pause, it therefore probes for another 0.5 s. The script then had no late commit in 20 tries.
 
-**What stays, and why no fix exists.** The close can arrive later than the request, or never. Take a client behind a relay, such as a load balancer, and two runs:
+**What stays.** The close can arrive later than the request, or never. No fix covers every client. Take a client behind a relay, such as a load balancer, and two runs:
 
 1. The client sends `TRUNCATE`. The network delays it, and loses the close. The client connects again, and its `INSERT` is acknowledged. Then the `TRUNCATE` arrives.
 2. The client is idle. Another client of the same role makes that `INSERT`. The first then sends `TRUNCATE`, and waits for the answer.
@@ -18,9 +18,12 @@ Terminate, as after a pause, it therefore probes for another 0.5 s. The script t
 Every node receives the same bytes at the same times in both. The relay acknowledges any probe, and after authentication the protocol has no message that a client must answer outside `COPY`.
 The second run must truncate, so the first does. PostgreSQL behaves alike. Only the client can tell the runs apart, which is what a label does.
 
+That proof needs the relay. On a direct connection, the TCP acknowledgement of a probe would show that the client's socket was still open, and so limit the delay to the commit's
+timeout. That was not built.
+
 | Option | Why not |
 |---|---|
-| Wait for the TCP acknowledgement of a probe | A relay sends it. Java cannot read it, and every commit would wait for a delayed acknowledgement |
+| Wait for the TCP acknowledgement of a probe | It helps only direct connections. Java's sockets do not expose it, so it needs a native call on the socket's private descriptor, and the commit would wait for a delayed acknowledgement |
 | Short TCP keepalives | The same relay answers them, and they would end idle sessions in every short partition |
 | Refuse a request after a silence | An idle client is silent too |
 

@@ -4,10 +4,11 @@
 
 **Cause.** A replica turns every exception of a commit into its rejection, also that of a level which it lacks. It stops only at an entry of an unknown format version.
 
-**Fix.** The entry that raises the level has that level as its format version. Every release reads versions up to its own level, so the same holds for later ones.
+**Fix.** The entry that raises the level has that level as its format version. From level 5 a release reads versions up to its own level, so the same holds for later ones.
+A model tester found that the unreleased builds of level 4 read only up to version 3, and stopped at a raise to their own level. That raise now has version 3.
 
 **Test.** `CatalogStoreTest.entryThatRaisesTheFeatureLevelHasThatLevelAsItsFormatVersion` failed before the fix. In the tester's script the replica of 6b86ebf8 now logs
 "a catalog log entry has format version 5" and stops its log. It won none of 15 elections, no worker halted, and it caught up once it was upgraded again. The script still exits with 1, because
 that release's `/health` answers 200 with its earlier version; this release cannot change that.
 
-**Cost.** Log entries of format versions 4 and 5.
+**Cost.** Log entries of format version 5.

@@ -9,4 +9,4 @@ Model testers had listed these as leads. Each was tried once with real processes
 | A label's digest depends on `DateStyle`, `extra_float_digits` or `TimeZone` | Two tests of `LoadLabelTest` repeat loads and removals under other values | The first two settings change no output. A load or a removal of the same values is a repetition in any zone, and the same text with another meaning fails with 42710 |
 | Contended updates starve | See [commit-13](bug-commit-13-lock-queue.md) | They do not |
 
-After the fixes up to commit-51, a run of the small freight workload had 3,310 queries, 110 loads, 11 inserts and 11 `ALTER`s, and no failure.
+After the fixes up to commit-51, a run of the small freight workload had 3,310 queries, 110 loads, 11 inserts and 11 `ALTER`s, and no failure. After those up to commit-57, one had 3,290 queries, 220 loads, 22 inserts and 22 `ALTER`s, and no failure either.

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  */
 public final class Adoption {
     /** Marks the entries with JoinedContent, which an earlier release must refuse instead of skipping. */
-    private static final int JOINING_FORMAT_VERSION = 3;
+    static final int JOINING_FORMAT_VERSION = 3;
 
     private static final int STEP_BYTES = 4 << 20;
 

@@ -155,6 +155,10 @@ class CatalogStoreTest {
     void entryThatRaisesTheFeatureLevelHasThatLevelAsItsFormatVersion() throws IOException {
         CatalogEntry entry = CatalogStore.createEntry(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED)));
         assertThat(entry.getFormatVersion()).isEqualTo(FeatureLevel.SUPPORTED);
+        assertThat(CatalogStore.createEntry(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.PERMANENT_LABELS)))
+                        .getFormatVersion())
+                .as("the highest version that the builds of level 4 read")
+                .isEqualTo(3);
         store.applyEntry(entry);
         assertThat(store.getState().getFeatureLevel()).isEqualTo(FeatureLevel.SUPPORTED);
 
