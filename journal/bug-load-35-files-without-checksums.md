@@ -15,4 +15,7 @@ The same audit replaced `Files.isSymbolicLink` in the walk of a loaded tree, whe
 
 **Tests.** `ReplicaDirectoryOwnerTest`, which failed before the fix, and `WitnessFileTest` flip every bit.
 
+**A regression.** A model tester of upgrades read that a full disk would fail the rewrite of `files/owner`, and with it the reclaiming of files. That failure is now only logged;
+`usesAnOwnerFileOfVersion1ThatCannotBeRewritten` failed before.
+
 **Cost.** None.

@@ -22,6 +22,8 @@ import java.util.HexFormat;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The data files on one worker's disk: replicas in "files", and everything that a restart may discard in "temporary".
@@ -32,6 +34,7 @@ public final class ReplicaDirectory {
     private static final String SUFFIX = ".parquet";
     private static final String PROBE_NAME = "probe";
     private static final String LATENCY_PROBE_NAME = "latency-probe";
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaDirectory.class);
     private static final String OWNER_HEADER = "format-version 2\n";
     private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.parquet");
 
@@ -85,12 +88,20 @@ public final class ReplicaDirectory {
                 .filter(lines -> lines.startsWith(OWNER_HEADER))
                 .map(lines -> lines.substring(OWNER_HEADER.length()))
                 .orElse(content);
-        long firstWriteId = line.matches(prefix + "\\d{1,18}\n")
-                ? Long.parseLong(line.substring(prefix.length()).strip())
-                : initialEndWriteId;
+        boolean isClaimed = line.matches(prefix + "\\d{1,18}\n");
+        long firstWriteId =
+                isClaimed ? Long.parseLong(line.substring(prefix.length()).strip()) : initialEndWriteId;
         String newContent = ChecksummedText.appendChecksum(OWNER_HEADER + prefix + firstWriteId + "\n");
-        if (!newContent.equals(content)) {
-            DurableFiles.replaceFile(ownerFile, newContent.getBytes(StandardCharsets.UTF_8));
+        try {
+            if (!newContent.equals(content)) {
+                DurableFiles.replaceFile(ownerFile, newContent.getBytes(StandardCharsets.UTF_8));
+            }
+        } catch (IOException e) {
+            if (!isClaimed) {
+                throw e;
+            }
+            // The caller reclaims files, which a full disk must not prevent.
+            LOG.warn("Could not add a checksum to {}: {}", ownerFile, e.toString());
         }
         return firstWriteId;
     }

@@ -15,6 +15,14 @@ class ReplicaDirectoryOwnerTest {
     Path root;
 
     @Test
+    void usesAnOwnerFileOfVersion1ThatCannotBeRewritten() throws IOException {
+        Files.writeString(root.resolve("owner"), CLUSTER_ID + " 57\n");
+        Files.createDirectory(root.resolve("owner.tmp"));
+
+        assertThat(new ReplicaDirectory(root).claimForCluster(CLUSTER_ID)).isEqualTo(57);
+    }
+
+    @Test
     void claimsNoExistingFileAfterABitOfTheOwnerFileHasFlipped() throws IOException {
         ReplicaDirectory directory = new ReplicaDirectory(root);
         long firstWriteId = directory.claimForCluster(CLUSTER_ID);
