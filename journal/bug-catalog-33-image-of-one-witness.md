@@ -23,6 +23,7 @@
 while the later workers are down or cut off. All three processes have the same disks, settings and messages in both runs, and any clock reading fits both.
 
 **Test.** `SingleWitnessSimulationTest`. Its cases with running workers failed before the first part, and the three with stopped workers before the second. `KnownRecoveryBugsTest` has run B.
+In one run on real processes, beside a running health service, the image named the two stopped workers, and served their write once they had started.
 `DiskRulesTest.oldDiskWithASupersededCommitIsArchived` needs a recovery without a stopped worker. Its harness has one membership list for all workers, so it now removes the worker that the witness never met; its assertions are unchanged.
 
 **Cost.** A cluster with one witness serves up to 1.2 s later after a restart of its catalog. One with a single replica, whose other workers were declared powered off but not removed, waits for them after a restart of both nodes,

@@ -28,8 +28,8 @@ now ends in its set-up, because its table of 400 such columns is refused with 54
 160 MiB, is 10 MiB; at 2 GiB it is 128 MiB. 11,936 overwrites of one partition added 79 bytes each, which stay for the grace period.
 At 60 such commits a second and the default of 2 hours that is 34 MB, against the 256 MiB of one message.
 
-**Tests.** `LargeStateTest` restores a root and a blob of 33 MiB each, and recovers them from a worker. `MetadataLimitsTest` grows five
-sizes until they are refused, on heaps of 256 MiB, and then restarts all nodes, adds a worker, backs up and restores. Both failed on
+**Tests.** `LargeStateTest` restores a root and a blob of 33 MiB each, and recovers them from a worker. `MetadataLimitsTest` grows partition
+values, a table definition, views, comments, roles, tables, grants, memberships, role settings and default privileges until they are refused, on heaps of 256 MiB, and then restarts all nodes, adds a worker, backs up and restores. Both failed on
 6b86ebf8. `MetadataBudgetTest` covers each rule.
 
 **Original scripts.** Both variants of `large_root_blocks_catalog_recovery.py`, `large_views_block_backup_and_join.py` and

@@ -19,6 +19,10 @@ import org.junit.jupiter.api.io.TempDir;
 class MetadataLimitsTest {
     private static final long HEAP_BYTES = 256 << 20;
     private static final int MAX_STATEMENT_COUNT = 200;
+
+    /** Their grants exceed the space that the last refused table leaves. */
+    private static final int GRANTEE_COUNT = 30;
+
     private static final String COMMENT = "x".repeat(65_000);
 
     @TempDir
@@ -79,6 +83,9 @@ class MetadataLimitsTest {
                     connection, "ALTER TABLE wide RENAME COLUMN c%d TO renamed_%d".formatted(index, index));
         }
 
+        for (int index = 0; index < GRANTEE_COUNT; index++) {
+            LocalCluster.executeSql(connection, "CREATE ROLE grantee_" + index);
+        }
         executeUntilRefused(
                 connection,
                 index -> "CREATE VIEW v%d AS SELECT /* %s */ %d AS id".formatted(index, "x".repeat(1 << 20), index));
@@ -90,6 +97,13 @@ class MetadataLimitsTest {
                 index -> IntStream.range(index * 20, (index + 1) * 20)
                         .mapToObj(number -> "CREATE ROLE r" + number)
                         .collect(Collectors.joining("; ")));
+        executeUntilRefused(connection, index -> "CREATE TABLE t%d (id int)".formatted(index));
+        executeUntilRefused(connection, index -> "GRANT SELECT ON readings TO grantee_" + index);
+        executeUntilRefused(connection, index -> "GRANT grantee_0 TO grantee_" + (index + 1));
+        executeUntilRefused(
+                connection, index -> "ALTER ROLE grantee_%d SET search_path = '%s'".formatted(index, "x".repeat(60)));
+        executeUntilRefused(
+                connection, index -> "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO grantee_" + index);
     }
 
     private static void executeUntilRefused(Connection connection, IntFunction<String> statements) {
