@@ -8,21 +8,20 @@
 
 **Fix.** An override now needs a [quorum](bug-catalog-3-override-hides-write.md) of known workers. The fence also asks the standbys, and waits only if the silent workers could be such a quorum.
 
-With two or three workers, one silent worker is a quorum, so a second rule applies. A pause of at most a minute that began after the catalog had been unreachable for 2 s counts only for 2 s,
-in which the worker reconnects to the catalog and polls the others. If any of them answers, it learns of a replacement. If none does, it is cut off just as it was before the pause, when it served reads:
-a witness that runs behind a partition is the stated exception of `nyala recover --powered-off`.
+**What is left.** With two or three workers, one silent worker is a quorum. In run A the catalog and the other worker are down throughout the pause. In run B they return during it, an operator mistakes the frozen worker for powered off,
+a write follows, and they fail again or are cut off. The paused worker has the same disk, clock and messages in both. A costs time, and B would give a wrong answer, so reads fail in both. `KnownRecoveryBugsTest` has run A.
 
-**What is left.** The pause is longer, or the catalog fails during it or just before. In run A the catalog and the other worker have crashed. In run B an operator has mistaken the frozen worker for powered off, a write has followed,
-and the worker resumes behind a firewall. It has the same disk, clock and messages in both. B is a plausible mistake with a wrong answer, and A needs three faults at once and costs only time, so reads fail in both.
+**An attempt that was undone.** A pause of at most a minute that began during an outage of the catalog counted only for 2 s. The script then passed with two and three workers. A model tester of the fix produced run B
+in 27 and 44 s, and read a stale row. A second pause of 2.3 s used up the 2 s, which gave a stale row even with all nodes reachable. Waiting for failed connections instead of a time would have fixed only the second case.
 
-| Option | Why not |
+| Other option | Why not |
 |---|---|
-| Serve after every pause once nobody answers | The stale reads of run B |
+| Accept `--powered-off` only after the leader has served for longer than the tolerated pause | It would be exact, but delays every such recovery by that time, and longer pauses remain |
 | Make the health service a holder of every override, and ask it | It stores nothing and may be down too, so the two runs remain |
 
-**Test.** Two scenarios of `RecoverySimulationTest`, with 5 and 8 workers, and four cases of `PauseSimulationTest`, with 2 and 3. All failed before their fix. Three more cases replace the worker during its pause, and require that it misses no commit.
-`KnownRecoveryBugsTest` has run A.
+**Test.** Two scenarios of `RecoverySimulationTest`, with 5 and 8 workers. Both failed before the fix. A third has two silent witnesses of five.
+`PauseSimulationTest` has run B and the second pause; its three cases failed with the undone attempt.
 
-**Original script.** `paused_witnesses_stop_reads.py` exits with 0 for two, three and five workers.
+**Original script.** `paused_witnesses_stop_reads.py` exits with 0 for five workers. Its default of two workers is the remaining limit, and was not run again.
 
-**Cost.** Up to ten more polls per query, for the second after a pause. A worker of a small cluster can now read stale data in one more case of a false declaration: it lost the catalog, froze, was replaced within a minute, and then reaches no other node.
+**Cost.** Up to ten more polls per query, for the second after a pause.

@@ -1,14 +1,17 @@
 package io.nyala.catalog.service;
 
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.fence.RecoveryRule;
 import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.state.MetadataState;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The workers of the membership views. A leader waits for them where the nodes that its state names are too few to show
@@ -27,19 +30,28 @@ final class ListedWorkers {
     }
 
     /**
-     * Returns why the leader must wait before it serves state. One replica and one witness are the only holders of the next change
-     * of the witnesses. If both have restarted, two old disks may hide that any other worker has become a witness.
+     * Returns why the leader must wait before it serves state. If the replicas and the one or two witnesses have no more disks
+     * than may be old, they can all have lost the change by which other workers became witnesses.
      */
-    static Optional<RecoveryStatus> findSingleWitnessWait(
+    static Optional<RecoveryStatus> findSmallClusterWait(
             MetadataState state,
             Map<String, RecoveryState> replicaStates,
             Map<String, WorkerReport> reports,
             Set<String> abandonedNames) {
-        if (replicaStates.size() != 1
-                || state.getWitnessNames().size() != 1
-                || replicaStates.containsValue(RecoveryState.CONTINUOUS)
-                || reports.getOrDefault(state.getWitnessNames().getFirst(), WorkerReport.getDefaultInstance())
-                        .getCaughtUp()) {
+        List<String> witnessNames = state.getWitnessNames();
+        List<RecoveryState> holderStates = Stream.concat(
+                        replicaStates.values().stream(),
+                        witnessNames.stream()
+                                .filter(reports::containsKey)
+                                .map(reports::get)
+                                .map(report -> RecoveryState.fromAnswer(report.getCaughtUp(), report.getEmptyDisk())))
+                .toList();
+        // An operator who has abandoned one of the holders has accepted the loss of what it knows.
+        if (witnessNames.size() > RecoveryRule.TOLERATED_OLD_DISK_COUNT
+                || holderStates.contains(RecoveryState.CONTINUOUS)
+                || Collections.frequency(holderStates, RecoveryState.RESTARTED) > RecoveryRule.TOLERATED_OLD_DISK_COUNT
+                || abandonedNames.stream()
+                        .anyMatch(name -> witnessNames.contains(name) || replicaStates.containsKey(name))) {
             return Optional.empty();
         }
         List<String> awaitedNames = findSilentWorkers(reports, abandonedNames).stream()

@@ -128,8 +128,11 @@ final class LogVerifier {
         }
         Optional<RecoveryStatus> listedWorkerWait = chosen.getWitnessNames().isEmpty()
                 ? FirstStart.findWait(reports, workers.getAbandonedNames())
-                : ListedWorkers.findSingleWitnessWait(
-                        chosen, runtime.log().getReplicaStates(), reports, workers.getAbandonedNames());
+                : ListedWorkers.findSmallClusterWait(
+                                chosen, runtime.log().getReplicaStates(), reports, workers.getAbandonedNames())
+                        // A restore waits for the workers that its backup names. Listed ones may have been retired
+                        // since.
+                        .filter(_ -> restore.isEmpty());
         if (listedWorkerWait.isPresent()) {
             status = listedWorkerWait.get();
         } else if (chosen == state) {

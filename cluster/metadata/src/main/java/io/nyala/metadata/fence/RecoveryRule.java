@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * must have a CONTINUOUS member, or more RESTARTED members than old disks are tolerated, or no SILENT member.
  */
 public final class RecoveryRule {
-    private static final int TOLERATED_OLD_DISK_COUNT = 2;
+    public static final int TOLERATED_OLD_DISK_COUNT = 2;
 
     private RecoveryRule() {}
 

@@ -6,43 +6,24 @@ import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.rpc.ControlLoop;
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 
 /** What this worker's position proves to others. Confined to the control loop, except for markCaughtUp and isCaughtUp. */
 final class WitnessStatus {
     /** Below the silence after which the catalog accepts that a witness is powered off, even with one late tick. */
     private static final long PAUSE_NANOS = Duration.ofSeconds(3).toNanos();
 
-    /** Longer than an election, so that a pause which begins during a failover counts as one in a healthy cluster. */
-    private static final long MIN_OUTAGE_NANOS = Duration.ofSeconds(2).toNanos();
-
-    /** Too short for the catalog to return, for an operator to replace this worker, and for the catalog to fail again. */
-    private static final long MAX_SHORT_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
-
-    /** Exceeds the interval at which a worker reconnects to the catalog, and polls the other workers after a pause. */
-    private static final long RECONNECT_NANOS = Duration.ofSeconds(2).toNanos();
-
     final StablePositions stablePositions = new StablePositions();
 
     private final MetadataReplica replica;
     private final ControlLoop controlLoop;
     private final Executor applyExecutor;
-    private final LongSupplier outageNanos;
     private volatile boolean caughtUp;
     private long recoveryAnswerCount;
     private long lastTickNanos;
     private long pauseCount;
     private long verifiedPauseCount;
 
-    /** The value of pauseCount after the last pause that was long, or began while the catalog was reachable. */
-    private long criticalPauseCount;
-
-    private long resumeNanos;
-    private boolean wasInOutage;
-
-    /** @param outageNanos returns for how long no catalog replica has served this worker */
-    WitnessStatus(MetadataReplica replica, ControlLoop controlLoop, Executor applyExecutor, LongSupplier outageNanos) {
-        this.outageNanos = outageNanos;
+    WitnessStatus(MetadataReplica replica, ControlLoop controlLoop, Executor applyExecutor) {
         this.replica = replica;
         this.controlLoop = controlLoop;
         this.applyExecutor = applyExecutor;
@@ -72,26 +53,14 @@ final class WitnessStatus {
         long nowNanos = controlLoop.getNanos();
         if (nowNanos - lastTickNanos > PAUSE_NANOS) {
             pauseCount++;
-            resumeNanos = nowNanos;
-            if (!wasInOutage || nowNanos - lastTickNanos > MAX_SHORT_PAUSE_NANOS) {
-                criticalPauseCount = pauseCount;
-            }
         }
-        wasInOutage = outageNanos.getAsLong() > MIN_OUTAGE_NANOS;
         lastTickNanos = nowNanos;
         return pauseCount;
     }
 
-    /**
-     * Whether an operator may have mistaken a pause for a power-off, and no fence round that began after it has succeeded. A short
-     * pause within an outage of the catalog counts only until the worker has tried to reach the other nodes: it was
-     * already running behind any partition, and the pause adds nothing to that.
-     */
+    /** Whether no fence round that began after the last pause has succeeded. */
     boolean wasPaused() {
-        return countPauses() > verifiedPauseCount
-                && (criticalPauseCount > verifiedPauseCount
-                        || !wasInOutage
-                        || lastTickNanos - resumeNanos < RECONNECT_NANOS);
+        return countPauses() > verifiedPauseCount;
     }
 
     /** @param countAtStart countPauses at the start of a fence round that has succeeded */

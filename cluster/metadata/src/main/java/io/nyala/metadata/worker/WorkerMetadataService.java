@@ -16,6 +16,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.fence.RecoveryRule;
 import io.nyala.metadata.fence.VisibilityFence;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.format.FeatureLevel;
@@ -104,7 +105,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         this.runtime = runtime;
         startIncarnation = transport.getLocalIdentity().incarnation();
         replica = new MetadataReplica(transport, runtime, deletions);
-        status = new WitnessStatus(replica, transport.getControlLoop(), runtime.applyExecutor(), this::getOutageNanos);
+        status = new WitnessStatus(replica, transport.getControlLoop(), runtime.applyExecutor());
         link = new CatalogLink(transport, catalogAddresses, this::createReport, status);
         synchronizer =
                 new ReplicaSynchronizer(transport, replica, runtime, this::listPublishers, this::listBlobSources);
@@ -431,15 +432,11 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                 .whenComplete((_, _) -> versionWaiters.remove(version));
     }
 
-    private long getOutageNanos() {
-        return link.getOutageNanos();
-    }
-
     private WorkerReport.Builder createReport() {
         WorkerReport.Builder report = status.createReport();
         MetadataState state = replica.getState();
         List<WorkerInfo> knownWorkers = membership.getView().getWorkers();
-        if (state.getWitnessNames().size() <= 1) {
+        if (state.getWitnessNames().size() <= RecoveryRule.TOLERATED_OLD_DISK_COUNT) {
             knownWorkers.forEach(worker -> report.addKnownWorkerNames(worker.name()));
         }
         return report.setSupportedFeatureLevel(FeatureLevel.SUPPORTED)

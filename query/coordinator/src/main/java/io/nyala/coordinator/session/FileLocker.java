@@ -97,12 +97,17 @@ public final class FileLocker {
                 fileIds);
         awaitedWriteId = 0;
         hasAnnouncedWait = false;
-        boolean isLocked = false;
+        boolean mayWithdraw = true;
         try {
-            isLocked = awaitLock(lock);
+            boolean isLocked = awaitLock(lock);
+            mayWithdraw = !isLocked;
             return isLocked;
+        } catch (NyalaException e) {
+            // The failed request has used up the statement's time for the catalog.
+            mayWithdraw = e.getSqlState() != SqlState.CANNOT_CONNECT_NOW;
+            throw e;
         } finally {
-            if (!isLocked && hasAnnouncedWait) {
+            if (mayWithdraw && hasAnnouncedWait) {
                 withdrawRequest(lock.writeId());
             }
         }

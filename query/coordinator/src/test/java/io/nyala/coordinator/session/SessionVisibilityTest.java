@@ -3,6 +3,7 @@ package io.nyala.coordinator.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
@@ -14,8 +15,10 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.Snapshots;
 import io.nyala.rpc.config.TransportConfig;
@@ -130,6 +133,25 @@ class SessionVisibilityTest {
     }
 
     @Test
+    void lockWaitThatAnOutageEndsSendsNoFurtherRequest() {
+        localSnapshot = createSnapshot(2, CREATE_TABLE, new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED));
+        fenceResult = CompletableFuture.completedFuture(localSnapshot);
+        commitOutcome = () -> {
+            throw commits.size() == 1
+                    ? new NyalaException(SqlState.SERIALIZATION_FAILURE, "the table is locked")
+                    : new NyalaException(SqlState.CANNOT_CONNECT_NOW, "unreachable");
+        };
+
+        FileLocker locker = new FileLocker(new StatementContext(session, "", new Parameters.Declared(List.of())));
+
+        assertThatThrownBy(() -> locker.lockTable(TABLE_ID)).hasMessage("unreachable");
+
+        assertThat(commits)
+                .as("the request for the lock, and the one to queue it")
+                .hasSize(2);
+    }
+
+    @Test
     void neverAsksForLessThanItHasReadOrWritten() {
         fenceResult = CompletableFuture.completedFuture(createSnapshot(5));
         localSnapshot = createSnapshot(5);
@@ -236,7 +258,8 @@ class SessionVisibilityTest {
                         yield commitOutcome.get();
                     }
                     case "waitForOverdueCommits" -> CompletableFuture.completedFuture(overdueVersion);
-                    case "announceChanges" -> null;
+                    case "beginWrite" -> 1L;
+                    case "announceChanges", "abortWrite" -> null;
                     default -> throw new AssertionError("unexpected call of " + method);
                 });
         ClientChannel channel = createFake(ClientChannel.class, (_, method, _) -> switch (method.getName()) {

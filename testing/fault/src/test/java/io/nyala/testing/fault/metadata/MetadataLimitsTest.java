@@ -102,8 +102,7 @@ class MetadataLimitsTest {
         executeUntilRefused(connection, index -> "GRANT grantee_0 TO grantee_" + (index + 1));
         executeUntilRefused(
                 connection, index -> "ALTER ROLE grantee_%d SET search_path = '%s'".formatted(index, "x".repeat(60)));
-        executeUntilRefused(
-                connection, index -> "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO grantee_" + index);
+        executeUntilRefused(connection, index -> "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO grantee_" + index);
     }
 
     private static void executeUntilRefused(Connection connection, IntFunction<String> statements) {

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class KnownRecoveryBugsTest {
     @Test
     @KnownBug(id = "catalog-20", failure = "a read after the pause")
-    void lastOfTwoWorkersReadsAfterAPauseThatBeginsWithTheOutage() {
+    void lastOfTwoWorkersReadsAfterAPauseWithoutTheCatalog() {
         RecoveryRun.assertNoViolation(3, 2, run -> {
             run.killNodes(run.cluster.catalog.names);
             run.killNodes(List.of("worker-1"));

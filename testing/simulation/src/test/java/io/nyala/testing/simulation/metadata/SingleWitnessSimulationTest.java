@@ -44,6 +44,31 @@ class SingleWitnessSimulationTest {
         });
     }
 
+    /** The three holders of the change from two witnesses return with two old disks and an empty one. */
+    @Test
+    void imageOfOneOfTwoWitnessesWaitsBesideAnEmptyDisk() {
+        RecoveryRun.assertNoViolation(1, 5, run -> {
+            List<String> laterNames = List.of("worker-2", "worker-3", "worker-4");
+            for (String name : laterNames) {
+                run.killNodes(List.of(name));
+                run.simulator.runFor(RECOVERY_TIME);
+            }
+            // A set of three keeps a lost witness until it is removed.
+            run.waitFor(run.removeWorker("worker-4", "worker-0"));
+            run.simulator.runFor(RECOVERY_TIME);
+            assertThat(run.getWitnessNames()).containsExactly("worker-0", "worker-1");
+            run.saveDisks();
+            run.startNodes(laterNames.subList(0, 2));
+            run.runClients(RECOVERY_TIME);
+
+            run.killNodes(run.nodeNames);
+            IMAGED_NAMES.forEach(name -> run.replaceDisk(name, Disk.OLD));
+            run.replaceDisk("worker-1", Disk.EMPTY);
+            run.startNodes(List.of("worker-1"));
+            startImage(run, true, true);
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"catalog-0", "worker-0"})
     void restartOfOneOfTheTwoNodesWaitsForNoOtherWorker(String name) {
