@@ -10,4 +10,6 @@
 
 **Test.** `ReplicaSetMoverTest.aRestoredSetKeepsTheBackupUntilTwoMembersRun` failed without the fix.
 
+**Original script.** `restore_completes_with_one_replica.py` passes.
+
 **Cost.** A member that took its files earlier reads them once more. A worker that the cluster has never seen does not count, so a restore that starts with one worker still completes with one replica.

@@ -10,4 +10,6 @@
 
 **Test.** `BackupDirectoryTest.verificationNamesADamagedFileThatOnlyAnOlderBackupHas` failed without the fix.
 
+**Original script.** `verify_skips_files_of_older_backups.py` passes.
+
 **Cost.** The command reads those files itself, in one thread.
