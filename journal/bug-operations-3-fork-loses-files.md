@@ -10,7 +10,7 @@ chosen the halted worker's history, the table failed with XX001.
 **Fix.** The cluster extension `CLUSTER_FORK_HOLDS` lists each worker that has reported a position outside the leader's history, or that a recovery
 went on without, with the next write id at that time. `FileDeleter` postpones the deletion of every file below that id. The entry ends when the worker has
 caught up or is removed, and the catalog shows an alert until then. Stopping the purge instead was rejected: the undo log and the retired files
-would grow without bound, whereas the held files are at most those that existed at the fork.
+would grow without bound, whereas the held files are at most those of the writes that had begun at the fork, including the files that they add later.
 
 **Tests.** `ForkFilesTest`, which failed on 6b86ebf8, and `FileDeleterTest.keepsTheFilesOfAnotherHistoryUntilTheForkIsResolved`.
 

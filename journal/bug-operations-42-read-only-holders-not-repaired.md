@@ -9,7 +9,8 @@
 **Fix.** Such a set is led by a healthy worker outside it, like a set that only a backup has. Letting the failed member lead was rejected: it may be unable to store its metadata.
 
 **Tests.** `ReplicaSetMoverTest.aHealthyWorkerRepairsASetWhoseOnlyRunningMemberHasAFailedDisk` failed without the fix. `FailedDiskTest.filesLeaveDisksThatHaveAllFailed` replaces a test
-that needed `chattr` and raced with `repair-delay`. It starts the healthy worker only after all three disks have failed, and fails without the fix too.
+that needed `chattr` and raced with `repair-delay`. It activates three healthy workers only after all three disks have failed, and requires that the files leave those.
+Its first form, with one healthy worker, failed without the fix too.
 
 **Original script.** `read_only_holders_are_not_repaired.py` passes with all three variants.
 

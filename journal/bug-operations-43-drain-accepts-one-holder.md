@@ -17,3 +17,7 @@ One is enough if the cluster keeps a single active worker, and for the removal o
 
 **Cost.** A drain waits while only one other worker runs and another is down; `node remove` names that worker. It also does so if only two run, where a drain has always waited
 for a third, without saying so. It also waits up to `repair-delay` for a set whose other two members are down.
+
+**A gap,** found by a model tester of this fix: a draining worker that restarted or paused left its sets at once. It now stays whether or not it answers.
+`ReplicaSetMoverTest.aDrainingMemberThatDoesNotAnswerStaysUntilTwoOtherMembersRun` failed without that. A new `node remove` of a worker that is down still needs only one verified holder.
+A drain that is cancelled while its set has four members leaves that fourth replica.

@@ -12,3 +12,6 @@ It splits no set of the same workers as a skipped one, so that failing moves can
 **Tests.** `ReplicaSetMoverTest.balancingPassesOverASetThatCannotMove` and `balancingPassesOverATargetThatAcceptsNoFile`. Both failed without the fix. There is no script.
 
 **Cost.** A failed balancing move is repeated after `repair-delay`, not after 10 to 30 s.
+
+**A further case,** a lead of a model tester: if the best set to split had only one large file, no other set was split. It is now skipped for the round.
+`RepairPlannerTest.aSetThatCannotBeSplitDoesNotKeepAnotherFromIt` failed without that.

@@ -14,3 +14,6 @@ too, so the error was that of a file which only it may have.
 **Original script.** `repair_fails_while_files_expire.py` passes, also with `VARIANT=remove`.
 
 **Cost.** Such a batch, of up to 256 files, is verified again, after a pass over the manifests.
+
+**A gap,** found by a model tester of this fix: a file that was deleted just after its checksum had been read gave an I/O error of the target. A batch is now repeated after any error
+if one of its files has expired. `ReplicaSetMoverTest.aFileThatExpiresAfterItsChecksumWasReadDoesNotFailItsBatch` failed without that.

@@ -13,3 +13,6 @@
 **Original script.** `restore_completes_with_one_replica.py` passes.
 
 **Cost.** A member that took its files earlier reads them once more. A worker that the cluster has never seen does not count, so a restore that starts with one worker still completes with one replica.
+
+**A gap,** found by a model tester of this fix: balancing took `(backup)` for a set without a rack, and moved it to one worker. It now leaves a set with a removed or draining member to repair.
+`RepairPlannerTest.balancingLeavesARestoredSetToRepair` failed without that.

@@ -45,7 +45,7 @@ record OpenWriteHandover(
     private static final Logger LOG = LoggerFactory.getLogger(OpenWriteHandover.class);
 
     /** Each copy has a timeout of its own, and the connection's watch detects a worker that has stopped. */
-    private static final Duration HANDOVER_TIMEOUT = Duration.ofDays(1);
+    static final Duration HANDOVER_TIMEOUT = Duration.ofDays(1);
 
     /** Blocks until drainingName has handed over its files of writeIds. Returns the workers whose copies replace them. */
     static List<String> requestHandover(

@@ -11,6 +11,7 @@ import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.state.ReplicaVerifier;
+import io.nyala.rpc.NodeIdentity;
 import io.nyala.storage.proto.TemporaryFilesRequest;
 import io.nyala.storage.proto.TemporaryFilesResponse;
 import io.nyala.storage.transfer.ClusterServices;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -43,6 +45,9 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         boolean isDraining = isDraining(snapshot, removedNames);
         List<Long> unreportedWriteIds = isDraining ? checkTemporaryFiles(removedNames, cancellationCheck) : List.of();
+        if (!isDraining) {
+            checkLastTemporaryReplicas(snapshot, removedNames, cancellationCheck);
+        }
         IntSet setIds = new IntOpenHashSet();
         removedNames.forEach(name -> setIds.addAll(FileLists.findSetIds(snapshot, name)));
         Removal removal = new Removal(snapshot, removedNames, isDraining, cancellationCheck);
@@ -171,6 +176,39 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
                 })
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** A stopped worker hands over nothing, so another holder must verify its temporary files. No coordinator is awaited. */
+    private void checkLastTemporaryReplicas(
+            MetadataSnapshot snapshot, List<String> removedNames, Runnable cancellationCheck) {
+        TemporaryFilesRequest request = TemporaryFilesRequest.newBuilder()
+                .addAllWorkerNames(removedNames)
+                .setCountsOnlyLastReplicas(true)
+                .build();
+        Map<String, CompletableFuture<Long>> countsByName = new TreeMap<>();
+        snapshot.getOpenWrites().values().stream()
+                .map(NodeIdentity::name)
+                .filter(name -> !removedNames.contains(name)
+                        && services.membership().getView().isAlive(name))
+                .forEach(name -> countsByName.computeIfAbsent(
+                        name,
+                        _ -> services.sendRequest(
+                                        name,
+                                        ClusterServices.TEMPORARY_FILES_MESSAGE,
+                                        request,
+                                        TemporaryFilesResponse.parser(),
+                                        OpenWriteHandover.HANDOVER_TIMEOUT)
+                                .handle((response, error) -> error == null ? response.getFileCount() : 0)));
+        countsByName.forEach((name, count) -> {
+            long fileCount = Futures.awaitResult(count, cancellationCheck);
+            if (fileCount > 0) {
+                throw new NyalaException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "cannot remove %s, which may have the only replica of %d files of temporary tables on %s"
+                                        .formatted(String.join(", ", removedNames), fileCount, name))
+                        .withHint("Start a worker that has the files, or drop those tables or end their sessions.");
+            }
+        });
     }
 
     private static long countUnknownFiles(String coordinatorName, NyalaException error) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ final class RepairPlanner {
     private final Set<Integer> skippedSetIds = new HashSet<>();
 
     private final Set<String> skippedTargetNames = new HashSet<>();
+    private final Set<Integer> unsplittableSetIds = new HashSet<>();
     private long nextBalanceNanos;
     private int availableCount;
     private long availableCountNanos;
@@ -95,9 +97,10 @@ final class RepairPlanner {
      * Returns the moves that this worker has to carry out: those of the sets whose first live member it is, and
      * its share of the sets that have only removed members, or no live member and a backup or a failed disk.
      *
-     * @param failedNames workers that could not take copies recently
+     * @param failedNames returns, for the id of a set, the workers that could not take copies
      */
-    List<Move> planRepairs(MetadataSnapshot snapshot, MembershipView view, Set<String> failedNames, long nowNanos) {
+    List<Move> planRepairs(
+            MetadataSnapshot snapshot, MembershipView view, IntFunction<Set<String>> failedNames, long nowNanos) {
         List<Move> moves = new ArrayList<>();
         ReplicaPlacement placement = null;
         absences.forgetPresentWorkers(view);
@@ -113,7 +116,8 @@ final class RepairPlanner {
                                     set.workerNames().size())
                     && isLeader(snapshot, view, set, nowNanos)) {
                 placement = placement == null ? new ReplicaPlacement(view, snapshot) : placement;
-                List<String> workerNames = chooseMembers(snapshot, view, placement, set, keptNames, failedNames);
+                List<String> workerNames =
+                        chooseMembers(snapshot, view, placement, set, keptNames, failedNames.apply(set.id()));
                 if (!workerNames.equals(set.workerNames())) {
                     moves.add(new Move(set, workerNames));
                 }
@@ -146,6 +150,7 @@ final class RepairPlanner {
         if (move.isEmpty()) {
             skippedSetIds.clear();
             skippedTargetNames.clear();
+            unsplittableSetIds.clear();
         }
         nextBalanceNanos = move.isPresent() ? nowNanos : nowNanos + repairDelayNanos;
         return move;
@@ -165,7 +170,7 @@ final class RepairPlanner {
     }
 
     /**
-     * A lost or draining member stays for as long as it has no replacement: a lost one may yet return. A running one, or a backup,
+     * A lost or draining member stays for as long as it has no replacement: a lost one may yet return. A draining one, or a backup,
      * also stays while the set would have fewer running members than a write needs.
      */
     static List<String> chooseMembers(
@@ -182,7 +187,8 @@ final class RepairPlanner {
                 .filter(view::isAlive)
                 .forEach(workerNames::add);
         for (String name : set.workerNames()) {
-            boolean isNeededToRun = view.isAlive(name) && lacksRunningMembers(view, placement, workerNames);
+            boolean isNeededToRun = snapshot.getWorkerLifecycle(name) == WorkerLifecycle.DRAINING
+                    && lacksRunningMembers(view, placement, workerNames);
             if ((workerNames.size() < placement.getTargetCount() || isNeededToRun)
                     && !workerNames.contains(name)
                     && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED) {
@@ -206,6 +212,8 @@ final class RepairPlanner {
             long rackCount = countRacks(view, set.workerNames());
             if (bytesBySetId.get(set.id()) == 0
                     || skippedSetIds.contains(set.id())
+                    || set.workerNames().stream()
+                            .anyMatch(name -> snapshot.getWorkerLifecycle(name) != WorkerLifecycle.ACTIVE)
                     || rackCount >= set.workerNames().size()
                     || set.workerNames().size() > ReplicaPlacement.REPLICA_COUNT) {
                 continue;
@@ -277,6 +285,7 @@ final class RepairPlanner {
                 boolean isBetterSplit = gain <= 0
                         && setBytes > 0
                         && excessBytes / 3 > splitBytes
+                        && !unsplittableSetIds.contains(set.id())
                         && !skippedMembers.contains(set.workerNames());
                 if ((!isBetterMove && !isBetterSplit)
                         || countRacks(view, workerNames) < countRacks(view, set.workerNames())) {
@@ -297,7 +306,11 @@ final class RepairPlanner {
         ReplicaSet set = oversizedMove.set;
         Optional<Change.SplitReplicaSet> split =
                 SplitPlanner.planSplit(snapshot, set.id(), (double) splitBytes / bytesBySetId.get(set.id()));
-        return split.isEmpty() ? Optional.empty() : Optional.of(new Move(set, oversizedMove.workerNames, split));
+        if (split.isEmpty()) {
+            unsplittableSetIds.add(set.id());
+            return findMoveToTarget(snapshot, view, target, bytesByWorker, bytesBySetId);
+        }
+        return Optional.of(new Move(set, oversizedMove.workerNames, split));
     }
 
     private static long countRacks(MembershipView view, List<String> workerNames) {

@@ -23,9 +23,11 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -53,6 +55,9 @@ final class ReplicaSetMover {
     private final MonotonicClock clock;
     private final Map<String, Long> workerFailureNanos = new ConcurrentHashMap<>();
     private final Map<Integer, Long> setFailureNanos = new HashMap<>();
+
+    /** The targets that have failed in the repair of a set. They are tried again only when no other is left. */
+    private final Map<Integer, Set<String>> failedTargetsBySetId = new ConcurrentHashMap<>();
 
     ReplicaSetMover(
             ClusterServices services,
@@ -106,7 +111,11 @@ final class ReplicaSetMover {
                 .filter(name -> !view.isAlive(name))
                 .collect(Collectors.toSet()));
         planner.excludeFromBalancing(setFailureNanos.keySet(), workerFailureNanos.keySet());
-        List<Move> repairs = planner.planRepairs(snapshot, view, workerFailureNanos.keySet(), nowNanos).stream()
+        List<Move> plannedRepairs = planner.planRepairs(snapshot, view, this::listFailedTargets, nowNanos);
+        failedTargetsBySetId
+                .keySet()
+                .retainAll(plannedRepairs.stream().map(move -> move.set().id()).collect(Collectors.toSet()));
+        List<Move> repairs = plannedRepairs.stream()
                 .filter(move -> !setFailureNanos.containsKey(move.set().id()))
                 .limit(CONCURRENT_MOVE_COUNT)
                 .toList();
@@ -114,6 +123,12 @@ final class ReplicaSetMover {
                 ? planner.planBalancing(snapshot, view, () -> FileLists.sumBytesBySetId(snapshot), nowNanos).stream()
                         .toList()
                 : repairs;
+    }
+
+    private Set<String> listFailedTargets(int setId) {
+        Set<String> names = new HashSet<>(workerFailureNanos.keySet());
+        names.addAll(failedTargetsBySetId.getOrDefault(setId, Set.of()));
+        return names;
     }
 
     /**
@@ -216,6 +231,7 @@ final class ReplicaSetMover {
                     .toList();
         } catch (NyalaException e) {
             workerFailureNanos.put(targetName, clock.getNanos());
+            failedTargetsBySetId.computeIfAbsent(set.id(), _ -> new HashSet<>()).add(targetName);
             throw e;
         }
     }

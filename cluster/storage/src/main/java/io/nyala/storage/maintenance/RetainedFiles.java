@@ -1,10 +1,8 @@
 package io.nyala.storage.maintenance;
 
-import io.nyala.common.NyalaException;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.transfer.ReplicaCopier;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -20,7 +18,7 @@ final class RetainedFiles {
 
     private RetainedFiles() {}
 
-    /** Calls sender for one batch of files after the other. A batch that lacks a source is repeated without its expired files. */
+    /** Calls sender for one batch of files after the other. A batch that fails is repeated without its expired files. */
     static CompletableFuture<?> requestBatches(
             MetadataService metadata,
             List<FileIdentity> files,
@@ -41,9 +39,7 @@ final class RetainedFiles {
                 .thenApply(_ -> true)
                 .exceptionallyComposeAsync(
                         error -> {
-                            List<FileIdentity> retainedFiles = ReplicaCopier.isSourceError(NyalaException.from(error))
-                                    ? selectRetainedFiles(metadata.getSnapshot(), batch)
-                                    : batch;
+                            List<FileIdentity> retainedFiles = selectRetainedFiles(metadata.getSnapshot(), batch);
                             return retainedFiles.size() < batch.size()
                                     ? requestBatch(metadata, retainedFiles, sender)
                                     : CompletableFuture.failedFuture(error);

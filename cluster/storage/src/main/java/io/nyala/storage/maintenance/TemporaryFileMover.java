@@ -6,7 +6,6 @@ import io.nyala.common.NyalaException;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
-import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.protocol.FileSearch;
 import io.nyala.rpc.Lane;
@@ -60,19 +59,38 @@ final class TemporaryFileMover {
 
     void registerHandler(Executor executor) {
         services.transport().registerHandler(ClusterServices.TEMPORARY_FILES_MESSAGE, message -> {
-            List<String> names =
-                    message.parsePayload(TemporaryFilesRequest.parser()).getWorkerNamesList();
-            MetadataSnapshot snapshot = services.metadata().getSnapshot();
+            TemporaryFilesRequest request = message.parsePayload(TemporaryFilesRequest.parser());
             message.respondWhenComplete(CompletableFuture.supplyAsync(
                     () -> TemporaryFilesResponse.newBuilder()
-                            .setFileCount(announcedFiles
-                                    .streamRetainedFiles()
-                                    .filter(file -> !snapshot.isWriteClosed(FileIds.getWriteId(file.fileId())))
-                                    .filter(file -> !Collections.disjoint(file.workerNames(), names))
-                                    .count())
+                            .setFileCount(countFiles(request))
                             .build(),
                     executor));
         });
+    }
+
+    private long countFiles(TemporaryFilesRequest request) {
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        List<String> leavingNames = request.getWorkerNamesList();
+        return CommitGuard.groupFiles(announcedFiles.streamRetainedFiles().toList()).entrySet().stream()
+                .filter(entry -> !snapshot.isWriteClosed(entry.getKey().writeId())
+                        && !Collections.disjoint(entry.getKey().names(), leavingNames))
+                .filter(entry -> !request.getCountsOnlyLastReplicas()
+                        || entry.getKey().names().stream()
+                                .filter(name -> !leavingNames.contains(name)
+                                        && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED)
+                                .noneMatch(name -> tryVerification(name, entry.getKey(), entry.getValue())))
+                .mapToLong(entry -> entry.getValue().size())
+                .sum();
+    }
+
+    private boolean tryVerification(String holderName, HolderGroup group, List<FileIdentity> files) {
+        try {
+            Futures.awaitResult(copier.requestVerification(holderName, files, group.names(), true));
+            return true;
+        } catch (NyalaException e) {
+            LOG.info("Worker {} does not verify its temporary files: {}", holderName, e.getMessage());
+            return false;
+        }
     }
 
     /** Blocks. For one thread. */

@@ -195,7 +195,24 @@ class CommitGuardTest {
     }
 
     @Test
-    void aRemovalWaitsForTheFilesOfATemporaryTableUntilItsWriteExpires() {
+    void aStoppedWorkerIsRemovedOnlyIfAnotherHolderVerifiesItsTemporaryFiles() {
+        workers.putInfo(WorkerInfo.createAlive(
+                "coordinator",
+                workers.getInfo("d").incarnation(),
+                workers.getInfo("d").address(),
+                "d"));
+        long writeId = createTemporaryFile("a", "b");
+        workers.killWorker("a");
+        workers.corruptFile(FileIds.createFileId(writeId, 0), "b");
+        assertThatThrownBy(() -> removeWorkers("a"))
+                .hasMessageContaining("only replica of 1 files of temporary tables");
+
+        workers.storeFile(writeId, "b");
+        removeWorkers("a");
+    }
+
+    /** Returns its write, which worker d retains. */
+    private long createTemporaryFile(String... holderNames) {
         TestWorkers.Worker coordinator = workers.getWorker("d");
         new TemporaryFileMover(
                         coordinator.services(),
@@ -203,10 +220,16 @@ class CommitGuardTest {
                         metadata.getAnnouncedFiles(),
                         coordinator.services().membership()::getView,
                         Duration.ZERO)
-                .registerHandler(Runnable::run);
+                .registerHandler(Thread::startVirtualThread);
         long writeId = beginWrite();
-        metadata.getAnnouncedFiles().addFile(workers.storeFile(writeId, "a"));
+        metadata.getAnnouncedFiles().addFile(workers.storeFile(writeId, holderNames));
         metadata.retainWrite(writeId);
+        return writeId;
+    }
+
+    @Test
+    void aRemovalWaitsForTheFilesOfATemporaryTableUntilItsWriteExpires() {
+        long writeId = createTemporaryFile("a");
         workers.commit(new Change.SetWorkerLifecycle("a", WorkerLifecycle.DRAINING));
         assertThatThrownBy(() -> removeWorkers("a")).hasMessageContaining("1 files of temporary tables");
         WorkerInfo info = workers.getInfo("d");

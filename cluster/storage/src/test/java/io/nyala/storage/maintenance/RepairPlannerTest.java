@@ -14,6 +14,7 @@ import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.metadata.state.RestoredState;
 import io.nyala.metadata.state.Snapshots;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.rpc.NodeAddress;
@@ -151,6 +152,30 @@ class RepairPlannerTest {
         assertThat(snapshot.getReplicaSets()).hasSize(1);
     }
 
+    @Test
+    void balancingLeavesARestoredSetToRepair() {
+        placeFiles(createView(3), 1);
+        snapshot = snapshot.withUncommitted(RestoredState.registerBackupMember());
+        snapshot = snapshot.withUncommitted(List.of(new Change.UpdateReplicaSet(
+                0, snapshot.getReplicaSet(0).modifiedVersion(), List.of(RestoredState.BACKUP_MEMBER_NAME))));
+
+        assertThat(balanceWorkers(createView(3))).isZero();
+    }
+
+    @Test
+    void aSetThatCannotBeSplitDoesNotKeepAnotherFromIt() {
+        snapshot = snapshot.withUncommitted(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED)));
+        placeFiles(createView(3), 100);
+        NewFile file = new NewFile(
+                100, 120_000, 1, 0, List.of("w3", "w4", "w5"), new ColumnMapping(Map.of(1, "id")), List.of());
+        snapshot =
+                snapshot.withUncommitted(List.of(new Change.AddFiles(TABLE_ID, List.of(file), WriteStatistics.EMPTY)));
+
+        balanceWorkers(createView(7));
+
+        assertThat(countSetsByWorker()).containsKey("w6");
+    }
+
     private void checkBalance(int workerCount) {
         Map<String, Long> bytesByWorker = new HashMap<>();
         FileLists.sumBytesBySetId(snapshot)
@@ -199,8 +224,8 @@ class RepairPlannerTest {
         List<Move> moves = new ArrayList<>();
         for (WorkerInfo worker : view.getAvailableWorkers()) {
             RepairPlanner planner = new RepairPlanner(worker.name(), DELAY, 0);
-            planner.planRepairs(snapshot, view, Set.of(), 0);
-            moves.addAll(planner.planRepairs(snapshot, view, Set.of(), elapsed.toNanos()));
+            planner.planRepairs(snapshot, view, _ -> Set.of(), 0);
+            moves.addAll(planner.planRepairs(snapshot, view, _ -> Set.of(), elapsed.toNanos()));
         }
         return moves;
     }

@@ -2,18 +2,26 @@ package io.nyala.storage.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.storage.TestWorkers;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.transfer.ReplicaPlacement;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -244,6 +252,60 @@ class ReplicaSetMoverTest {
         createMover(Duration.ZERO).moveReplicaSets();
 
         assertThat(getMembers()).containsExactly("a", "b");
+    }
+
+    @Test
+    void repairTriesEveryTargetBeforeItRepeatsOne() throws IOException {
+        long fileId = workers.addFile("a", "b", "c");
+        List.of("e", "f", "g", "h").forEach(workers::startWorker);
+        workers.killWorker("c");
+        ReplicaPlacement placement = workers.getWorker("a").services().createPlacement();
+        Set<String> fullNames = new HashSet<>();
+        while (fullNames.size() < 4) {
+            String name = placement
+                    .chooseWorkers(HashCommon.murmurHash3(0), List.of("a", "b"), fullNames)
+                    .getFirst();
+            Files.delete(
+                    workers.getWorker(name).directory().createTemporaryPath().getParent());
+            fullNames.add(name);
+        }
+
+        ReplicaSetMover mover = createMover(Duration.ZERO);
+        for (int attempt = 0; attempt < 5; attempt++) {
+            mover.moveReplicaSets();
+            workers.advanceClock(Duration.ofSeconds(11));
+        }
+
+        assertThat(getMembers()).hasSize(3).isEqualTo(workers.findHolders(fileId));
+    }
+
+    @Test
+    void aDrainingMemberThatDoesNotAnswerStaysUntilTwoOtherMembersRun() {
+        workers.addFile("a", "b", "c");
+        workers.commit(new Change.SetWorkerLifecycle("d", WorkerLifecycle.REMOVED));
+        workers.commit(new Change.SetWorkerLifecycle("b", WorkerLifecycle.DRAINING));
+        List.of("b", "c").forEach(workers::killWorker);
+
+        createMover(Duration.ofMinutes(5)).moveReplicaSets();
+
+        assertThat(getMembers()).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void aFileThatExpiresAfterItsChecksumWasReadDoesNotFailItsBatch() {
+        FileIdentity file = new FileIdentity(workers.addFile("a"), 0, 0);
+        workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
+        workers.expireFile(file.fileId());
+        NyalaException error = new NyalaException(SqlState.IO_ERROR, "could not write a data file");
+
+        assertThat(RetainedFiles.requestBatch(
+                                workers.getWorker("a").services().metadata(),
+                                List.of(file),
+                                batch -> batch.isEmpty()
+                                        ? CompletableFuture.completedFuture(true)
+                                        : CompletableFuture.failedFuture(error))
+                        .join())
+                .isTrue();
     }
 
     private void runBalancingRounds() {

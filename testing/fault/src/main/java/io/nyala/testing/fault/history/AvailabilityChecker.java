@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 /** Checks durations and errors against the recorded faults: the deadline of P4, P5, and the liveness half of P6. */
 final class AvailabilityChecker {
     private static final long FAILURE_DEADLINE_MILLIS = 15_000;
-    private static final int MIN_HOLDER_COUNT = 2;
+    private static final int REPLICA_COUNT = 3;
     private static final Pattern MISSING_FILE = Pattern.compile("data file (\\S+) on worker (\\S+): it is missing");
     private static final Pattern FILE_HOLDERS =
             Pattern.compile("no usable replica of data file (\\S+) of table .*: it is stored on (.*)");
@@ -154,7 +154,7 @@ final class AvailabilityChecker {
 
     /**
      * If all holders of a file have lost it with their disks, it is unreadable until another worker has supplied it. The error
-     * after a retry names the holders. Otherwise the named worker and one more must lack the file, since a set may have two.
+     * after a retry names the holders. Otherwise the named worker and two more must lack the file.
      */
     private boolean isMissingFromWholeSet(Call call) {
         Matcher missing = MISSING_FILE.matcher(String.valueOf(call.error()));
@@ -167,7 +167,7 @@ final class AvailabilityChecker {
                     .containsAll(List.of(holders.group(2).split(", ", -1)));
         }
         Set<String> names = findWorkersWithoutFile(missing.group(1), call);
-        return names.contains(missing.group(2)) && names.size() >= MIN_HOLDER_COUNT;
+        return names.contains(missing.group(2)) && names.size() >= REPLICA_COUNT;
     }
 
     private Set<String> findWorkersWithoutFile(String fileName, Call call) {

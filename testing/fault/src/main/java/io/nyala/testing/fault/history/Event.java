@@ -79,7 +79,7 @@ sealed interface Event {
     /**
      * The data files that a worker lost with its disk at startMillis, as the injector saw them in its directory.
      *
-     * @param endMillisByFile when each file was first seen again after the round, or else when all restoration had ended
+     * @param endMillisByFile when each file was first seen again, or else when all restoration had ended
      */
     record Restoration(String worker, long startMillis, Map<String, Long> endMillisByFile) implements Event {}
 

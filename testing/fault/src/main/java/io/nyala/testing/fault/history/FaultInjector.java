@@ -7,6 +7,7 @@ import io.nyala.testing.fault.network.ProxiedCluster;
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,13 +15,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
@@ -29,6 +32,7 @@ final class FaultInjector {
     /** Workers learn of a peer's return from the health service, or from a probe within this time. */
     private static final Duration RECOVERY_MARGIN = Duration.ofSeconds(1);
 
+    private static final long DISK_POLL_MILLIS = 100;
     private static final Duration REMOVAL_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration REMOVAL_RETRY_DELAY = Duration.ofMillis(500);
 
@@ -74,12 +78,14 @@ final class FaultInjector {
         List<Callable<Boolean>> tasks = new ArrayList<>();
         faults.forEach(fault -> tasks.add(() -> applyFault(fault)));
         long endMillis = -1;
+        long restorationEndMillis = Long.MAX_VALUE;
         List<String> removedNames = faults.stream()
                 .filter(fault -> fault.kind() == FaultKind.REMOVAL)
                 .map(fault -> fault.nodes().getFirst())
                 .toList();
         workerNames.removeAll(removedNames);
-        try {
+        try (ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor()) {
+            poller.scheduleWithFixedDelay(this::recordRestoredFiles, 0, DISK_POLL_MILLIS, TimeUnit.MILLISECONDS);
             runConcurrently(tasks);
             reportExitedNodes(faults);
 
@@ -89,10 +95,11 @@ final class FaultInjector {
             nodes.startAllNodes();
             Thread.sleep(RECOVERY_MARGIN);
             endMillis = history.getElapsedMillis();
-            Await.waitUntil("every worker has restored its replicas", () -> {
-                recordRestoredFiles();
-                return workerNames.stream().allMatch(this::hasAllReplicas);
-            });
+            Await.waitUntil(
+                    "every worker has restored its replicas",
+                    () -> workerNames.stream().allMatch(this::hasAllReplicas));
+            recordRestoredFiles();
+            restorationEndMillis = history.getElapsedMillis();
             awaitCatchUp();
             return true;
         } catch (ExecutionException | NyalaException | AssertionError e) {
@@ -109,16 +116,23 @@ final class FaultInjector {
             }
             appliedFaults.clear();
             for (DiskLoss loss : diskLosses) {
-                loss.fileNames.forEach(name -> loss.endMillisByFile.putIfAbsent(name, history.getElapsedMillis()));
+                for (String name : loss.fileNames) {
+                    loss.endMillisByFile.merge(name, restorationEndMillis, Math::min);
+                }
                 history.appendEvent(new Event.Restoration(loss.workerName, loss.startMillis, loss.endMillisByFile));
             }
             diskLosses.clear();
         }
     }
 
-    private void recordRestoredFiles() throws IOException {
+    private void recordRestoredFiles() {
         for (DiskLoss loss : diskLosses) {
-            Set<String> restoredNames = disks.listDataFiles(loss.workerName);
+            Set<String> restoredNames;
+            try {
+                restoredNames = disks.listDataFiles(loss.workerName);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
             restoredNames.retainAll(loss.fileNames);
             restoredNames.forEach(name -> loss.endMillisByFile.putIfAbsent(name, history.getElapsedMillis()));
         }
@@ -158,7 +172,7 @@ final class FaultInjector {
                 long lossMillis = history.getElapsedMillis();
                 Set<String> lostNames = disks.replaceDisk(target, fault.kind(), workerNames);
                 if (!lostNames.isEmpty()) {
-                    diskLosses.add(new DiskLoss(target, lossMillis, lostNames, new TreeMap<>()));
+                    diskLosses.add(new DiskLoss(target, lossMillis, lostNames, new ConcurrentHashMap<>()));
                 }
             }
             case FOREIGN_DISK -> {

@@ -172,10 +172,12 @@ class HistoryTest {
                     .containsExactly("P6");
         }
 
-        assertThat(findPromises(second, third, createFailedRead(1, 10, missing)))
+        Event fourth = createRestoration("worker-4", "1.parquet", 3000);
+        assertThat(findPromises(second, third, fourth, createFailedRead(1, 10, missing)))
                 .isEmpty();
-        assertThat(findPromises(second, createFailedRead(1, 10, missing))).containsExactly("P6");
-        assertThat(findPromises(second, third, createFailedRead(1, 10))).containsExactly("P6");
+        assertThat(findPromises(second, third, createFailedRead(1, 10, missing)))
+                .containsExactly("P6");
+        assertThat(findPromises(second, third, fourth, createFailedRead(1, 10))).containsExactly("P6");
     }
 
     private static Event createRestoration(String workerName, String fileName, long endMillis) {

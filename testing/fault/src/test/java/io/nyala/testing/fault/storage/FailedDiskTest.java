@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nyala.common.FileTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -49,8 +50,9 @@ class FailedDiskTest {
     @Test
     void filesLeaveDisksThatHaveAllFailed(@TempDir Path root) throws Exception {
         Map<String, String> settings = Map.of("repair-delay", "1s", "scrub-interval", "1s");
-        try (StorageCluster cluster = StorageCluster.start(root, 4, settings)) {
-            cluster.nodes().stopNodes("worker-4");
+        try (StorageCluster cluster = StorageCluster.start(root, 6, settings)) {
+            // Draining workers get no file, so no repair starts before all three disks have failed.
+            setSpareLifecycle(cluster, "draining");
             List<String> expectedSums = cluster.createShipments();
             List<String> workerNames = List.of("worker-1", "worker-2", "worker-3");
             for (String name : workerNames) {
@@ -67,13 +69,21 @@ class FailedDiskTest {
                         () -> cluster.nodes().fetchPage(name, "/health").contains("disk_failed"));
             }
 
-            cluster.nodes().startNodes("worker-4");
+            setSpareLifecycle(cluster, "active");
 
-            waitUntil(
-                    "the healthy worker holds all files",
-                    () -> cluster.listAssignedFiles("worker-4").size() == 12);
-            cluster.waitUntilDiskMatchesMetadata("worker-4");
+            for (String name : workerNames) {
+                waitUntil(
+                        "the files leave the disk of " + name,
+                        () -> cluster.listAssignedFiles(name).isEmpty());
+            }
+            cluster.waitUntilEveryFileHasLiveReplicas(3);
             assertThat(cluster.query(3, SUM_QUERY)).isEqualTo(expectedSums);
+        }
+    }
+
+    private static void setSpareLifecycle(StorageCluster cluster, String lifecycle) throws SQLException {
+        for (int number = 4; number <= 6; number++) {
+            cluster.query("CALL system.set_worker_lifecycle('worker-%d', '%s')".formatted(number, lifecycle));
         }
     }
 }
