@@ -12,6 +12,8 @@ If a later worker runs, or the health service still lists one, `FirstStart` wait
 |---|---|
 | Let the permit expire | An image can start early, and a real first start late |
 | Bind the permit to the boot id | `bootstrap` is read anew at every start, and a reboot between a restore and the first start is legitimate |
-| Replace both permits by a command that an operator sends to the running replicas | It would close the gap, but every script and unit that sets up a cluster would stop working. A script that sends it at each boot brings the gap back |
+| Replace both permits by a command that an operator sends to the running replicas | Not built. It needs a new command and message, and a new step in every script, unit and restore that starts a cluster |
+
+So this bug is a trade-off, and no impossibility: the two runs are equal only because the permit is stored. That command would close it, unless a script sends it at every boot.
 
 **Test.** `KnownRecoveryBugsTest.imageFromBeforeTheFirstStartWaitsAlthoughItHasThePermit`, expected to fail.

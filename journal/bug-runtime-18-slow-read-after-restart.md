@@ -34,6 +34,16 @@ No run without a stop gave 08006 itself, and the original run left no trace, so 
 **The failed query among 66,074** cannot be explained: its error was not recorded. It ran on a cold cluster that was overloaded to a p99 of 17 s, where an error is within the promises. The benchmark's report prints each kind of error.
 
 **Test.** `RestartWaitSimulationTest` bounds both waits in virtual time, and passed without a change. `RestartLatencyTest` had been marked as an intermittent known bug, for an assertion of 15 s
-that included execution and was never seen to fail. It now requires only the right rows or an error. The history checker keeps its limit.
+that included execution and was never seen to fail. The 15 s now always apply, on real processes, to reads without a scan and to a scan that fails; the only accepted error is 57P03. The history checker keeps its limit.
 
-**The figure in the guarantees,** "no violation in 317 faults", had counted the rerun of seed 9001 and not its first run. It is replaced by new runs, all of which count; see [history-checker.md](history-checker.md#runs-for-the-published-figure).
+## Runs for the published figure
+
+"No violation in 317 faults" had counted the rerun of seed 9001 and not its first run. The new figure adds up the four runs in [history-checker.md](history-checker.md#runs-for-the-published-figure) and these four.
+All were chosen in advance, and each ran once for 300 s.
+
+| Commit | Seed | Mode, workers | Faults | Successful reads | Acknowledged writes | Violations |
+|---|---|---|---|---|---|---|
+| `b236f4c8` | 9021 | `COMBINED_SYNC`, 5, spilling | 47 | 3,508 | 1,125 | **1 of P4**: [catalog-40](bug-catalog-40-withdrawal-after-outage.md) |
+| `b236f4c8` | 9022 | `SINGLE`, 5, spilling | 34 | 9,194 | 2,876 | 0 |
+| `b236f4c8` | 9023 | `COMBINED`, 7 | 57 | 6,490 | 1,840 | 0 |
+| `b236f4c8` | 9024 | `COMBINED_SYNC`, 3 | 69 | 8,090 | 1,834 | 0 |

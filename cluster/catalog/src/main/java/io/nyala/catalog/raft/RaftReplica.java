@@ -146,7 +146,7 @@ final class RaftReplica implements Closeable {
 
     /** Returns why this server must be restarted. Call repeatedly. */
     Optional<String> findFailure() throws IOException {
-        watchdog.checkTerm(division.getInfo().getCurrentTerm());
+        watchdog.checkTerm(division.getInfo().getCurrentTerm(), System.nanoTime());
         return watchdog.findFailure()
                 .or(() -> division.getInfo().isAlive() ? Optional.empty() : Optional.of("Ratis has closed it"));
     }

@@ -23,7 +23,10 @@ final class StorageWatchdog {
     private final Map<LeaderState, Integer> appenderCounts = new ConcurrentHashMap<>();
     private volatile @Nullable String failure;
     private volatile long nextSnapshotCheckNanos = System.nanoTime();
-    private volatile long termStoredNanos = System.nanoTime();
+    private volatile @Nullable UnstoredTerm unstoredTerm;
+
+    /** @param sinceNanos when a check first found that the file lacks term */
+    private record UnstoredTerm(long term, long sinceNanos) {}
 
     StorageWatchdog(RaftDirectory directory) {
         this.directory = directory;
@@ -42,10 +45,14 @@ final class StorageWatchdog {
     }
 
     /** A failed write of the term leaves an empty file, or ends the election thread. Call repeatedly. */
-    void checkTerm(long currentTerm) throws IOException {
-        if (directory.readStoredTerm() >= currentTerm) {
-            termStoredNanos = System.nanoTime();
-        } else if (System.nanoTime() - termStoredNanos > MAX_UNSTORED_TERM_NANOS) {
+    void checkTerm(long currentTerm, long nowNanos) throws IOException {
+        long storedTerm = directory.readStoredTerm();
+        UnstoredTerm earlier = unstoredTerm;
+        if (storedTerm >= currentTerm) {
+            unstoredTerm = null;
+        } else if (earlier == null || storedTerm >= earlier.term()) {
+            unstoredTerm = new UnstoredTerm(currentTerm, nowNanos);
+        } else if (nowNanos - earlier.sinceNanos() > MAX_UNSTORED_TERM_NANOS) {
             recordFailure("the term " + currentTerm + " cannot be stored");
         }
     }
