@@ -27,9 +27,11 @@ import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.Statement;
 import io.nyala.parser.ast.TypeName;
 import io.nyala.vector.type.DataType;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Resolves names and types, and checks privileges. One instance serves one statement, on one thread. */
@@ -53,18 +55,20 @@ public final class Analyzer {
     /** Like analyzeQuery, and records the meaning of the names and literals of query. */
     public AnalyzedView analyzeView(Query query) {
         Map<ViewBindings.TypedText, Object> literalValues = new LinkedHashMap<>();
+        Set<Integer> namedIds = new HashSet<>();
         AnalyzedQuery analyzed =
                 runAnalysis(LiteralBinder.createRecording(context.evaluationContext(), literalValues), scope -> {
                     scope.state().skipChecksOfViewOwners();
                     QueryPlan plan = QueryAnalyzer.analyzeQuery(scope, query);
-                    scope.state().addRowFieldDependencies();
+                    namedIds.addAll(scope.state().addRowFieldDependencies());
                     return plan;
                 });
         if (analyzed.tableIds().stream().anyMatch(ScanTableIds::isHistorical)) {
             throw AsOfBinder.createUnsupportedError("in a view");
         }
         return new AnalyzedView(
-                analyzed, ViewBindings.create(context.snapshot(), analyzed.dependencies(), literalValues));
+                analyzed,
+                ViewBindings.create(context.snapshot(), analyzed.dependencies(), namedIds::contains, literalValues));
     }
 
     /** Returns the types that the query of view has on this snapshot, whatever the view stores. Checks no privilege. */

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +44,16 @@ public record ViewBindings(
     /** A string literal, with the OID of the type that it is read as. */
     public record TypedText(String text, int typeOid) {}
 
-    /** Binds dependencies to the names that they have in snapshot. */
+    /**
+     * Binds dependencies to the names that they have in snapshot.
+     *
+     * @param isNamed whether the text names the relation with this id. Any other gets an empty name, which no lookup finds
+     */
     public static ViewBindings create(
-            MetadataSnapshot snapshot, List<Dependency> dependencies, Map<TypedText, Object> literalValues) {
+            MetadataSnapshot snapshot,
+            List<Dependency> dependencies,
+            IntPredicate isNamed,
+            Map<TypedText, Object> literalValues) {
         List<BoundRelation> relations = new ArrayList<>();
         for (Dependency dependency : dependencies) {
             Relation relation = snapshot.findRelation(dependency.relationId()).orElseThrow();
@@ -56,7 +64,10 @@ public record ViewBindings(
                 }
             }
             relations.add(new BoundRelation(
-                    relation.getId(), snapshot.getSchemaName(relation), relation.getName(), columnNames));
+                    relation.getId(),
+                    snapshot.getSchemaName(relation),
+                    isNamed.test(relation.getId()) ? relation.getName() : "",
+                    columnNames));
         }
         return new ViewBindings(relations, literalValues, ViewDialect.CURRENT, true);
     }
@@ -66,7 +77,7 @@ public record ViewBindings(
         ViewDefinition definition = view.getDefinition();
         if (!view.hasBindings()) {
             return new ViewBindings(
-                    create(snapshot, definition.dependencies(), Map.of()).relations,
+                    create(snapshot, definition.dependencies(), _ -> true, Map.of()).relations,
                     Map.of(),
                     ViewDialect.INITIAL,
                     false);

@@ -30,6 +30,9 @@ public final class RelationRows {
         RelationRow row = rowsByFields.get(rowFields);
         if (row != null) {
             rowsByFieldNames.put(type.fieldNames(), row);
+            if (row.view() != null) {
+                row.view().recordWholeRow(row);
+            }
         }
     }
 

@@ -163,12 +163,17 @@ public final class StatementState {
         selectedRowFields.add(origin);
     }
 
-    /** Makes the columns of recordRowFieldUse dependencies, as those of a view that is being defined. */
-    public void addRowFieldDependencies() {
+    /**
+     * Makes the columns of recordRowFieldUse dependencies, as those of a view that is being defined. Returns the ids of the
+     * relations that the statement names itself.
+     */
+    public Set<Integer> addRowFieldDependencies() {
+        Set<Integer> namedIds = Set.copyOf(columnIdsByRelationId.keySet());
         for (ColumnOrigin origin : selectedRowFields) {
             recordRelationUse(origin.relationId());
             recordColumnUse(origin);
         }
+        return namedIds;
     }
 
     public void recordTableRead(long tableId) {

@@ -8,7 +8,9 @@ import io.nyala.analyzer.context.ViewDialect;
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.metadata.relation.ViewMetadata;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** One reference to a view, while its text is being analyzed. */
@@ -16,6 +18,9 @@ public final class ViewExpansion {
     private final ViewMetadata view;
     private final ViewBindings bindings;
     private final LiteralBinder literalBinder;
+
+    /** The relations whose whole row the text has used so far. Their bindings have all columns that the text knows. */
+    private final Set<Integer> wholeRowRelationIds = new HashSet<>();
 
     public ViewExpansion(ViewMetadata view, AnalysisContext context) {
         this.view = view;
@@ -72,11 +77,15 @@ public final class ViewExpansion {
         return knownFields;
     }
 
+    public void recordWholeRow(RelationRows.RelationRow row) {
+        wholeRowRelationIds.add(row.relationId());
+    }
+
     /** Like bindRelationFields for the fields of a whole row. They are unchanged if the view has no record of them. */
     public List<Field> bindRecordFields(RelationRows.RelationRow row, List<Field> currentFields) {
         return bindings.relations().stream()
-                .filter(relation ->
-                        relation.relationId() == row.relationId() && (bindings.bindsRowFields() || equals(row.view())))
+                .filter(relation -> relation.relationId() == row.relationId()
+                        && (bindings.bindsRowFields() || wholeRowRelationIds.contains(row.relationId())))
                 .findFirst()
                 .map(relation -> bindRelationFields(relation, currentFields))
                 .orElse(currentFields);

@@ -1,7 +1,10 @@
 package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.nyala.testing.harness.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +78,52 @@ class ViewRowFieldTest extends ClientTestBase {
         assertThat(query("TABLE v")).containsExactly("2|2000");
         assertFails(
                 "CREATE VIEW restored AS " + query("SELECT pg_get_viewdef('v')").getFirst(), "42601");
+    }
+
+    @Test
+    void theTableBehindAnotherViewDoesNotHideATableOfTheSameName() throws SQLException {
+        String analyst = schemaName + "_analyst";
+        execute(
+                "CREATE ROLE " + analyst,
+                "CREATE SCHEMA %1$s_mart; GRANT ALL ON SCHEMA %1$s_mart TO %2$s".formatted(schemaName, analyst),
+                "CREATE TABLE %s_mart.parcels AS SELECT 9 AS kg".formatted(schemaName),
+                "CREATE VIEW %s_mart.public_rows AS TABLE parcel_rows".formatted(schemaName),
+                "GRANT SELECT ON parcels, %1$s_mart.parcels, %1$s_mart.public_rows TO %2$s"
+                        .formatted(schemaName, analyst),
+                "SET search_path = %1$s, %1$s_mart; SET ROLE %2$s".formatted(schemaName, analyst),
+                "CREATE VIEW %s_mart.report AS SELECT (r.parcels).grams, p.kg FROM public_rows r, parcels p"
+                        .formatted(schemaName));
+
+        assertThat(query("TABLE report")).containsExactly("2000|9");
+    }
+
+    @Test
+    @KnownBug(id = "answer-63", failure = "the aliased field")
+    void fieldOfAWholeRowFollowsTheColumnAliases() throws SQLException {
+        assertThat(query("SELECT (p).kg FROM parcels p (grams, kg)"))
+                .as("the aliased field")
+                .containsExactly("2000");
+    }
+
+    @Test
+    @KnownBug(id = "answer-64", failure = "the replacement")
+    void viewWithAWholeRowCanBeReplacedAfterItsTableHasGainedAColumn() throws SQLException {
+        execute("ALTER TABLE parcels ADD COLUMN note text");
+
+        assertThatCode(() -> execute("CREATE OR REPLACE VIEW parcel_rows AS SELECT parcels FROM parcels"))
+                .as("the replacement")
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug(id = "answer-64", failure = "the replacement")
+    void replacementCannotChangeTheTableOfAWholeRow() throws SQLException {
+        execute("CREATE TABLE other AS TABLE parcels", "CREATE VIEW weights AS SELECT (parcels).kg FROM parcel_rows");
+
+        assertThat(catchThrowable(
+                        () -> execute("CREATE OR REPLACE VIEW parcel_rows AS SELECT parcels FROM other parcels")))
+                .as("the replacement")
+                .hasFieldOrPropertyWithValue("SQLState", "42P16");
     }
 
     @Test
