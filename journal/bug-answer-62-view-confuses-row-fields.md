@@ -14,5 +14,9 @@ The same tester found three gaps in the printing of such views (load-33): a rena
 
 **Test.** `ViewRowFieldTest`. Fourteen of its 16 cases failed before the fix. The tester's three scripts pass.
 
+**Two regressions,** found by a model tester of views. A view of `6b86ebf` that also uses the table's whole row itself lost the binding of the other view's row, and has it again
+(`AnalyzerTest.aViewOfAnEarlierReleaseBindsAnotherViewsRowOfATableWhoseRowItUses`). The new dependency could hide a table of the same name later on the search path, and is now bound
+without a name (`ViewRowFieldTest.theTableBehindAnotherViewDoesNotHideATableOfTheSameName`). Both tests failed before, and both of the tester's scripts pass.
+
 **Cost.** The bindings of a view end with a flag that earlier releases ignore. A view that one of them defined has no record of the fields that it selects from other views, and
-still finds them by name until `CREATE OR REPLACE VIEW` defines it again. If the inner view is replaced by one on another table, which PostgreSQL refuses, the outer one still depends on the first table.
+still finds them by name until `CREATE OR REPLACE VIEW` defines it again. answer-63 and answer-64 are related, and open.

@@ -7,6 +7,7 @@ import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.analyzer.context.AnalyzedQuery.ResultColumn;
 import io.nyala.analyzer.context.Parameters;
+import io.nyala.analyzer.context.ViewBindings;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.EvaluationContext;
@@ -16,6 +17,8 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewDefinition.Dependency;
 import io.nyala.metadata.state.Snapshots;
@@ -161,6 +164,37 @@ class AnalyzerTest {
         assertThat(catchError("owner", commonTables + " TABLE t59").getSqlState())
                 .isEqualTo(SqlState.STATEMENT_TOO_COMPLEX);
         assertThat(catchError("owner", "SELECT " + condition).getSqlState()).isEqualTo(SqlState.STATEMENT_TOO_COMPLEX);
+    }
+
+    @Test
+    void aViewOfAnEarlierReleaseBindsAnotherViewsRowOfATableWhoseRowItUses() {
+        createEarlierView(VIEW_ID, "shipment_rows", "SELECT shipment AS r FROM shipment");
+        createEarlierView(VIEW_ID + 1, "weights", "SELECT (r).weight FROM shipment_rows JOIN shipment ON r = shipment");
+        snapshot = snapshot.withUncommitted(List.of(new Change.RenameColumn(TABLE_ID, 2, "kg")));
+
+        assertThat(analyzeSql("owner", "TABLE weights")
+                        .getResultColumns()
+                        .getFirst()
+                        .type())
+                .isEqualTo(DataType.ofNumeric(8, 2));
+    }
+
+    /** Stores a view of one column without ViewBindings.bindsRowFields. */
+    private void createEarlierView(int viewId, String name, String sql) {
+        Analyzer.AnalyzedView view = createAnalyzer("owner", Parameters.NONE).analyzeView(SqlParser.parseQuery(sql));
+        ViewBindings bindings = view.bindings();
+        AnalyzedQuery.ResultColumn column = view.query().columns().getFirst();
+        ViewDefinition definition = new ViewDefinition(
+                sql,
+                List.of(new Column(1, column.name(), column.column().type(), false)),
+                SEARCH_PATH,
+                view.query().dependencies(),
+                Extensions.EMPTY.withValue(
+                        Extension.VIEW_RESOLVED_QUERY,
+                        new ViewBindings(bindings.relations(), bindings.literalValues(), bindings.dialect(), false)
+                                .toBytes()));
+        snapshot =
+                snapshot.withUncommitted(List.of(new Change.CreateView(viewId, SCHEMA_ID, name, OWNER_ID, definition)));
     }
 
     private void createView(int ownerId) {
