@@ -1,12 +1,16 @@
 package io.nyala.storage.external;
 
+import com.google.protobuf.ByteString;
+import io.nyala.storage.proto.CommitMarker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -25,27 +29,50 @@ final class CommitMarkers {
     private final Set<Path> addedFiles = new HashSet<>();
     private final Set<Path> removedFiles = new HashSet<>();
 
-    /** Reads file if it is such a marker, and returns whether it is. */
-    boolean readMarker(Path file) throws IOException {
-        Matcher marker = MARKER_NAME.matcher(file.getFileName().toString());
-        if (!marker.matches()) {
-            return false;
-        }
-        jobs.add(file.resolveSibling(marker.group(2)));
-        if (marker.group(1).equals("committed")) {
-            try {
-                JsonNode commit = JsonMapper.shared().readTree(Files.readAllBytes(file));
-                commit.path("added").forEach(name -> addedFiles.add(file.resolveSibling(name.asString())));
-                commit.path("removed").forEach(name -> removedFiles.add(file.resolveSibling(name.asString())));
-            } catch (JacksonException _) {
-                // The marker is still being written, so the job's files count as uncommitted.
-            }
-        }
-        return true;
+    CommitMarkers(List<CommitMarker> markers) {
+        markers.forEach(this::addMarker);
     }
 
-    /** Whether the markers that have been read show dataFile to be uncommitted or replaced. */
-    boolean isExcluded(Path dataFile) {
+    static boolean isMarker(Path file) {
+        return MARKER_NAME.matcher(file.getFileName().toString()).matches();
+    }
+
+    /** @param path the marker's path in the form that the data files have in findExcludedPaths */
+    static CommitMarker readMarker(Path file, String path) throws IOException {
+        return CommitMarker.newBuilder()
+                .setPath(path)
+                .setContent(ByteString.copyFrom(Files.readAllBytes(file)))
+                .build();
+    }
+
+    /** Returns the paths of the data files that are uncommitted or replaced, or throws for one unless skipsHiddenFiles. */
+    List<String> findExcludedPaths(Stream<String> paths, boolean skipsHiddenFiles) {
+        List<String> excludedPaths = jobs.isEmpty()
+                ? List.of()
+                : paths.filter(path -> isExcluded(Path.of(path))).toList();
+        if (!skipsHiddenFiles && !excludedPaths.isEmpty()) {
+            throw SourceTree.createSkippableFileError(
+                    Path.of(excludedPaths.getFirst()),
+                    "is uncommitted or replaced, according to the _started_ and _committed_ files of its directory",
+                    "Wait for the job that writes it, or delete it with VACUUM in Databricks.");
+        }
+        return excludedPaths;
+    }
+
+    private void addMarker(CommitMarker marker) {
+        Path file = Path.of(marker.getPath());
+        jobs.add(file.resolveSibling(
+                MARKER_NAME.matcher(file.getFileName().toString()).replaceFirst("$2")));
+        try {
+            JsonNode commit = JsonMapper.shared().readTree(marker.getContent().toByteArray());
+            commit.path("added").forEach(name -> addedFiles.add(file.resolveSibling(name.asString())));
+            commit.path("removed").forEach(name -> removedFiles.add(file.resolveSibling(name.asString())));
+        } catch (JacksonException _) {
+            // The marker is still being written, so the job's files count as uncommitted.
+        }
+    }
+
+    private boolean isExcluded(Path dataFile) {
         Matcher jobId = JOB_ID.matcher(dataFile.getFileName().toString());
         return removedFiles.contains(dataFile)
                 || (jobId.find()

@@ -143,10 +143,14 @@ public final class ImportServer {
                 throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "it leads out of the import directory");
             }
 
-            Function<SourceFile, String> pathFormatter = file ->
-                    Path.of(relativePath).resolve(root.relativize(file.path())).toString();
-            List<SourceFile> files = Futures.awaitResult(
-                    CompletableFuture.supplyAsync(() -> listTree(root, request.getSkipsHiddenFiles()), fileExecutor));
+            Function<Path, String> pathFormatter =
+                    file -> Path.of(relativePath).resolve(root.relativize(file)).toString();
+            SourceTree.Listing listing = Futures.awaitResult(CompletableFuture.supplyAsync(
+                    () -> listTree(root, request.getSkipsHiddenFiles(), pathFormatter), fileExecutor));
+            Set<String> excludedPaths = Set.copyOf(request.getExcludedPathsList());
+            List<SourceFile> files = listing.files().stream()
+                    .filter(file -> !excludedPaths.contains(pathFormatter.apply(file.path())))
+                    .toList();
             SourceChecksums sourceChecksums = new SourceChecksums(Clock.systemUTC());
             Path cacheFile = checksumDirectory.resolve(SourceChecksums.getCacheFileName(relativePath));
             if (request.getSavesChecksums()) {
@@ -158,7 +162,7 @@ public final class ImportServer {
                         ? new SourceChecksums.Checksums(0, 0)
                         : sourceChecksums.getChecksums(file.path(), _ -> hashSource(file));
                 entries[index] = ImportEntry.newBuilder()
-                        .setPath(pathFormatter.apply(file))
+                        .setPath(pathFormatter.apply(file.path()))
                         .setSizeBytes(file.attributes().size())
                         .setChecksum(content.checksum())
                         .setDigest(request.getIncludesDigests() ? content.digest() : 0)
@@ -170,6 +174,7 @@ public final class ImportServer {
             return ListImportResponse.newBuilder()
                     .setPathExists(true)
                     .addAllEntries(List.of(entries))
+                    .addAllCommitMarkers(listing.markers())
                     .addAllFooters(
                             request.getIncludesFooters() ? sampleFooters(files, pathFormatter, client) : List.of())
                     .build();
@@ -180,27 +185,29 @@ public final class ImportServer {
 
     /** Returns the footer of the first file with each distinct schema. */
     private List<SampleFooter> sampleFooters(
-            List<SourceFile> files, Function<SourceFile, String> pathFormatter, Connection client) throws IOException {
+            List<SourceFile> files, Function<Path, String> pathFormatter, Connection client) throws IOException {
         Map<FileSchema, Integer> firstIndexes = new ConcurrentHashMap<>();
         runInParallel(files, client, (file, index) -> {
             try (ChannelInput input = new ChannelInput(file.path())) {
                 firstIndexes.merge(FooterParser.readFooter(input).schema(), index, Math::min);
             } catch (NyalaException e) {
-                throw StorageErrors.addFileName(pathFormatter.apply(file), e);
+                throw StorageErrors.addFileName(pathFormatter.apply(file.path()), e);
             }
         });
         List<SampleFooter> footers = new ArrayList<>();
         for (int index : firstIndexes.values()) {
             try (ChannelInput input = new ChannelInput(files.get(index).path())) {
-                footers.add(FooterBytes.readSample(pathFormatter.apply(files.get(index)), input));
+                footers.add(FooterBytes.readSample(
+                        pathFormatter.apply(files.get(index).path()), input));
             }
         }
         return footers;
     }
 
-    private static List<SourceFile> listTree(Path root, boolean skipsHiddenFiles) {
+    private static SourceTree.Listing listTree(
+            Path root, boolean skipsHiddenFiles, Function<Path, String> pathFormatter) {
         try {
-            return SourceTree.listFiles(root, Set.of(), skipsHiddenFiles);
+            return SourceTree.walkTree(root, Set.of(), skipsHiddenFiles, pathFormatter);
         } catch (IOException e) {
             throw convertError(e);
         }

@@ -3,6 +3,7 @@ package io.nyala.storage.external;
 import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.storage.proto.CommitMarker;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.StreamSupport;
 
@@ -27,20 +29,37 @@ public final class SourceTree {
 
     public record SourceFile(Path path, BasicFileAttributes attributes) {}
 
+    /** @param markers the commit markers among the files of the tree */
+    record Listing(List<SourceFile> files, List<CommitMarker> markers) {}
+
     private SourceTree() {}
+
+    /** Returns the files of walkTree that the commit markers admit. Any other is an error unless skipsHiddenFiles. */
+    public static List<SourceFile> listFiles(Path root, Set<FileVisitOption> options, boolean skipsHiddenFiles)
+            throws IOException {
+        Listing listing = walkTree(root, options, skipsHiddenFiles, Path::toString);
+        Set<String> excludedPaths = Set.copyOf(new CommitMarkers(listing.markers())
+                .findExcludedPaths(
+                        listing.files().stream().map(file -> file.path().toString()), skipsHiddenFiles));
+        return listing.files().stream()
+                .filter(file -> !excludedPaths.contains(file.path().toString()))
+                .toList();
+    }
 
     /**
      * Returns the files in path order, without markers. A file is hidden if its name, or that of one of its directories,
      * starts with a dot or an underscore. Writers use such names for unfinished files, so none is returned.
      *
      * @param options without FOLLOW_LINKS a symbolic link is an error
-     * @param skipsHiddenFiles if false, a hidden file that is not empty is an error, and so is one that CommitMarkers excludes
+     * @param skipsHiddenFiles if false, a hidden file that is not empty is an error
+     * @param pathFormatter gives the path of each commit marker
      */
-    public static List<SourceFile> listFiles(Path root, Set<FileVisitOption> options, boolean skipsHiddenFiles)
+    static Listing walkTree(
+            Path root, Set<FileVisitOption> options, boolean skipsHiddenFiles, Function<Path, String> pathFormatter)
             throws IOException {
         TableFormats.checkAncestors(root);
         List<SourceFile> files = new ArrayList<>();
-        CommitMarkers markers = new CommitMarkers();
+        List<CommitMarker> markers = new ArrayList<>();
         Files.walkFileTree(root, options, Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
@@ -54,8 +73,10 @@ public final class SourceTree {
 
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                if ((!file.equals(root) && attributes.isRegularFile() && markers.readMarker(file))
-                        || !acceptPath(file)) {
+                if (!file.equals(root) && attributes.isRegularFile() && CommitMarkers.isMarker(file)) {
+                    markers.add(CommitMarkers.readMarker(file, pathFormatter.apply(file)));
+                    return FileVisitResult.CONTINUE;
+                } else if (!acceptPath(file)) {
                     return FileVisitResult.CONTINUE;
                 }
                 Path relativePath = root.relativize(file);
@@ -87,16 +108,7 @@ public final class SourceTree {
             }
         });
         files.sort(Comparator.comparing(SourceFile::path));
-        for (SourceFile file : files) {
-            if (!skipsHiddenFiles && markers.isExcluded(file.path())) {
-                throw createSkippableFileError(
-                        root.relativize(file.path()),
-                        "is uncommitted or replaced, according to the _started_ and _committed_ files beside it",
-                        "Wait for the job that writes it, or delete it with VACUUM in Databricks.");
-            }
-        }
-        files.removeIf(file -> markers.isExcluded(file.path()));
-        return files;
+        return new Listing(files, markers);
     }
 
     private static void checkFile(Path relativePath, BasicFileAttributes attributes, int fileCount) {
@@ -113,7 +125,7 @@ public final class SourceTree {
         }
     }
 
-    private static NyalaException createSkippableFileError(Path relativePath, String reason, String remedy) {
+    static NyalaException createSkippableFileError(Path relativePath, String reason, String remedy) {
         return new NyalaException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "\"%s\" %s".formatted(relativePath, reason))
                 .withHint(remedy + " To leave it out, add --skip-hidden-files or the option SKIP_HIDDEN_FILES.");

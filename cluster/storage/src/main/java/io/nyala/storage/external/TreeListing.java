@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -49,6 +50,14 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
             }
         }
         TreeListing listing = new TreeListing(path, requestListings(services, requests), !skippedNames.isEmpty());
+        List<String> excludedPaths = listing.findExcludedPaths(options.skipsHiddenFiles());
+        if (!excludedPaths.isEmpty() && request.getIncludesFooters()) {
+            // A footer stands for all files with its schema, so the workers must sample again.
+            requests.replaceAll((_, first) ->
+                    first.toBuilder().addAllExcludedPaths(excludedPaths).build());
+            listing = new TreeListing(path, requestListings(services, requests), listing.hasSkippedWorker);
+        }
+        listing = excludedPaths.isEmpty() ? listing : listing.omitExcludedFiles();
         if (listing.hasSkippedWorker) {
             options.coverage()
                     .warningSink()
@@ -101,6 +110,26 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
     /** Returns a file once for each worker that has it. */
     Stream<ImportEntry> streamEntries() {
         return responsesByWorker.values().stream().flatMap(response -> response.getEntriesList().stream());
+    }
+
+    /** The markers of a directory may be on other workers than its files. */
+    private List<String> findExcludedPaths(boolean skipsHiddenFiles) {
+        return new CommitMarkers(responsesByWorker.values().stream()
+                        .flatMap(response -> response.getCommitMarkersList().stream())
+                        .toList())
+                .findExcludedPaths(streamEntries().map(ImportEntry::getPath), skipsHiddenFiles);
+    }
+
+    private TreeListing omitExcludedFiles() {
+        Set<String> excludedPaths = Set.copyOf(findExcludedPaths(true));
+        Map<String, ListImportResponse> responses = new TreeMap<>(responsesByWorker);
+        responses.replaceAll((_, response) -> response.toBuilder()
+                .clearEntries()
+                .addAllEntries(response.getEntriesList().stream()
+                        .filter(entry -> !excludedPaths.contains(entry.getPath()))
+                        .toList())
+                .build());
+        return new TreeListing(path, responses, hasSkippedWorker);
     }
 
     /** @param isMove whether sources leave the tree, so that other content at a known path is a new file */

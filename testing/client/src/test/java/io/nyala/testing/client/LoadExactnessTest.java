@@ -264,6 +264,25 @@ class LoadExactnessTest extends LoadTestBase {
         assertLoadFails(directory, fileName + "\" may hold rows");
     }
 
+    @Test
+    void appliesTheCommitMarkersOfOtherWorkers() throws Exception {
+        Path tree = getImportPath("job");
+        Path otherTree =
+                cluster.getImportDirectory(cluster.getWorkerNames().getLast()).resolve(schemaName, "job");
+        writeFile(tree.resolve("part-0-tid-1-a.parquet"), "old_id", List.of(DataType.BIGINT), createRow(1L));
+        writeFile(tree.resolve("part-0-tid-2-a.parquet"), "id", List.of(DataType.BIGINT), createRow(2L));
+        Files.createFile(tree.resolve("_started_2"));
+        Files.writeString(
+                Files.createDirectories(otherTree).resolve("_committed_2"),
+                "{\"added\":[\"part-0-tid-2-a.parquet\"],\"removed\":[\"part-0-tid-1-a.parquet\"]}");
+        String statement = "CREATE TABLE t FROM FILES '" + schemaName + "/job'";
+
+        assertFails(statement, "55000").hasMessageContaining("part-0-tid-1-a.parquet");
+
+        execute(statement + " (SKIP_HIDDEN_FILES)");
+        assertThat(query("SELECT * FROM t")).containsExactly("2");
+    }
+
     private void copyParquet(Path path, String options) throws IOException, SQLException {
         try (InputStream input = Files.newInputStream(path)) {
             connection
