@@ -27,5 +27,9 @@ The first version also failed the fragments of a write that only scan. A model t
 of an `INSERT ... SELECT` that stored its file elsewhere. The start message now says which fragments write. With two carrier threads, `BlockedDiskTest` then showed
 that such a fragment never started, since blocked copies held the carriers of the virtual thread that decodes it. Both now run on platform threads.
 
+That change let a fragment that spills on a blocked disk hold its write again, as the same tester showed. Such fragments are now watched once they have used no
+processor time for 25 s (`IdleWatchTest`, for a new class). The tester's statement then succeeded after 64 s. Its script with three blocked disks passed in one of two runs.
+In the other, those three workers were a majority of the witnesses, so every commit failed with 57P03.
+
 **Cost.** A write now fails if too few disks complete an fsync in 30 s, where it used to wait. A long write adds one small fsync every 3 s.
 The coordinator's own disk is not watched, because no other worker can take its part. In a cluster of three, files get two replicas while one worker is stalled, and repair adds the third. A late copy on a replaced target stays until reclamation.

@@ -3,6 +3,7 @@ package io.nyala.worker;
 import io.nyala.common.ThreadPools;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.rpc.Connection;
+import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.FileStore;
@@ -122,11 +123,22 @@ public final class FragmentHost {
             attempt.closeAtEnd(getFileStore().addSuspectTargets(start.getWriteId(), start.getSuspectNamesList()));
             // A write is not hedged, and a blocked disk can hold every thread that would end the execution.
             attempt.closeAtEnd(getFileStore().watchDisk(attempt::failAttempt));
+        } else if (start.getWriteId() != 0) {
+            watchDiskWhileIdle(attempt);
         }
         // Decoding a plan can load classes and takes time in proportion to the files, so it leaves the control loop.
         if (!attempt.getEndFuture().isDone()) {
             (start.getWriteId() == 0 ? services.decoder() : writeDecoder).execute(() -> startFragments(attempt, start));
         }
+    }
+
+    private void watchDiskWhileIdle(HostedAttempt attempt) {
+        ControlLoop loop = services.transport().getControlLoop();
+        IdleWatch watch = new IdleWatch(() -> getFileStore().watchDisk(attempt::failAttempt));
+        attempt.closeAtEnd(loop.scheduleRepeating(
+                IdleWatch.SAMPLE_INTERVAL,
+                () -> watch.recordSample(attempt.getStatistics().getCpuNanos())));
+        attempt.closeAtEnd(() -> loop.execute(watch::close));
     }
 
     private FileStore getFileStore() {
