@@ -21,3 +21,4 @@ for a third, without saying so. It also waits up to `repair-delay` for a set who
 **A gap,** found by a model tester of this fix: a draining worker that restarted or paused left its sets at once. It now stays whether or not it answers.
 `ReplicaSetMoverTest.aDrainingMemberThatDoesNotAnswerStaysUntilTwoOtherMembersRun` failed without that. A new `node remove` of a worker that is down still needs only one verified holder.
 A drain that is cancelled while its set has four members leaves that fourth replica.
+The tester's `drain_leaves_one_running_replica.py` passes with both variants.

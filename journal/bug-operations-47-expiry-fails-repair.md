@@ -17,3 +17,4 @@ too, so the error was that of a file which only it may have.
 
 **A gap,** found by a model tester of this fix: a file that was deleted just after its checksum had been read gave an I/O error of the target. A batch is now repeated after any error
 if one of its files has expired. `ReplicaSetMoverTest.aFileThatExpiresAfterItsChecksumWasReadDoesNotFailItsBatch` failed without that.
+The tester's `removal_fails_while_verified_file_expires.py` passes; its variant `drain` was not run.

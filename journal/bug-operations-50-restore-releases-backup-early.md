@@ -16,3 +16,4 @@
 
 **A gap,** found by a model tester of this fix: balancing took `(backup)` for a set without a rack, and moved it to one worker. It now leaves a set with a removed or draining member to repair.
 `RepairPlannerTest.balancingLeavesARestoredSetToRepair` failed without that.
+The tester's `balancing_drops_backup_at_one_replica.py` passes.

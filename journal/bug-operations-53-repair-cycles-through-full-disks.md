@@ -10,4 +10,6 @@
 
 **Test.** `ReplicaSetMoverTest.repairTriesEveryTargetBeforeItRepeatsOne` failed without the fix.
 
+**Original script.** `repair_cycles_through_full_disks.py` passes; its variant `drain` was not run.
+
 **Cost.** None. Each full worker still costs a set one attempt, and so 10 s.

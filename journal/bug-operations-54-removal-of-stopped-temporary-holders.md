@@ -13,4 +13,6 @@ The removal is then refused with 55000, as for a permanent table.
 
 **Test.** `CommitGuardTest.aStoppedWorkerIsRemovedOnlyIfAnotherHolderVerifiesItsTemporaryFiles` failed without the fix.
 
+**Original script.** `removal_retires_last_temporary_replica.py` passes with both variants.
+
 **Cost.** One optional field. If all holders of a temporary file are lost, its table must be dropped or its session ended before they can be removed.

@@ -255,7 +255,7 @@ The excuse that seed 8003 had brought back accepted any missing file for up to 6
 The injector now lists the files that each disk has lost, and when each reappears there. The error after a retry names the file's holders, and every one of them
 must have lacked it during the statement, also while the faults last. An error without a retry names one worker. After the round it is excused only
 while that worker and two more lack that file. A first version required only one more, and looked at the disks only after the round. A review by another model
-found that weaker than the earlier rule. The runs below used that version.
+found that weaker than the earlier rule. The runs below used that version, except the last.
 
 | Seed, `COMBINED`, 300 s | Faults | Reads with XX001 | Result |
 |---|---|---|---|
@@ -263,8 +263,9 @@ found that weaker than the earlier rule. The runs below used that version.
 | 8003, 7 workers | 62 | 5, without a retry | No violation |
 | 8014, 5 workers | 46 | 13, one after retries | That one violated the rule: [operations-52](bug-operations-52-unreachable-holder-counts-as-damaged.md) |
 | 8014, 5 workers, after that fix | 50 | 13, without a retry | No violation |
+| 8003, 5 workers, the final rule | 56 | 3, without a retry | No violation |
 
-The load average was 90 to 200. A seed fixes the faults but not their timing, so these runs need not have met the case of the first run of 8003.
+The load average was 40 to 200. A seed fixes the faults but not their timing, so these runs need not have met the case of the first run of 8003.
 
 ## Runs for the published figure
 
