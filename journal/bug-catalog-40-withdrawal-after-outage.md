@@ -10,4 +10,6 @@
 
 **Test.** `SessionVisibilityTest.lockWaitThatAnOutageEndsSendsNoFurtherRequest`, which failed before the fix.
 
+**Original case.** Seed 9021 ran once more, at `2369c087`, with no violation in 52 faults. A seed does not fix the timing, so that run need not have met the case; the published figure does not count it.
+
 **Cost.** If the catalog returns within those 2 s and the transaction goes on from a savepoint, its request stays queued until then.
