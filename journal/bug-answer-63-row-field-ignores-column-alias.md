@@ -1,12 +1,15 @@
-# answer-63: `(p).kg` ignores the column aliases of `p`
+# answer-63: `(p).kg` ignored the column aliases of `p`
 
-**Found by** a model tester of views. `6b86ebf` has the defect too, and `dbed90a` does not. It is open, and no fix has been tried.
+**Found by** a model tester of views. `6b86ebf` has the defect too, and `dbed90a` does not.
 
-**Symptom.** For `parcels (kg, grams)`, `SELECT (p).kg FROM parcels p (grams, kg)` returns the first column; PostgreSQL returns the second. `(p).mass` with the alias `mass` fails with 42703, also in a view of `dbed90a`.
+**Symptom.** For `parcels (kg, grams)`, `SELECT (p).kg FROM parcels p (grams, kg)` returned the first column; PostgreSQL returns the second. `(p).mass` with the alias `mass` failed with 42703, also in a view of `dbed90a`.
 
 **Cause.** A whole row has its table's field names, which is right for the value. PostgreSQL resolves a field of a direct reference to the row as `p.kg`.
 
-**A possible fix.** `ExpressionBinder.listRecordFields` takes the names from the `NamedItem` for such a reference, except in views of `6b86ebf`. The style `ALIASED` of `ViewPrinter` relies on the
-present rule, and would have to print both meanings.
+**Fix.** For `(p).kg`, `(p.*).kg` and `(p).*`, the fields get the names of the `FROM` item. A view of `6b86ebf` keeps its meaning. `ViewPrinter` prints such a field
+under the name that the item has in the printed text, whichever rule the view follows.
 
-**Test.** `ViewRowFieldTest.fieldOfAWholeRowFollowsTheColumnAliases`, which is expected to fail.
+**Test.** `ViewRowFieldTest.fieldOfAWholeRowFollowsTheColumnAliases` failed before. Five new cases there rename the columns and restore the definition, and
+`AnalyzerTest` has a view of the earlier release.
+
+**Cost.** A query that gives a column an alias and selects the field by its original name now fails with 42703, as in PostgreSQL.

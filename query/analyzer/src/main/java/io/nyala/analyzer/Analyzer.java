@@ -27,6 +27,7 @@ import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.Statement;
 import io.nyala.parser.ast.TypeName;
 import io.nyala.vector.type.DataType;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,17 +51,22 @@ public final class Analyzer {
     }
 
     /** The query of a view, and what to store with its text. */
-    public record AnalyzedView(AnalyzedQuery query, ViewBindings bindings) {}
+    public record AnalyzedView(AnalyzedQuery query, ViewBindings bindings, List<ViewColumnType> types) {}
+
+    /** @param rowRelationIds the relations whose whole rows are within type */
+    public record ViewColumnType(DataType type, List<Integer> rowRelationIds) {}
 
     /** Like analyzeQuery, and records the meaning of the names and literals of query. */
     public AnalyzedView analyzeView(Query query) {
         Map<ViewBindings.TypedText, Object> literalValues = new LinkedHashMap<>();
         Set<Integer> namedIds = new HashSet<>();
+        List<ViewColumnType> types = new ArrayList<>();
         AnalyzedQuery analyzed =
                 runAnalysis(LiteralBinder.createRecording(context.evaluationContext(), literalValues), scope -> {
                     scope.state().skipChecksOfViewOwners();
                     QueryPlan plan = QueryAnalyzer.analyzeQuery(scope, query);
                     namedIds.addAll(scope.state().addRowFieldDependencies());
+                    types.addAll(listColumnTypes(scope.state(), plan));
                     return plan;
                 });
         if (analyzed.tableIds().stream().anyMatch(ScanTableIds::isHistorical)) {
@@ -68,18 +74,24 @@ public final class Analyzer {
         }
         return new AnalyzedView(
                 analyzed,
-                ViewBindings.create(context.snapshot(), analyzed.dependencies(), namedIds::contains, literalValues));
+                ViewBindings.create(context.snapshot(), analyzed.dependencies(), namedIds::contains, literalValues),
+                types);
     }
 
     /** Returns the types that the query of view has on this snapshot, whatever the view stores. Checks no privilege. */
-    public List<DataType> deriveViewTypes(ViewMetadata view) {
+    public List<ViewColumnType> deriveViewTypes(ViewMetadata view) {
         ViewExpansion expansion = new ViewExpansion(view, context);
         StatementState state = StatementState.createForPrinting(context, null, QueryAnalyzer::analyzeQuery);
-        return QueryAnalyzer.analyzeQuery(
-                        Scope.createRoot(state, List.of(expansion)), SqlParser.parseQuery(expansion.getQueryText()))
-                .getColumns()
-                .stream()
-                .map(Expression::type)
+        return listColumnTypes(
+                state,
+                QueryAnalyzer.analyzeQuery(
+                        Scope.createRoot(state, List.of(expansion)), SqlParser.parseQuery(expansion.getQueryText())));
+    }
+
+    private static List<ViewColumnType> listColumnTypes(StatementState state, QueryPlan plan) {
+        return plan.getColumns().stream()
+                .map(column -> new ViewColumnType(
+                        column.type(), state.getRelationRows().listRelationIds(column.type())))
                 .toList();
     }
 

@@ -35,6 +35,7 @@ import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -201,9 +202,7 @@ public final class ViewPrinter {
                         new ViewLiteral(casts, expansion.getLiteralBinder(), context.evaluationContext())
                                 .formatValue(keepsLocalTimes))));
         sourceMap.relations.forEach(use -> editRelation(use, style));
-        sourceMap.records.stream()
-                .filter(use -> use.isChanged() && (style != Style.WRAPPED || !use.isOwnRow()))
-                .forEach(this::editFieldAccess);
+        sourceMap.records.forEach(use -> editRecordUse(use, style));
         for (Star star : sourceMap.rowStars) {
             String name = star.qualifier().getLast();
             String qualifier = style.keepsNames() ? name : getCurrentQualifier(name);
@@ -291,13 +290,26 @@ public final class ViewPrinter {
                 .collect(Collectors.joining(", ", quoteIdentifier(name) + " (", ")"));
     }
 
-    /** A whole row has the current names and columns of its relation, whatever aliases the relation has. */
-    private void editFieldAccess(RecordUse use) {
-        FieldAccess access = use.syntax();
+    /** A whole row has the current names of its relation, but a direct reference to it has the names of its FROM item. */
+    private void editRecordUse(RecordUse use, Style style) {
+        Map<String, String> names = new LinkedHashMap<>(use.currentNames());
+        use.itemFields()
+                .forEach((name, field) -> names.put(name, style.keepsNames() ? field.name() : getCurrentName(field)));
+        String fieldName = use.syntax().fieldName();
+        boolean isRenamed = use.itemFields().keySet().stream()
+                .anyMatch(name -> (fieldName == null || fieldName.equals(name)) && !name.equals(names.get(name)));
+        boolean dependsOnRow = use.itemFields().isEmpty() || fieldName == null;
+        if (isRenamed || (dependsOnRow && use.isChanged() && (style != Style.WRAPPED || !use.isOwnRow()))) {
+            editFieldAccess(use.syntax(), names);
+        }
+    }
+
+    /** @param names the name to print for each field that the text knows */
+    private void editFieldAccess(FieldAccess access, Map<String, String> names) {
         String fieldName = access.fieldName();
         int dotIndex = getTokenIndex(access.position());
         if (fieldName != null) {
-            String name = quoteIdentifier(requireNonNull(use.currentNames().get(fieldName)));
+            String name = quoteIdentifier(requireNonNull(names.get(fieldName)));
             replaceTokens(dotIndex + 1, 1, name);
             sourceMap.derivedNames.forEach((endPosition, itemName) -> {
                 if (itemName.equals(fieldName)) {
@@ -311,7 +323,7 @@ public final class ViewPrinter {
             replaceTokens(
                     dotIndex + 1,
                     1,
-                    use.currentNames().entrySet().stream()
+                    names.entrySet().stream()
                             .map(entry -> quoteIdentifier(entry.getValue()) + " AS " + quoteIdentifier(entry.getKey()))
                             .collect(Collectors.joining(prefix)));
         }

@@ -21,6 +21,7 @@ import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewDefinition.Dependency;
+import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.metadata.state.Snapshots;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
@@ -177,6 +178,21 @@ class AnalyzerTest {
                         .getFirst()
                         .type())
                 .isEqualTo(DataType.ofNumeric(8, 2));
+    }
+
+    @Test
+    void aViewOfAnEarlierReleaseKeepsIgnoringColumnAliasesInARowField() {
+        String sql = "SELECT (s).weight FROM shipment s (weight, mass)";
+        createEarlierView(VIEW_ID, "weights", sql);
+        ViewMetadata view = (ViewMetadata) snapshot.findRelation(VIEW_ID).orElseThrow();
+
+        assertThat(createAnalyzer("owner", Parameters.NONE)
+                        .deriveViewTypes(view)
+                        .getFirst()
+                        .type())
+                .isEqualTo(DataType.ofNumeric(8, 2));
+        assertThat(analyzeSql("owner", sql).getResultColumns().getFirst().type())
+                .isEqualTo(DataType.BIGINT);
     }
 
     /** Stores a view of one column without ViewBindings.bindsRowFields. */

@@ -366,14 +366,42 @@ public final class ExpressionBinder {
         } else {
             knownFields = scope.views().getLast().bindRecordFields(relationRow, fields);
         }
+        // As in PostgreSQL, (p).kg means p.kg, although the value of p ignores its column aliases.
+        Namespace.NamedItem item = NameBinder.findWholeRowItem(scope, access.row());
+        List<Field> itemFields = item == null ? List.of() : findItemFields(item, knownFields);
+        if (item != null && (scope.views().isEmpty() || scope.views().getLast().appliesAliasesToRowFields())) {
+            knownFields = new ArrayList<>(knownFields);
+            for (int index = 0; index < itemFields.size(); index++) {
+                knownFields.set(
+                        index,
+                        new Field(
+                                itemFields.get(index).name(),
+                                knownFields.get(index).value(),
+                                knownFields.get(index).origin()));
+            }
+        }
         SourceMap sourceMap = scope.findSourceMap();
         if (sourceMap != null) {
             sourceMap.recordFieldAccess(
-                    access, knownFields, fields, scope.views().getLast().equals(relationRow.view()));
+                    access,
+                    knownFields,
+                    fields,
+                    itemFields,
+                    scope.views().getLast().equals(relationRow.view()));
         }
         // The result is computed, and needs no privilege on the column.
         return knownFields.stream()
                 .map(field -> new Field(field.name(), field.value(), null))
+                .toList();
+    }
+
+    /** Returns the column of item for each of rowFields, or that field itself if item hides the column. */
+    private static List<Field> findItemFields(Namespace.NamedItem item, List<Field> rowFields) {
+        return rowFields.stream()
+                .map(field -> item.fields().stream()
+                        .filter(column -> requireNonNull(field.origin()).equals(column.origin()))
+                        .findFirst()
+                        .orElse(field))
                 .toList();
     }
 

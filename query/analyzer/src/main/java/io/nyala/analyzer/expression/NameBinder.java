@@ -15,6 +15,7 @@ import io.nyala.function.expression.Expression.Case;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.SqlExpression.ColumnReference;
 import io.nyala.parser.ast.SqlExpression.Star;
 import java.util.ArrayList;
@@ -156,6 +157,18 @@ public final class NameBinder {
             sourceMap.rowStars.add(star);
         }
         return bindWholeRow(scope, star.qualifier());
+    }
+
+    /** Returns the FROM item whose whole row syntax names directly, as p and p.* do. */
+    static @Nullable NamedItem findWholeRowItem(Scope scope, SqlExpression syntax) {
+        return switch (syntax) {
+            case Star star -> findItem(scope, star.qualifier());
+            case ColumnReference reference
+            when reference.parts().size() == 1
+                    && findUnqualifiedField(scope, reference.parts().getFirst()) == null ->
+                findItem(scope, reference.parts());
+            default -> null;
+        };
     }
 
     private static Expression bindWholeRow(Scope scope, List<String> qualifier) {

@@ -2,8 +2,10 @@ package io.nyala.analyzer.scope;
 
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,15 @@ public final class RelationRows {
                 row.view().recordWholeRow(row);
             }
         }
+    }
+
+    /** Returns the relations of all whole rows within type, in the order of its fields. */
+    public List<Integer> listRelationIds(DataType type) {
+        RelationRow row = type.kind() == TypeKind.RECORD ? findRow(type) : null;
+        return Stream.concat(
+                        Stream.ofNullable(row).map(RelationRow::relationId),
+                        type.children().stream().flatMap(child -> listRelationIds(child).stream()))
+                .toList();
     }
 
     public @Nullable RelationRow findRow(DataType type) {

@@ -39,11 +39,16 @@ public final class SourceMap {
      * The selection of fields from a relation's whole row.
      *
      * @param currentNames the current name of each field that the text knows, by the name that it knows
+     * @param itemFields likewise the columns of the FROM item, if syntax names its row directly, and otherwise empty
      * @param isChanged whether syntax would now select something else
      * @param isOwnRow whether the text names the relation, as opposed to a view that returns its row
      */
     public record RecordUse(
-            FieldAccess syntax, Map<String, String> currentNames, boolean isChanged, boolean isOwnRow) {}
+            FieldAccess syntax,
+            Map<String, String> currentNames,
+            Map<String, Field> itemFields,
+            boolean isChanged,
+            boolean isOwnRow) {}
 
     public final List<RelationUse> relations = new ArrayList<>();
     public final List<SystemTableUse> changedSystemTables = new ArrayList<>();
@@ -88,14 +93,22 @@ public final class SourceMap {
     }
 
     public void recordFieldAccess(
-            FieldAccess access, List<Field> knownFields, List<Field> currentFields, boolean isOwnRow) {
+            FieldAccess access,
+            List<Field> knownFields,
+            List<Field> currentFields,
+            List<Field> itemFields,
+            boolean isOwnRow) {
         IdentityHashMap<Expression, String> namesByValue = new IdentityHashMap<>();
         currentFields.forEach(field -> namesByValue.put(field.value(), field.name()));
         Map<String, String> currentNames = new LinkedHashMap<>();
         knownFields.forEach(field -> currentNames.put(field.name(), requireNonNull(namesByValue.get(field.value()))));
         String name = access.fieldName();
         boolean isChanged = name == null ? !knownFields.equals(currentFields) : !name.equals(currentNames.get(name));
-        records.add(new RecordUse(access, currentNames, isChanged, isOwnRow));
+        Map<String, Field> itemFieldsByName = new LinkedHashMap<>();
+        for (int index = 0; index < itemFields.size(); index++) {
+            itemFieldsByName.put(knownFields.get(index).name(), itemFields.get(index));
+        }
+        records.add(new RecordUse(access, currentNames, itemFieldsByName, isChanged, isOwnRow));
     }
 
     public void recordStar(Star star, List<Field> fields, Namespace namespace) {

@@ -77,6 +77,11 @@ public final class ViewExpansion {
         return knownFields;
     }
 
+    /** Release 6b86ebf alone ignored the column aliases of p in (p).kg, and its views keep that meaning. */
+    public boolean appliesAliasesToRowFields() {
+        return bindings.bindsRowFields() || bindings.dialect().equals(ViewDialect.INITIAL);
+    }
+
     public void recordWholeRow(RelationRows.RelationRow row) {
         wholeRowRelationIds.add(row.relationId());
     }

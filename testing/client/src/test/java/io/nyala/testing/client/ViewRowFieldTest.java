@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.nyala.testing.harness.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +25,11 @@ class ViewRowFieldTest extends ClientTestBase {
     @ValueSource(
             strings = {
                 "SELECT (parcels).kg FROM parcel_rows",
+                "SELECT (p).kg FROM parcels p (grams, kg)",
+                "SELECT (p).*, (p.*).grams AS last FROM parcels p (mass)",
+                "SELECT (p).mass, (p).grams, (coalesce(p)).kg, p.grams AS last FROM parcels p (mass)",
+                "SELECT (p).kg, (s).kg AS last FROM parcels p LEFT JOIN staging s (kg, grams) ON true",
+                "SELECT (p).*, added FROM parcels p, staging s (a, b)",
                 "SELECT (parcels).*, 7 AS last FROM parcel_rows",
                 "SELECT kg FROM (SELECT (parcels).kg::text, (parcels).grams FROM parcel_rows) s",
                 "SELECT (max_by(parcels, 1)).kg, ((array_agg(parcels))[1]).grams FROM parcel_rows",
@@ -98,25 +102,32 @@ class ViewRowFieldTest extends ClientTestBase {
     }
 
     @Test
-    @KnownBug(id = "answer-63", failure = "the aliased field")
     void fieldOfAWholeRowFollowsTheColumnAliases() throws SQLException {
         assertThat(query("SELECT (p).kg FROM parcels p (grams, kg)"))
                 .as("the aliased field")
                 .containsExactly("2000");
+        assertThat(query("SELECT to_json(s) FROM (SELECT (p).*, (p.*).mass AS last FROM parcels p (mass)) s"))
+                .containsExactly("{\"mass\":2,\"grams\":2000,\"last\":2}");
+        assertThat(query("SELECT (SELECT (p).kg), (coalesce(p)).kg FROM parcels p (grams, kg)"))
+                .containsExactly("2000|2");
+        assertThat(query("SELECT (p).kg FROM (SELECT p FROM parcels p (grams, kg)) s"))
+                .containsExactly("2");
+        assertFails("SELECT (p).kg FROM parcels p (mass)", "42703");
     }
 
     @Test
-    @KnownBug(id = "answer-64", failure = "the replacement")
     void viewWithAWholeRowCanBeReplacedAfterItsTableHasGainedAColumn() throws SQLException {
         execute("ALTER TABLE parcels ADD COLUMN note text");
 
         assertThatCode(() -> execute("CREATE OR REPLACE VIEW parcel_rows AS SELECT parcels FROM parcels"))
                 .as("the replacement")
                 .doesNotThrowAnyException();
+        assertThat(query("SELECT (parcels).kg, (parcels).note FROM parcel_rows"))
+                .containsExactly("2|null");
+        assertFails("CREATE OR REPLACE VIEW parcel_rows AS SELECT ROW(1) AS parcels", "42P16");
     }
 
     @Test
-    @KnownBug(id = "answer-64", failure = "the replacement")
     void replacementCannotChangeTheTableOfAWholeRow() throws SQLException {
         execute("CREATE TABLE other AS TABLE parcels", "CREATE VIEW weights AS SELECT (parcels).kg FROM parcel_rows");
 

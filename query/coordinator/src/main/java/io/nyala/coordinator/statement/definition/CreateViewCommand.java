@@ -51,7 +51,7 @@ public record CreateViewCommand(Statement.CreateView create) implements Command 
                         Extension.VIEW_RESOLVED_QUERY, view.bindings().toBytes()));
         if (existing != null && create.isReplace()) {
             checkReplacement(catalog, existing, definition);
-            ViewReplacement.replaceView(context, (ViewMetadata) existing, definition);
+            ViewReplacement.replaceView(context, (ViewMetadata) existing, definition, view.types());
         } else {
             int viewId = context.allocateObjectId();
             context.addChange(new Change.CreateView(

@@ -1,5 +1,8 @@
 package io.nyala.coordinator.statement.definition;
 
+import io.nyala.analyzer.Analyzer.ViewColumnType;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.column.Column;
@@ -8,6 +11,7 @@ import io.nyala.metadata.relation.ViewDefinition.Dependency;
 import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -24,7 +28,9 @@ final class ViewReplacement {
      * The catalog refuses to retype a column that a view uses. The dependents of this snapshot therefore release their
      * columns during the change, and one that is created concurrently makes the commit fail.
      */
-    static void replaceView(StatementContext context, ViewMetadata view, ViewDefinition definition) {
+    static void replaceView(
+            StatementContext context, ViewMetadata view, ViewDefinition replacement, List<ViewColumnType> types) {
+        ViewDefinition definition = withColumns(replacement, keepRowTypes(context, view, replacement.columns(), types));
         Set<Integer> changedIds = view.getColumns().stream()
                 .filter(column -> !column.type()
                         .equals(definition.columns().get(column.id() - 1).type()))
@@ -60,26 +66,59 @@ final class ViewReplacement {
         ViewMetadata view = (ViewMetadata)
                 context.getScope().getSnapshot().findRelation(viewId).orElseThrow();
         ViewDefinition definition = view.getDefinition();
-        List<DataType> types = context.getScope().analyzer().deriveViewTypes(view);
+        List<ViewColumnType> types = context.getScope().analyzer().deriveViewTypes(view);
         List<Column> columns = IntStream.range(0, view.getColumns().size())
-                .mapToObj(index -> retypeColumn(view.getColumns().get(index), types.get(index)))
+                .mapToObj(index -> retypeColumn(
+                        view.getColumns().get(index), types.get(index).type()))
                 .toList();
         Set<Integer> changedIds = columns.stream()
                 .filter(column -> holdsRecord(column) || !view.getColumns().contains(column))
                 .map(Column::id)
                 .collect(Collectors.toSet());
         if (!changedIds.isEmpty()) {
-            replaceColumns(
-                    context,
-                    view,
-                    new ViewDefinition(
-                            definition.sqlText(),
-                            columns,
-                            definition.searchPath(),
-                            definition.dependencies(),
-                            definition.extensions()),
-                    changedIds);
+            replaceColumns(context, view, withColumns(definition, columns), changedIds);
         }
+    }
+
+    private static ViewDefinition withColumns(ViewDefinition definition, List<Column> columns) {
+        return new ViewDefinition(
+                definition.sqlText(),
+                columns,
+                definition.searchPath(),
+                definition.dependencies(),
+                definition.extensions());
+    }
+
+    /**
+     * The stored type of a whole row is outdated once its relation changes, and names no relation. So the derived types are
+     * compared, and an equal one keeps the stored type, which the catalog compares.
+     */
+    private static List<Column> keepRowTypes(
+            StatementContext context, ViewMetadata view, List<Column> newColumns, List<ViewColumnType> newTypes) {
+        if (view.getColumns().stream().noneMatch(ViewReplacement::holdsRecord)) {
+            return newColumns;
+        }
+        List<ViewColumnType> oldTypes;
+        try {
+            oldTypes = context.getScope().analyzer().deriveViewTypes(view);
+        } catch (NyalaException _) {
+            // A replacement is the remedy for a view that can no longer be analyzed.
+            return newColumns;
+        }
+        List<Column> columns = new ArrayList<>(newColumns);
+        for (Column column : view.getColumns()) {
+            int index = column.id() - 1;
+            if (!oldTypes.get(index).rowRelationIds().equals(newTypes.get(index).rowRelationIds())) {
+                throw new NyalaException(
+                                SqlState.INVALID_TABLE_DEFINITION,
+                                "cannot change the table or view whose whole row is in view column \"" + column.name()
+                                        + "\"")
+                        .withHint("Drop the view and create it again.");
+            } else if (holdsRecord(column) && oldTypes.get(index).equals(newTypes.get(index))) {
+                columns.set(index, column);
+            }
+        }
+        return columns;
     }
 
     private static Column retypeColumn(Column column, DataType derivedType) {
