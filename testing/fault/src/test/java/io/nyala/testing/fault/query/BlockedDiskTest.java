@@ -3,7 +3,9 @@ package io.nyala.testing.fault.query;
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -11,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +63,26 @@ class BlockedDiskTest {
             });
             assertThat(cluster.executeSql(1, "SELECT count(*), max(id) FROM copied"))
                     .containsExactly(List.of("6000000", "-1"));
+        }
+    }
+
+    @Test
+    @KnownBug(id = "runtime-29", failure = "the write on the blocked coordinator")
+    void writeFailsIfTheDiskOfItsCoordinatorBlocks(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(directory, 1, 1, 512 << 20, Map.of());
+                Connection connection = cluster.openConnection(0)) {
+            LocalCluster.executeSql(connection, "CREATE TABLE copied (id int)");
+            LocalCluster.executeSql(connection, "SET statement_timeout = '45s'");
+            List<Path> pipes = blockDisk(cluster, "worker-1");
+
+            Throwable error =
+                    catchThrowable(() -> LocalCluster.executeSql(connection, "INSERT INTO copied VALUES (0)"));
+
+            for (Path pipe : pipes) {
+                removePipe(pipe);
+            }
+            assertThat(error).isInstanceOf(SQLException.class);
+            assertThat(error).as("the write on the blocked coordinator").hasMessageContaining("has completed no write");
         }
     }
 
