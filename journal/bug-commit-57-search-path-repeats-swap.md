@@ -11,6 +11,8 @@ refused a job that runs one script on several schemas under one label.
 A model tester of that fix found that a skipped `DROP TABLE IF EXISTS` counted every schema of the path, which the repetition, that finds the table, does not. A skip now counts the first
 schema only, and a further label omits it.
 
-**Tests.** Three tests of `LoadLabelTest`, whose eight cases failed before the fixes. The tester's script passes.
+A second tester found the reverse, a regression of that change: the first execution dropped a table of a later schema, which the repetition skipped. A third such label has every schema that was searched.
 
-**Cost.** 16 or 32 bytes more per such transaction. Labels that were recorded before lack the new form.
+**Tests.** Four tests of `LoadLabelTest`, whose nine cases failed before the fixes. The tester's script passes.
+
+**Cost.** 16 to 48 bytes more per such transaction. Labels that were recorded before lack the new form.

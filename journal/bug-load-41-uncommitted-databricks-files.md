@@ -13,6 +13,7 @@ because the layout of the markers comes from public descriptions, and no tree fr
 **Test.** `LoadExactnessTest.refusesAFileThatItsCommitMarkersExclude`. Its four cases each loaded the excluded row before the fix.
 A second tester saw that any name with such a prefix, as `_started_orders.csv`, was skipped as a marker. Now only one with a numeric id is;
 `takesNoDataFileForACommitMarker` failed before. A third found that each worker of an import judged by its own markers alone. The coordinator now applies
-those of all workers, which are a new field of the listing; `appliesTheCommitMarkersOfOtherWorkers` failed before.
+those of all workers, which are a new field of the listing; `appliesTheCommitMarkersOfOtherWorkers` failed before. That change made `CREATE TABLE ... FROM FILES` read the footer of an
+unfinished file that was to be left out, as a fourth tester found. It now lists the tree once more, before it reads footers; the same test failed before.
 
 **Cost.** A load of a tree with such a file now fails. Each `_committed_` file is read. A path that names one file is not checked.

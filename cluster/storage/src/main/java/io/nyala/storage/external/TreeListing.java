@@ -32,6 +32,7 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
     /** Throws if the tree has no files, unless options ask for new ones and the path exists. */
     static TreeListing listTree(ClusterServices services, ImportOptions options, ListImportRequest.Builder request) {
         String path = normalizePath(options.path());
+        boolean includesFooters = request.getIncludesFooters();
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         Map<String, ListImportRequest> requests = new TreeMap<>();
         List<String> skippedNames = new ArrayList<>();
@@ -45,16 +46,19 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
                 requests.put(
                         worker.name(),
                         request.setPath(path)
+                                .setIncludesFooters(false)
                                 .setSkipsHiddenFiles(options.skipsHiddenFiles())
                                 .build());
             }
         }
         TreeListing listing = new TreeListing(path, requestListings(services, requests), !skippedNames.isEmpty());
         List<String> excludedPaths = listing.findExcludedPaths(options.skipsHiddenFiles());
-        if (!excludedPaths.isEmpty() && request.getIncludesFooters()) {
-            // A footer stands for all files with its schema, so the workers must sample again.
-            requests.replaceAll((_, first) ->
-                    first.toBuilder().addAllExcludedPaths(excludedPaths).build());
+        if (includesFooters) {
+            // An excluded file may be unfinished, so footers are read only once those files are known.
+            requests.replaceAll((_, first) -> first.toBuilder()
+                    .setIncludesFooters(true)
+                    .addAllExcludedPaths(excludedPaths)
+                    .build());
             listing = new TreeListing(path, requestListings(services, requests), listing.hasSkippedWorker);
         }
         listing = excludedPaths.isEmpty() ? listing : listing.omitExcludedFiles();

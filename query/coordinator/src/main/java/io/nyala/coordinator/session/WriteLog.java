@@ -10,9 +10,11 @@ import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.LoadLabels;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -86,10 +88,13 @@ final class WriteLog {
     /** Records that the current statement skips an object because of the values of keys in snapshot. */
     void recordSkip(List<DefinitionKey> keys, MetadataSnapshot snapshot, boolean isTemporary) {
         recordTarget(isTemporary);
-        keys.stream()
+        List<Schema> schemas = keys.stream()
                 .filter(key -> key.aspect() == DefinitionKey.Aspect.RELATION_NAME)
-                .findFirst()
-                .ifPresent(key -> recordSchema(key.objectId(), snapshot, false));
+                .map(key -> snapshot.findSchema(key.objectId()).orElse(Schema.TEMPORARY))
+                .toList();
+        if (currentStatement != null) {
+            currentStatement.addSearchedSchemas(schemas);
+        }
     }
 
     /** Records a change of the current statement, which turns previousSnapshot into snapshot. */
@@ -100,7 +105,9 @@ final class WriteLog {
         previousSnapshot
                 .findRelation(targetId)
                 .or(() -> snapshot.findRelation(targetId))
-                .ifPresent(relation -> recordSchema(relation.getSchemaId(), previousSnapshot, true));
+                .flatMap(relation -> previousSnapshot.findSchema(relation.getSchemaId()))
+                .filter(_ -> currentStatement != null)
+                .ifPresent(schema -> Objects.requireNonNull(currentStatement).addChangedSchema(schema));
         recordTarget(isTemporary);
         if (currentStatement != null) {
             currentStatement.changes.add(change);
@@ -285,14 +292,19 @@ final class WriteLog {
         }
     }
 
-    /** A repetition may find a skipped relation where it was first looked for, or beside the relations that were changed. */
-    private List<Function<WriteStatement, Set<String>>> listSchemaGetters() {
-        Function<WriteStatement, Set<String>> targets = statement -> statement.targetSchemaNames;
-        Function<WriteStatement, Set<String>> changed = statement -> statement.changedSchemaNames;
-        Set<String> changedNames = collectSchemaNames(changed);
-        return changedNames.isEmpty() || changedNames.equals(collectSchemaNames(targets))
-                ? List.of(targets)
-                : List.of(targets, changed);
+    /** Of two executions, one may skip a relation that the other finds: in the first schema, beside the others, or later. */
+    private Collection<Function<WriteStatement, Set<String>>> listSchemaGetters() {
+        Map<Set<String>, Function<WriteStatement, Set<String>>> gettersByNames = new LinkedHashMap<>();
+        for (Function<WriteStatement, Set<String>> getter : List.<Function<WriteStatement, Set<String>>>of(
+                statement -> statement.targetSchemaNames,
+                statement -> statement.changedSchemaNames,
+                statement -> statement.searchedSchemaNames)) {
+            Set<String> names = collectSchemaNames(getter);
+            if (gettersByNames.isEmpty() || !names.isEmpty()) {
+                gettersByNames.putIfAbsent(names, getter);
+            }
+        }
+        return gettersByNames.values();
     }
 
     private Set<String> collectSchemaNames(Function<WriteStatement, Set<String>> schemaGetter) {
@@ -419,16 +431,6 @@ final class WriteLog {
     private void recordTarget(boolean isTemporary) {
         if (currentStatement != null) {
             currentStatement.addTarget(isTemporary);
-        }
-    }
-
-    private void recordSchema(int schemaId, MetadataSnapshot snapshot, boolean isChanged) {
-        Schema schema = snapshot.findSchema(schemaId).orElse(Schema.TEMPORARY);
-        if (currentStatement != null && schema.id() != Schema.TEMPORARY.id()) {
-            currentStatement.targetSchemaNames.add(schema.name());
-            if (isChanged) {
-                currentStatement.changedSchemaNames.add(schema.name());
-            }
         }
     }
 

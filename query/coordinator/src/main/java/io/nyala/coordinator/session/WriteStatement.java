@@ -5,6 +5,7 @@ import io.nyala.analyzer.context.Parameters;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.relation.Schema;
 import io.nyala.parser.SourceToken;
 import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.ParsedStatement;
@@ -57,6 +58,9 @@ final class WriteStatement {
 
     /** Also has the first schema in which it has looked for each relation that it skipped. */
     final Set<String> targetSchemaNames = new LinkedHashSet<>();
+
+    /** Also has every schema in which it has looked for such a relation. */
+    final Set<String> searchedSchemaNames = new LinkedHashSet<>();
 
     /** Whether the search path can resolve names other than those of the statement's targets. */
     final boolean hasSourceNames;
@@ -133,6 +137,23 @@ final class WriteStatement {
     void addTarget(boolean isTemporary) {
         hasTemporaryTarget |= isTemporary;
         hasPermanentTarget |= !isTemporary;
+    }
+
+    void addChangedSchema(Schema schema) {
+        addSchemaName(changedSchemaNames, schema);
+        addSearchedSchemas(List.of(schema));
+    }
+
+    /** @param schemas in the order of the search for one relation */
+    void addSearchedSchemas(List<Schema> schemas) {
+        schemas.stream().limit(1).forEach(schema -> addSchemaName(targetSchemaNames, schema));
+        schemas.forEach(schema -> addSchemaName(searchedSchemaNames, schema));
+    }
+
+    private static void addSchemaName(Set<String> names, Schema schema) {
+        if (schema.id() != Schema.TEMPORARY.id()) {
+            names.add(schema.name());
+        }
     }
 
     private static String getRoleName(SessionSettings settings) {

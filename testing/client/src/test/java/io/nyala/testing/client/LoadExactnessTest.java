@@ -272,6 +272,8 @@ class LoadExactnessTest extends LoadTestBase {
         writeFile(tree.resolve("part-0-tid-1-a.parquet"), "old_id", List.of(DataType.BIGINT), createRow(1L));
         writeFile(tree.resolve("part-0-tid-2-a.parquet"), "id", List.of(DataType.BIGINT), createRow(2L));
         Files.createFile(tree.resolve("_started_2"));
+        Files.createFile(tree.resolve("_started_3"));
+        Files.writeString(tree.resolve("part-1-tid-3-a.parquet"), "PAR1");
         Files.writeString(
                 Files.createDirectories(otherTree).resolve("_committed_2"),
                 "{\"added\":[\"part-0-tid-2-a.parquet\"],\"removed\":[\"part-0-tid-1-a.parquet\"]}");

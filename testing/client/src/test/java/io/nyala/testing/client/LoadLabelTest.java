@@ -309,6 +309,27 @@ class LoadLabelTest extends ClientTestBase {
     }
 
     @Test
+    void repetitionUnderAnotherSearchPathDoesNotSwapAgainAfterItHasDroppedFromALaterSchema() throws SQLException {
+        String otherSchema = schemaName + "_other";
+        String sql =
+                "DROP TABLE IF EXISTS raw_rows; ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u";
+        execute("CREATE SCHEMA " + otherSchema, "CREATE TABLE " + otherSchema + ".raw_rows (n int)");
+        query(labelled, "SET search_path = %s, %s".formatted(schemaName, otherSchema));
+        query(labelled, sql);
+        List<String> expectedIds = query("SELECT 't'::regclass::oid");
+        query(labelled, "SET search_path = \"$user\", %s, %s".formatted(schemaName, otherSchema));
+
+        try {
+            query(labelled, sql);
+        } catch (SQLException e) {
+            assertThat(e.getSQLState()).isEqualTo("42710");
+        }
+
+        assertThat(query("SELECT 't'::regclass::oid")).isEqualTo(expectedIds);
+        execute("DROP SCHEMA " + otherSchema);
+    }
+
+    @Test
     void sameViewTextOverAnotherSchemaIsAnError() throws SQLException {
         String otherSchema = schemaName + "_other";
         String sql = "CREATE OR REPLACE VIEW " + schemaName + ".v AS SELECT n FROM t";
