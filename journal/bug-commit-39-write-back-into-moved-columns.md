@@ -23,3 +23,6 @@ finds no row. The four cases of `DefinitionConflictTest.rowChangeDoesNotUseANewC
 A model tester of that fix moved the condition into an earlier statement, or a view. After such a statement, and with a view, any replaced column of the table now counts.
 The tester also got 40001 for an `ALTER` after an `INSERT ... VALUES`, whose buffered rows were compared at the commit. They are now compared as of their statement.
 Three more cases of `DefinitionConflictTest` failed before those two changes.
+
+A further model tester removed the selected rows with `DROP PARTITION` or `TRUNCATE`, or had the replacement renamed or undone before the `DELETE`. A second read of a table with a
+replaced column now fails every later removal or change of its rows. The four cases of `DefinitionConflictTest.rowsAreNotRemovedAfterAReadOfAReplacedColumn` failed before.

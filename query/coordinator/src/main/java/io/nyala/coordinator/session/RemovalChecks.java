@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.common.NyalaException;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.ChangedRows;
@@ -130,9 +131,10 @@ final class RemovalChecks {
                 .filter(dependency -> dependency.relationId() == tableId)
                 .forEach(dependency -> columnIds.addAll(dependency.columnIds()));
         StatementContext rereader = rereadersByTableId.get(tableId);
-        boolean mayUseAny =
-                (rereader != null && rereader != requireNonNull(lastRead).statement())
-                        || rows.dependencies().stream()
+        if (rereader != null && rereader != requireNonNull(lastRead).statement()) {
+            throw createRereadConflict(rows.table());
+        }
+        boolean mayUseAny = rows.dependencies().stream()
                                 .anyMatch(dependency -> changedSnapshot
                                         .findTable(dependency.relationId())
                                         .isEmpty());
@@ -274,6 +276,9 @@ final class RemovalChecks {
             PartitionSelection selection,
             boolean replacesRows) {
         checkNotReplaced(committedSnapshot, tableId);
+        committedSnapshot.findTable(tableId).filter(_ -> rereadersByTableId.containsKey(tableId)).ifPresent(table -> {
+            throw createRereadConflict(table);
+        });
         TableRead read = firstReadsByTableId.get(tableId);
         MetadataSnapshot base = read == null ? committedSnapshot : read.snapshot();
         if (base.findTable(tableId).isPresent()) {
@@ -303,6 +308,10 @@ final class RemovalChecks {
                 throw WriteBackChecks.createConflict("replacement of table \"" + table.getName() + "\"");
             }
         });
+    }
+
+    private static NyalaException createRereadConflict(TableMetadata table) {
+        return WriteBackChecks.createConflict("replacement of a column of table \"" + table.getName() + "\"");
     }
 
     private static List<Integer> listRelationIds(MetadataSnapshot snapshot, int schemaId) {

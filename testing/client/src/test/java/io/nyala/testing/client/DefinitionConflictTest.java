@@ -95,6 +95,22 @@ class DefinitionConflictTest extends ClientTestBase {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            ADD note text | ALTER TABLE plain DROP PARTITION (id = 1)
+            ADD note text | TRUNCATE plain
+            RENAME w TO crates | DELETE FROM plain WHERE id = 1
+            DROP w; ALTER TABLE plain RENAME pounds TO w | DELETE FROM plain WHERE id = 1
+            """)
+    void rowsAreNotRemovedAfterAReadOfAReplacedColumn(String laterAction, String sql) throws SQLException {
+        execute("CREATE TABLE plain PARTITIONED BY (id) AS SELECT 1 id, 10 w", "BEGIN", "TABLE plain");
+        query(other, "ALTER TABLE plain RENAME w TO pounds; ALTER TABLE plain ADD w int");
+        assertThat(query("SELECT id FROM plain WHERE w IS NULL")).containsExactly("1");
+        query(other, "ALTER TABLE plain " + laterAction);
+
+        assertFails(sql + "; COMMIT", "40001");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
             RENAME w TO pounds; ALTER TABLE plain ADD w int | UPDATE plain SET pounds = copy.w + 1 FROM copy WHERE plain.id = copy.id
             ADD crates int | UPDATE plain SET crates = w
             ADD crates int | TRUNCATE plain; INSERT INTO plain SELECT * FROM copy
