@@ -19,4 +19,4 @@ fail every listing of views, and the dump of all other objects.
 **A regression.** The same tester saw `... UNION ALL SELECT '2026-01-05'` get that message: its plan also holds the literal as an unused text, which the comparison now skips.
 Two cases of `viewAndItsShownDefinitionKeepTheirRowsWhenNamesAreSwapped` cover it, and that test failed before.
 
-**Cost.** Two rare kinds of view fail to restore, with that message; `docs/statements.md` names them. Printing a view that needs the later forms takes up to five more analyses.
+**Cost.** Three rare kinds of view fail to restore, with that message (load-43); `docs/statements.md` names them. Printing a view that needs the later forms takes up to five more analyses.

@@ -1,9 +1,9 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.common.NyalaException;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.ChangedRows;
+import io.nyala.common.NyalaException;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
@@ -135,9 +135,8 @@ final class RemovalChecks {
             throw createRereadConflict(rows.table());
         }
         boolean mayUseAny = rows.dependencies().stream()
-                                .anyMatch(dependency -> changedSnapshot
-                                        .findTable(dependency.relationId())
-                                        .isEmpty());
+                .anyMatch(dependency ->
+                        changedSnapshot.findTable(dependency.relationId()).isEmpty());
         compareWithFirstRead(committedSnapshot, tableId, (readTable, table) -> {
             for (Column column : WriteBackChecks.findReplacedColumns(readTable, table)) {
                 if (mayUseAny || columnIds.contains(column.id())) {
@@ -276,9 +275,12 @@ final class RemovalChecks {
             PartitionSelection selection,
             boolean replacesRows) {
         checkNotReplaced(committedSnapshot, tableId);
-        committedSnapshot.findTable(tableId).filter(_ -> rereadersByTableId.containsKey(tableId)).ifPresent(table -> {
-            throw createRereadConflict(table);
-        });
+        committedSnapshot
+                .findTable(tableId)
+                .filter(_ -> rereadersByTableId.containsKey(tableId))
+                .ifPresent(table -> {
+                    throw createRereadConflict(table);
+                });
         TableRead read = firstReadsByTableId.get(tableId);
         MetadataSnapshot base = read == null ? committedSnapshot : read.snapshot();
         if (base.findTable(tableId).isPresent()) {

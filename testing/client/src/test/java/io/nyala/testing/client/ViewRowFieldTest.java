@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.nyala.testing.harness.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +83,19 @@ class ViewRowFieldTest extends ClientTestBase {
         assertThat(query("TABLE v")).containsExactly("2|2000");
         assertFails(
                 "CREATE VIEW restored AS " + query("SELECT pg_get_viewdef('v')").getFirst(), "42601");
+    }
+
+    @Test
+    @KnownBug(id = "load-43", failure = "the restore")
+    void definitionThatListsTheFieldsOfAnotherViewRestores() throws SQLException {
+        execute(
+                "CREATE VIEW v AS SELECT u.* FROM parcel_rows, unnest(ARRAY[parcels]) u",
+                "ALTER TABLE parcels ADD COLUMN added int");
+        String definition = query("SELECT pg_get_viewdef('v')").getFirst();
+
+        assertThatCode(() -> execute("CREATE VIEW restored AS " + definition))
+                .as("the restore")
+                .doesNotThrowAnyException();
     }
 
     @Test
