@@ -11,8 +11,9 @@ refused a job that runs one script on several schemas under one label.
 A model tester of that fix found that a skipped `DROP TABLE IF EXISTS` counted every schema of the path, which the repetition, that finds the table, does not. A skip now counts the first
 schema only, and a further label omits it.
 
-A second tester found the reverse, a regression of that change: the first execution dropped a table of a later schema, which the repetition skipped. A third such label has every schema that was searched.
+A second tester found the reverse, a regression of that change: the first execution dropped a table of a later schema, which the repetition skipped. A third such label has the schemas of the statements without `IF EXISTS`, which both executions share.
+Its first form, all schemas that were searched, missed a path with one more schema, as that tester showed. It remains for a transaction whose statements all have `IF EXISTS`, which therefore still has that gap (commit-58).
 
-**Tests.** Four tests of `LoadLabelTest`, whose nine cases failed before the fixes. The tester's script passes.
+**Tests.** Five tests of `LoadLabelTest`, whose twelve cases failed before the fixes. The tester's script passes.
 
 **Cost.** 16 to 48 bytes more per such transaction. Labels that were recorded before lack the new form.

@@ -10,7 +10,6 @@ import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.LoadLabels;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -277,8 +276,8 @@ final class WriteLog {
                 .filter(WriteStatement::isIdentifiedByText)
                 .map(statement -> statement.tokenDigest)
                 .toList();
-        for (Function<WriteStatement, Set<String>> schemaGetter : listSchemaGetters()) {
-            long key = ContentDigest.hashFields(tableNames, tokenDigests, collectSchemaNames(schemaGetter));
+        findSchemaGetters().forEach((schemaNames, schemaGetter) -> {
+            long key = ContentDigest.hashFields(tableNames, tokenDigests, schemaNames);
             long digest = ContentDigest.computeDigest(
                     computeStatementDigest(
                             rewrittenIds,
@@ -289,22 +288,31 @@ final class WriteLog {
                     comparedChanges,
                     this::formatName);
             clusterLabels.forEach(label -> labels.add(LoadLabels.createClusterLabel(label, key, digest)));
-        }
+        });
     }
 
-    /** Of two executions, one may skip a relation that the other finds: in the first schema, beside the others, or later. */
-    private Collection<Function<WriteStatement, Set<String>>> listSchemaGetters() {
+    /**
+     * Returns the schemas of each statement for a digest, by the schemas for its key. Of two executions, one may skip a
+     * relation that the other finds: in the first schema, beside the changed relations, or in any other.
+     */
+    private Map<Set<String>, Function<WriteStatement, Set<String>>> findSchemaGetters() {
+        Function<WriteStatement, Set<String>> targets = statement -> statement.targetSchemaNames;
+        Function<WriteStatement, Set<String>> changed = statement -> statement.changedSchemaNames;
+        Function<WriteStatement, Set<String>> searched = statement -> statement.searchedSchemaNames;
+        Set<String> changedNames = collectSchemaNames(changed);
+        Set<String> certainNames =
+                collectSchemaNames(statement -> statement.isConditional ? Set.of() : targets.apply(statement));
         Map<Set<String>, Function<WriteStatement, Set<String>>> gettersByNames = new LinkedHashMap<>();
-        for (Function<WriteStatement, Set<String>> getter : List.<Function<WriteStatement, Set<String>>>of(
-                statement -> statement.targetSchemaNames,
-                statement -> statement.changedSchemaNames,
-                statement -> statement.searchedSchemaNames)) {
-            Set<String> names = collectSchemaNames(getter);
-            if (gettersByNames.isEmpty() || !names.isEmpty()) {
-                gettersByNames.putIfAbsent(names, getter);
-            }
+        gettersByNames.put(collectSchemaNames(targets), targets);
+        if (!changedNames.isEmpty()) {
+            gettersByNames.putIfAbsent(changedNames, changed);
         }
-        return gettersByNames.values();
+        if (certainNames.isEmpty()) {
+            gettersByNames.putIfAbsent(collectSchemaNames(searched), searched);
+        } else {
+            gettersByNames.putIfAbsent(certainNames, targets);
+        }
+        return gettersByNames;
     }
 
     private Set<String> collectSchemaNames(Function<WriteStatement, Set<String>> schemaGetter) {

@@ -86,7 +86,9 @@ final class WriteStatement {
 
     boolean hasTemporaryTarget;
     boolean hasPermanentTarget;
-    private final boolean isConditional;
+    /** Whether the statement has IF EXISTS, so that only one of two executions may find its target. */
+    final boolean isConditional;
+
     private @Nullable Runnable digestComputation;
 
     WriteStatement(ParsedStatement parsed, Parameters parameters, SessionSettings settings, Set<Integer> readTableIds) {

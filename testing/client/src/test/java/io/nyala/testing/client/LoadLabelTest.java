@@ -2,6 +2,7 @@ package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -309,15 +310,42 @@ class LoadLabelTest extends ClientTestBase {
     }
 
     @Test
-    void repetitionUnderAnotherSearchPathDoesNotSwapAgainAfterItHasDroppedFromALaterSchema() throws SQLException {
+    void sameScriptIsAppliedToEachSchemaOfAReorderedSearchPath() throws SQLException {
         String otherSchema = schemaName + "_other";
-        String sql =
-                "DROP TABLE IF EXISTS raw_rows; ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u";
+        String sql = "DROP TABLE IF EXISTS absent; ALTER TABLE t RENAME TO renamed";
+        execute("CREATE SCHEMA " + otherSchema, "CREATE TABLE " + otherSchema + ".t (n int)");
+        query(labelled, "SET search_path = %s, %s".formatted(schemaName, otherSchema));
+        query(labelled, sql);
+        query(labelled, "SET search_path = %s, %s".formatted(otherSchema, schemaName));
+
+        query(labelled, sql);
+
+        assertThat(query("SELECT count(*) FROM " + otherSchema + ".renamed")).containsExactly("0");
+        execute("DROP SCHEMA " + otherSchema + " CASCADE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"$user\", %s, %s", "%s, %s, public", "%s, public, %s"})
+    void repetitionUnderAnotherSearchPathDoesNotSwapAgainAfterItHasDroppedFromALaterSchema(String searchPath)
+            throws SQLException {
+        assertSwapIsNotRepeated("ALTER TABLE", searchPath);
+    }
+
+    @Test
+    @KnownBug(id = "commit-58", failure = "the swapped table")
+    void repetitionOfOnlyConditionalStatementsUnderALongerSearchPathDoesNotSwapAgain() throws SQLException {
+        assertSwapIsNotRepeated("ALTER TABLE IF EXISTS", "%s, %s, public");
+    }
+
+    private void assertSwapIsNotRepeated(String command, String searchPath) throws SQLException {
+        String otherSchema = schemaName + "_other";
+        String sql = "DROP TABLE IF EXISTS raw_rows; %1$s t RENAME TO x; %1$s u RENAME TO t; %1$s x RENAME TO u"
+                .formatted(command);
         execute("CREATE SCHEMA " + otherSchema, "CREATE TABLE " + otherSchema + ".raw_rows (n int)");
         query(labelled, "SET search_path = %s, %s".formatted(schemaName, otherSchema));
         query(labelled, sql);
         List<String> expectedIds = query("SELECT 't'::regclass::oid");
-        query(labelled, "SET search_path = \"$user\", %s, %s".formatted(schemaName, otherSchema));
+        query(labelled, "SET search_path = " + searchPath.formatted(schemaName, otherSchema));
 
         try {
             query(labelled, sql);
@@ -325,8 +353,8 @@ class LoadLabelTest extends ClientTestBase {
             assertThat(e.getSQLState()).isEqualTo("42710");
         }
 
-        assertThat(query("SELECT 't'::regclass::oid")).isEqualTo(expectedIds);
         execute("DROP SCHEMA " + otherSchema);
+        assertThat(query("SELECT 't'::regclass::oid")).as("the swapped table").isEqualTo(expectedIds);
     }
 
     @Test
