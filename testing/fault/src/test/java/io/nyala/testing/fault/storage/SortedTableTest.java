@@ -10,11 +10,13 @@ import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.ColumnReader;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +94,32 @@ class SortedTableTest {
             assertThat(cluster.query("SELECT count(*) FROM events WHERE day = -id / 3 AND amount = -id"))
                     .containsExactly("3000");
         }
+    }
+
+    @Test
+    @KnownBug(id = "operations-56", failure = "the files of large_table are rewritten")
+    void partitionLargerThanTheSpillLimitIsSortedInSeveralMerges(@TempDir Path root) throws Exception {
+        Map<String, String> settings = Map.of("compaction-delay", "1s", "spill-threshold", "2m", "spill-limit", "12m");
+        try (StorageCluster cluster = StorageCluster.start(root, 1, settings)) {
+            // The control: a quarter of the rows fits into spill-limit.
+            assertFilesAreRewritten(cluster, "small_table", 2);
+            cluster.query("DROP TABLE small_table");
+            assertFilesAreRewritten(cluster, "large_table", 8);
+        }
+    }
+
+    /** Loads insertCount times 50,000 rows, sets SORT BY, and waits until compaction has replaced insertCount files. */
+    private static void assertFilesAreRewritten(StorageCluster cluster, String tableName, int insertCount)
+            throws Exception {
+        cluster.query("CREATE TABLE " + tableName + " (id integer, hash text)");
+        double initialCount = cluster.nodes().readMetric("worker-1", "nyala_merged_files_total");
+        String insertSql = "INSERT INTO " + tableName + " SELECT i, md5(i::text) FROM generate_series(1, 50000) AS i;";
+        cluster.query(
+                "BEGIN;" + insertSql.repeat(insertCount) + "ALTER TABLE " + tableName + " SORT BY (hash); COMMIT");
+        waitUntil(
+                "the files of " + tableName + " are rewritten",
+                Duration.ofSeconds(15),
+                () -> cluster.nodes().readMetric("worker-1", "nyala_merged_files_total") >= initialCount + insertCount);
     }
 
     /** Returns the values of a bigint column in each file, with Long.MAX_VALUE for NULL. */

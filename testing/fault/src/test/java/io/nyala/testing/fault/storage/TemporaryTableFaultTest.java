@@ -6,13 +6,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.CommandRun;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -170,6 +181,62 @@ class TemporaryTableFaultTest {
             Await.waitUntil(
                     "worker-1 has found the files of its temporary table",
                     () -> executeSql(session, "SELECT sum(n) FROM scratch").equals(List.of(List.of("5050"))));
+        }
+    }
+
+    @Test
+    @KnownBug(id = "operations-55", failure = "the holders that remain", isIntermittent = true)
+    void concurrentRemovalsKeepOneHolderOfATemporaryFile(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(directory, 7, 1, HEAP_BYTES, Map.of());
+                Connection session = cluster.openConnection(6)) {
+            executeSql(
+                    session,
+                    "CREATE TEMP TABLE scratch PARTITIONED BY (p) AS SELECT n, md5(n::text), n % 24 AS p"
+                            + " FROM generate_series(1, 1200000) n");
+            List<String> holderNames = findHoldersExcluding(cluster, "worker-7");
+            assertThat(holderNames).hasSize(3);
+
+            CyclicBarrier barrier = new CyclicBarrier(holderNames.size());
+            List<Callable<Boolean>> removals = holderNames.stream()
+                    .<Callable<Boolean>>map(name -> () -> tryRemoveWorker(cluster, name, barrier))
+                    .toList();
+            int remainingCount = 0;
+            try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (Future<Boolean> isRemoved : executor.invokeAll(removals)) {
+                    remainingCount += isRemoved.get() ? 0 : 1;
+                }
+            }
+
+            assertThat(remainingCount).as("the holders that remain").isPositive();
+            assertThat(executeSql(session, "SELECT sum(n) FROM scratch")).containsExactly(List.of("720000600000"));
+        }
+    }
+
+    /** Returns the holders of a file that has no replica on excludedName, preferring the last workers. */
+    private static List<String> findHoldersExcluding(LocalCluster cluster, String excludedName) throws IOException {
+        Map<Path, List<String>> holderNamesByFile = new HashMap<>();
+        for (String name : cluster.getWorkerNames()) {
+            for (Path path : new StorageCluster(cluster).listStoredFiles(name)) {
+                holderNamesByFile
+                        .computeIfAbsent(path.getFileName(), _ -> new ArrayList<>())
+                        .add(name);
+            }
+        }
+        return holderNamesByFile.values().stream()
+                .filter(names -> !names.contains(excludedName))
+                .max(Comparator.comparing(Object::toString))
+                .orElseThrow();
+    }
+
+    /** Sends the removal through worker-7 once barrier trips. Returns false if it is refused with 40001 or 55000. */
+    private static boolean tryRemoveWorker(LocalCluster cluster, String name, CyclicBarrier barrier) throws Exception {
+        try (Connection connection = cluster.openConnection(6)) {
+            barrier.await(Await.DEFAULT_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            executeSql(connection, "CALL system.set_worker_lifecycle('" + name + "', 'removed')");
+            return true;
+        } catch (SQLException e) {
+            assertThat(e.getSQLState()).as(e.toString()).isIn("40001", "55000");
+            return false;
         }
     }
 
