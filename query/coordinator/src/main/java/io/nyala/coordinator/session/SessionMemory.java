@@ -123,11 +123,13 @@ final class SessionMemory {
     /**
      * Call before a statement that writes. Throws if the open transactions of this worker retain too much, unless transaction
      * stays small or ends with that statement. A commit is never refused.
+     *
+     * @param retainsText whether the statement's text may become a change, unlike the values of rows
      */
-    void checkTransactionQuota(Transaction transaction) {
+    void checkTransactionQuota(Transaction transaction, boolean retainsText) {
         chargeChanges(transaction.getChanges());
         MemoryQuota quota = quotas.transactions();
-        if (changeBytes + (transaction.isBlock() ? statementBytes : 0) > GUARANTEED_BYTES
+        if (changeBytes + (transaction.isBlock() && retainsText ? statementBytes : 0) > GUARANTEED_BYTES
                 && quota.getUsedBytes() > quota.getLimitBytes()) {
             throw new NyalaException(
                             SqlState.OUT_OF_MEMORY,

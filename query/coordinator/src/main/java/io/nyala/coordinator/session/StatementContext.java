@@ -23,6 +23,7 @@ import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.planner.SecurityBarriers;
 import io.nyala.parser.ast.ParsedStatement;
+import io.nyala.parser.ast.Statement;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
@@ -326,10 +327,12 @@ public final class StatementContext {
                     "cannot execute " + commandName + " in a read-only transaction");
         }
         if (!isDescribing()) {
-            session.getMemory().checkTransactionQuota(getTransaction());
-            ParsedStatement parsed = Objects.requireNonNull(prepared).getParsedStatement();
-            WriteStatement statement =
-                    new WriteStatement(Objects.requireNonNull(parsed), parameters, session.getSettings(), readTableIds);
+            ParsedStatement parsed =
+                    Objects.requireNonNull(Objects.requireNonNull(prepared).getParsedStatement());
+            boolean writesRows = parsed.statement() instanceof Statement.Insert
+                    || parsed.statement() instanceof Statement.ModifyRows;
+            session.getMemory().checkTransactionQuota(getTransaction(), !writesRows);
+            WriteStatement statement = new WriteStatement(parsed, parameters, session.getSettings(), readTableIds);
             getTransaction().recordWriteStatement(getTrackedQuery().getQueryId(), statement);
         }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.Futures;
 import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -34,6 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Statements within the documented limits must fit the stack and the heap of a worker. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StatementLimitsTest {
+    private static final String TRANSACTION_BYTES_METRIC = "nyala_buffer_memory_bytes{quota=\"transactions\"}";
+
     private static LocalCluster cluster;
 
     @BeforeAll
@@ -152,14 +155,51 @@ class StatementLimitsTest {
 
             cluster.executeSql(
                     1, "BEGIN; CREATE TABLE small (id int); INSERT INTO small VALUES (1); DROP TABLE small; COMMIT");
+            cluster.executeSql(1, "BEGIN; INSERT INTO d VALUES " + "(0, 'n'), ".repeat(8000) + "(0, 'n'); ROLLBACK");
         } finally {
             for (Connection connection : connections) {
                 connection.close();
             }
         }
-        Await.waitUntil(
-                "the quota is free",
-                () -> cluster.readMetric("worker-2", "nyala_buffer_memory_bytes{quota=\"transactions\"}") == 0);
+        waitUntilQuotaIsFree();
+    }
+
+    private static void waitUntilQuotaIsFree() {
+        Await.waitUntil("the quota is free", () -> cluster.readMetric("worker-2", TRANSACTION_BYTES_METRIC) == 0);
+    }
+
+    @Test
+    @KnownBug(id = "runtime-31", failure = "the charge")
+    void skippedChangesAreCharged() throws SQLException {
+        waitUntilQuotaIsFree();
+        cluster.executeSql(0, "CREATE TABLE keyed (id int, code text) PARTITIONED BY (code)");
+        try (Connection connection = cluster.openConnection(1)) {
+            connection.setAutoCommit(false);
+            LocalCluster.executeSql(
+                    connection, ("ALTER TABLE keyed DROP PARTITION (code = '" + "x".repeat(8000) + "');").repeat(100));
+            LocalCluster.executeSql(connection, "SELECT 1");
+
+            assertThat(cluster.readMetric("worker-2", TRANSACTION_BYTES_METRIC))
+                    .as("the charge")
+                    .isGreaterThanOrEqualTo(800_000);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "runtime-31", failure = "the charge")
+    void abortedTransactionHoldsNoQuota() throws SQLException {
+        try (Connection connection = cluster.openConnection(1)) {
+            connection.setAutoCommit(false);
+            LocalCluster.executeSql(connection, ("COMMENT ON TABLE d IS '" + "x".repeat(1 << 16) + "';").repeat(16));
+            assertThatThrownBy(() -> LocalCluster.executeSql(connection, "SELECT 1 / 0"))
+                    .isInstanceOf(SQLException.class);
+            assertThatThrownBy(() -> LocalCluster.executeSql(connection, "SELECT 1"))
+                    .isInstanceOf(SQLException.class);
+
+            assertThat(cluster.readMetric("worker-2", TRANSACTION_BYTES_METRIC))
+                    .as("the charge")
+                    .isLessThan(1 << 20);
+        }
     }
 
     @Test
