@@ -34,7 +34,7 @@ No run without a stop gave 08006 itself, and the original run left no trace, so 
 **The failed query among 66,074** cannot be explained: its error was not recorded. It ran on a cold cluster that was overloaded to a p99 of 17 s, where an error is within the promises. The benchmark's report prints each kind of error.
 
 **Test.** `RestartWaitSimulationTest` bounds both waits in virtual time, and passed without a change. `RestartLatencyTest` had been marked as an intermittent known bug, for an assertion of 15 s
-that included execution and was never seen to fail. The 15 s now always apply, on real processes, to reads without a scan and to a scan that fails; the only accepted error is 57P03. The history checker keeps its limit.
+that included execution and was never seen to fail. That assertion now blocks CI, for a scan and for a read without one; the only accepted error is 57P03. The history checker keeps its limit.
 
 ## Runs for the published figure
 

@@ -96,6 +96,14 @@ test("an administrator sees tables, replicas and plans, with names as text", asy
   assert.equal(await page.locator("tbody tr").count(), 1);
 });
 
+test("the plan of a statement without backup scans counts every scanned row", async (context) => {
+  const page = await openPage(context, `${WORKER_URL}#queries`, "admin", ADMIN_PASSWORD);
+  await page.getByRole("link", { name: "GROUP BY id % 7" }).click();
+  await awaitText(page, "Fragments per node");
+  assert.match(await page.locator("tr", { hasText: "Scan" }).textContent(), /300,000/);
+  assert.equal(await page.getByText("nodes are missing").count(), 0);
+});
+
 test("a statement that did not wait for a node says that figures are missing", async (context) => {
   const page = await openPage(context, `${WORKER_URL}#queries`, "admin", ADMIN_PASSWORD);
   await page.getByRole("link", { name: "GROUP BY part" }).waitFor();

@@ -41,6 +41,7 @@ class WebPageTest {
         cluster.executeSql(
                 1, "INSERT INTO \"<b>cargo</b>\" SELECT id, id % 12 FROM generate_series(1, 300000) AS series (id)");
         cluster.executeSql(1, "SELECT count(DISTINCT id) FROM \"<b>cargo</b>\" GROUP BY part");
+        cluster.executeSql(1, "SET hedging = off; SELECT sum(id) FROM \"<b>cargo</b>\" GROUP BY id % 7");
     }
 
     @AfterAll

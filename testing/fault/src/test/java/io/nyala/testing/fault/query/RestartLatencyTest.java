@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Reads during a restart of all nodes. The 15 s cover the wait for the catalog and the witnesses, but no execution. */
+/** Reads during a restart of all nodes. The 15 s cover the wait for the catalog and the witnesses, and the execution. */
 class RestartLatencyTest {
     /** Needs the fence, and reads no file. */
     private static final String VIEW_QUERY = "SELECT id FROM constants";
@@ -37,11 +37,7 @@ class RestartLatencyTest {
                 cluster.startAllNodes();
 
                 assertRowsOrRefusal(awaitWithinDeadline(startNanos, viewRead), List.of(List.of("1")));
-                Result scanResult = scan.get(1, TimeUnit.MINUTES);
-                assertRowsOrRefusal(scanResult, QueryCluster.EXPECTED_ROWS);
-                if (scanResult.error() != null) {
-                    awaitWithinDeadline(startNanos, scan);
-                }
+                assertRowsOrRefusal(awaitWithinDeadline(startNanos, scan), QueryCluster.EXPECTED_ROWS);
                 assertThat(LocalCluster.executeSql(scanSession, QueryCluster.SCAN))
                         .isEqualTo(QueryCluster.EXPECTED_ROWS);
             }
