@@ -154,7 +154,7 @@ Two failures were mistakes in the new checker code: it polled a removed worker (
 one worker's fault (8004).
 
 **Two situations within the fault budget need an operator.** Neither loses anything, and the checker now follows the documented
-procedure, only after the faults that can cause them. That change of the test was sent to the lead for review. Both situations
+procedure, only after the faults that can cause them. Both situations
 were [later removed](recovery-without-operator.md), and the checker's procedures with them.
 
 | Seed | Situation | Why the cluster cannot decide |
