@@ -16,4 +16,10 @@ A second tester saw that any name with such a prefix, as `_started_orders.csv`, 
 those of all workers, which are a new field of the listing; `appliesTheCommitMarkersOfOtherWorkers` failed before. That change made `CREATE TABLE ... FROM FILES` read the footer of an
 unfinished file that was to be left out, as a fourth tester found. It now lists the tree once more, before it reads footers; the same test failed before.
 
-**Cost.** A load of a tree with such a file now fails. Each `_committed_` file is read. A path that names one file is not checked.
+**A path that names one file** was not checked, so a shell loop over `out/*.parquet` still loaded such files. (A glob with several matches is a usage error.)
+The markers beside a named file now apply, those of other workers too. A loop over `out/*` also named Spark's `_temporary`, whose uncommitted files were loaded.
+A path inside a `_temporary` that has the attempt directory `0` or `1` is now refused. `appliesTheCommitMarkersBesideANamedFile` and
+`refusesAPathInTheUncommittedOutputOfSpark` each loaded the row before.
+
+**Cost.** A load of a tree with such a file now fails. Each `_committed_` file is read, and the directory of a named file is listed.
+A file that was copied or linked away from its markers cannot be judged.

@@ -3,7 +3,7 @@ package io.nyala.catalog;
 import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.catalog.service.FirstStartPermit;
 import io.nyala.common.DurableFiles;
-import io.nyala.common.FileLookups;
+import io.nyala.common.PathFile;
 import io.nyala.rpc.NodeAddress;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -58,15 +58,14 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
     public static void createToken(Path catalogDirectory, Path tokenDirectory) throws IOException {
         Path token = tokenDirectory.toAbsolutePath().resolve(UUID.randomUUID().toString());
         DurableFiles.replaceFile(token, new byte[0]);
-        DurableFiles.replaceFile(
-                catalogDirectory.resolve(REFERENCE_FILE_NAME), token.toString().getBytes(StandardCharsets.UTF_8));
+        PathFile.writePath(catalogDirectory.resolve(REFERENCE_FILE_NAME), token);
     }
 
     static FirstStartToken start(CatalogConfig config, boolean isBootstrap, Executor controlLoop) throws IOException {
         FirstStartToken permit = new FirstStartToken(config.replicaAddresses(), isBootstrap);
         Path referenceFile = config.dataDirectory().resolve(REFERENCE_FILE_NAME);
-        if (FileLookups.exists(referenceFile)) {
-            Path token = Path.of(Files.readString(referenceFile));
+        Path token = PathFile.readPath(referenceFile).orElse(null);
+        if (token != null) {
             permit.watcher = Thread.ofPlatform()
                     .daemon()
                     .name("first-start-token")

@@ -67,6 +67,21 @@ class FirstStartTokenTest {
         }
     }
 
+    @Test
+    void replicaWithADamagedTokenPathStartsWithBootstrap() throws IOException {
+        try (TestCluster cluster = createCluster("cluster")) {
+            Path file = cluster.getCatalogDirectory(0).resolve("first-start-token");
+            byte[] content = Files.readAllBytes(file);
+            content[content.length / 2] ^= (byte) 0x80;
+            Files.write(file, content);
+            cluster.isBootstrap = true;
+
+            TestTables.createTable(cluster.startAll(1).getWorker(0), "shipments", true);
+
+            TestCluster.waitUntil(() -> cluster.getCatalog(0).getVersion() > 0);
+        }
+    }
+
     private TestCluster createCluster(String name) throws IOException {
         TestCluster cluster = new TestCluster(directory.resolve(name), REPLICA_COUNT);
         cluster.isBootstrap = false;

@@ -1,15 +1,14 @@
 package io.nyala.storage.backup;
 
-import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
+import io.nyala.common.PathFile;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.store.StateArchive;
 import io.nyala.rpc.Registration;
 import io.nyala.storage.local.BackupDirectory;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,17 +44,16 @@ public final class RestorePin {
     }
 
     public static void savePath(Path catalogDataDirectory, Path pin) throws IOException {
-        DurableFiles.replaceFile(
-                catalogDataDirectory.resolve(FILE_NAME), pin.toString().getBytes(StandardCharsets.UTF_8));
+        PathFile.writePath(catalogDataDirectory.resolve(FILE_NAME), pin);
     }
 
     /** Deletes the pin that savePath stored, if any, once isComplete. It uses its own thread, since a mount may block. */
     public static Registration startRelease(Path catalogDataDirectory, BooleanSupplier isComplete) throws IOException {
         Path file = catalogDataDirectory.resolve(FILE_NAME);
-        if (!FileLookups.exists(file)) {
+        Path pin = PathFile.readPath(file).orElse(null);
+        if (pin == null) {
             return () -> {};
         }
-        Path pin = Path.of(Files.readString(file));
         return Thread.ofPlatform().daemon().name("restore-pin").start(() -> releasePin(file, pin, isComplete))
                 ::interrupt;
     }
@@ -63,9 +61,7 @@ public final class RestorePin {
     /** Deletes the pin that savePath stored, if any, for a restore that is given up. */
     public static void abandonPin(Path catalogDataDirectory) throws IOException {
         Path file = catalogDataDirectory.resolve(FILE_NAME);
-        if (FileLookups.exists(file)) {
-            releasePin(file, Path.of(Files.readString(file)), () -> true);
-        }
+        PathFile.readPath(file).ifPresent(pin -> releasePin(file, pin, () -> true));
     }
 
     private static void releasePin(Path file, Path pin, BooleanSupplier isComplete) {

@@ -3,8 +3,13 @@ package io.nyala.storage.external;
 import com.google.protobuf.ByteString;
 import io.nyala.storage.proto.CommitMarker;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +48,35 @@ final class CommitMarkers {
                 .setPath(path)
                 .setContent(ByteString.copyFrom(Files.readAllBytes(file)))
                 .build();
+    }
+
+    /**
+     * Returns the markers in the directory of dataFile. The file itself need not exist.
+     *
+     * @param path the form that dataFile has in findExcludedPaths
+     */
+    static List<CommitMarker> readSiblingMarkers(Path dataFile, Path path) throws IOException {
+        List<CommitMarker> markers = new ArrayList<>();
+        Path directory = dataFile.toAbsolutePath().getParent();
+        if (directory == null) {
+            return markers;
+        }
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, CommitMarkers::isMarker)) {
+            for (Path file : files) {
+                if (Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
+                    markers.add(readMarker(
+                            file, path.resolveSibling(file.getFileName()).toString()));
+                }
+            }
+        } catch (DirectoryIteratorException e) {
+            throw e.getCause();
+        } catch (AccessDeniedException e) {
+            // A file that no Databricks job wrote may be readable in a directory that cannot be listed.
+            if (JOB_ID.matcher(dataFile.getFileName().toString()).find()) {
+                throw e;
+            }
+        }
+        return markers;
     }
 
     /** Returns the paths of the data files that are uncommitted or replaced, or throws for one unless skipsHiddenFiles. */

@@ -135,7 +135,7 @@ public final class ImportServer {
 
             Path requested = importDirectory.resolve(relativePath);
             if (!FileLookups.exists(requested)) {
-                return ListImportResponse.getDefaultInstance();
+                return listSiblingMarkers(requested, Path.of(relativePath));
             }
             Path root = requested.toRealPath();
             Path base = importDirectory.toRealPath();
@@ -181,6 +181,20 @@ public final class ImportServer {
         } catch (IOException e) {
             throw convertError(e);
         }
+    }
+
+    /** Another worker may have the file at requested, and this one the commit markers of its directory. */
+    private ListImportResponse listSiblingMarkers(Path requested, Path relativePath) throws IOException {
+        Path parent = requested.getParent();
+        if (parent == null
+                || !FileLookups.exists(importDirectory)
+                || !FileLookups.isDirectory(parent)
+                || !parent.toRealPath().startsWith(importDirectory.toRealPath())) {
+            return ListImportResponse.getDefaultInstance();
+        }
+        return ListImportResponse.newBuilder()
+                .addAllCommitMarkers(CommitMarkers.readSiblingMarkers(requested, relativePath))
+                .build();
     }
 
     /** Returns the footer of the first file with each distinct schema. */

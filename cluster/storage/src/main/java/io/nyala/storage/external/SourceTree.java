@@ -29,7 +29,7 @@ public final class SourceTree {
 
     public record SourceFile(Path path, BasicFileAttributes attributes) {}
 
-    /** @param markers the commit markers among the files of the tree */
+    /** @param markers the commit markers among the files of the tree, or beside a root that is a file */
     record Listing(List<SourceFile> files, List<CommitMarker> markers) {}
 
     private SourceTree() {}
@@ -73,10 +73,13 @@ public final class SourceTree {
 
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                if (!file.equals(root) && attributes.isRegularFile() && CommitMarkers.isMarker(file)) {
+                if (file.equals(root)) {
+                    markers.addAll(CommitMarkers.readSiblingMarkers(file, Path.of(pathFormatter.apply(file))));
+                } else if (attributes.isRegularFile() && CommitMarkers.isMarker(file)) {
                     markers.add(CommitMarkers.readMarker(file, pathFormatter.apply(file)));
                     return FileVisitResult.CONTINUE;
-                } else if (!acceptPath(file)) {
+                }
+                if (!acceptPath(file)) {
                     return FileVisitResult.CONTINUE;
                 }
                 Path relativePath = root.relativize(file);

@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses the trees of table formats whose log decides which files and rows are current. */
+/** Refuses the trees of table formats whose log decides which files and rows are current, and uncommitted output. */
 final class TableFormats {
     private TableFormats() {}
 
@@ -44,6 +44,11 @@ final class TableFormats {
             return "an Apache Hudi table";
         } else if (FileLookups.exists(directory.resolve("_spark_metadata"))) {
             return "the output of Spark Structured Streaming";
+        } else if (directory.endsWith("_temporary")
+                && (FileLookups.isDirectory(directory.resolve("0"))
+                        || FileLookups.isDirectory(directory.resolve("1")))) {
+            // The subdirectory is the number of the job's attempt, which is 0 in Spark and starts at 1 in MapReduce.
+            return "the output of an unfinished Spark or Hadoop job";
         }
         return hasIcebergMetadata(directory.resolve("metadata")) ? "an Apache Iceberg table" : null;
     }

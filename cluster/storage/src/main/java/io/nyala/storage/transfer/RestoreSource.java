@@ -1,10 +1,9 @@
 package io.nyala.storage.transfer;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.nyala.common.DurableFiles;
-import io.nyala.common.FileLookups;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
+import io.nyala.common.PathFile;
 import io.nyala.common.ThreadPools;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
@@ -15,8 +14,6 @@ import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.RestoreSourceResponse;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -56,15 +53,14 @@ public final class RestoreSource {
     }
 
     public static void saveSource(Path catalogDataDirectory, BackupDirectory source) throws IOException {
-        DurableFiles.replaceFile(
-                catalogDataDirectory.resolve(FILE_NAME), (source.root() + "\n").getBytes(StandardCharsets.UTF_8));
+        PathFile.writePath(catalogDataDirectory.resolve(FILE_NAME), source.root());
     }
 
     /** Makes a catalog replica answer with the path that saveSource stored, if any. */
     public static void serveSource(Path catalogDataDirectory, RpcTransport transport) throws IOException {
         Path file = catalogDataDirectory.resolve(FILE_NAME);
         RestoreSourceResponse response = RestoreSourceResponse.newBuilder()
-                .setDirectory(FileLookups.exists(file) ? Files.readString(file).replaceFirst("\n$", "") : "")
+                .setDirectory(PathFile.readPath(file).map(Path::toString).orElse(""))
                 .build();
         transport.registerHandler(ClusterServices.RESTORE_SOURCE_MESSAGE, message -> message.respond(response));
     }

@@ -65,7 +65,7 @@ record InputFile(
             }
         }
         if (files.isEmpty()) {
-            throw new NyalaException(SqlState.UNDEFINED_FILE, "directory \"" + root + "\" has no data files");
+            throw new NyalaException(SqlState.UNDEFINED_FILE, "path \"" + root + "\" has no data files");
         }
         return removeAliases(files, warnings);
     }

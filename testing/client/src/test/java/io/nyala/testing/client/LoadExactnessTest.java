@@ -285,6 +285,53 @@ class LoadExactnessTest extends LoadTestBase {
         assertThat(query("SELECT * FROM t")).containsExactly("2");
     }
 
+    /** A shell loop over a glob names each file of a directory by itself. */
+    @Test
+    void appliesTheCommitMarkersBesideANamedFile() throws Exception {
+        execute("CREATE TABLE t (id bigint)");
+        Path tree = getImportPath("job");
+        writeFile(tree.resolve("replaced.parquet"), "id", List.of(DataType.BIGINT), createRow(1L));
+        writeFile(tree.resolve("part-0-tid-2-a.parquet"), "id", List.of(DataType.BIGINT), createRow(2L));
+        writeFile(tree.resolve("part-0-tid-3-a.parquet"), "id", List.of(DataType.BIGINT), createRow(3L));
+        Files.createFile(tree.resolve("_started_2"));
+        Files.createFile(tree.resolve("_started_3"));
+        Path marker = Files.writeString(
+                tree.resolve("_committed_2"),
+                "{\"added\":[\"part-0-tid-2-a.parquet\"],\"removed\":[\"replaced.parquet\"]}");
+        List<String> excludedNames = List.of("replaced.parquet", "part-0-tid-3-a.parquet");
+
+        for (String name : excludedNames) {
+            assertLoadFails(tree.resolve(name), name + "\" is uncommitted or replaced");
+            assertLoadFails(tree.resolve(name), "has no data files", "--skip-hidden-files");
+        }
+        assertLoadSucceeds(tree.resolve("part-0-tid-2-a.parquet"));
+
+        Path otherTree =
+                cluster.getImportDirectory(cluster.getWorkerNames().getLast()).resolve(schemaName, "job");
+        Files.move(marker, Files.createDirectories(otherTree).resolve(marker.getFileName()));
+        String statement = "ALTER TABLE t IMPORT FILES FROM '" + schemaName + "/job/%s'";
+        for (String name : excludedNames) {
+            assertFails(statement.formatted(name), "55000").hasMessageContaining(name);
+        }
+        execute(statement.formatted("part-0-tid-2-a.parquet"));
+        assertThat(query("SELECT id FROM t")).containsExactly("2", "2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"_temporary", "_temporary/0/task_1/part-0.parquet"})
+    void refusesAPathInTheUncommittedOutputOfSpark(String path) throws Exception {
+        execute("CREATE TABLE t (id bigint)");
+        Path tree = getImportPath("job");
+        writeFile(tree.resolve("part-0.parquet"), "id", List.of(DataType.BIGINT), createRow(1L));
+        writeFile(tree.resolve("_temporary/0/task_1/part-0.parquet"), "id", List.of(DataType.BIGINT), createRow(2L));
+
+        assertLoadFails(tree.resolve(path), "unfinished Spark or Hadoop job");
+        assertFails("ALTER TABLE t IMPORT FILES FROM '%s/job/%s'".formatted(schemaName, path), "0A000");
+
+        assertLoadSucceeds(tree);
+        assertThat(query("SELECT id FROM t")).containsExactly("1");
+    }
+
     private void copyParquet(Path path, String options) throws IOException, SQLException {
         try (InputStream input = Files.newInputStream(path)) {
             connection
