@@ -119,6 +119,7 @@ public sealed interface FileColumn {
      * @param decimalScale the scale of a DECIMAL, which type lacks beyond 38 digits
      * @param hybridCalendarZone the writer's zone if it counted days in the hybrid Julian calendar, and otherwise null
      * @param durationUnit the unit of a duration, and otherwise null. Its type is bigint, as which earlier releases imported it
+     * @param isMonthCount whether the integer is a year-month interval of Spark
      */
     record ScalarType(
             Type physicalType,
@@ -128,19 +129,25 @@ public sealed interface FileColumn {
             int decimalScale,
             @Nullable ZoneId hybridCalendarZone,
             @Nullable TimeUnit durationUnit,
-            boolean isPandasPeriod) {
+            boolean isPandasPeriod,
+            boolean isMonthCount) {
         ScalarType(Type physicalType, int valueBytes, PhysicalFormat format, DataType type, int decimalScale) {
-            this(physicalType, valueBytes, format, type, decimalScale, null, null, false);
+            this(physicalType, valueBytes, format, type, decimalScale, null, null, false, false);
         }
 
         ScalarType withHybridCalendar(ZoneId zone) {
             return new ScalarType(
-                    physicalType, valueBytes, format, type, decimalScale, zone, durationUnit, isPandasPeriod);
+                    physicalType, valueBytes, format, type, decimalScale, zone, durationUnit, isPandasPeriod, isMonthCount);
         }
 
         ScalarType withArrowMeaning(@Nullable TimeUnit unit, boolean isPeriod) {
             return new ScalarType(
-                    physicalType, valueBytes, format, type, decimalScale, hybridCalendarZone, unit, isPeriod);
+                    physicalType, valueBytes, format, type, decimalScale, hybridCalendarZone, unit, isPeriod, isMonthCount);
+        }
+
+        ScalarType markAsMonthCount() {
+            return new ScalarType(
+                    physicalType, valueBytes, format, type, decimalScale, hybridCalendarZone, null, false, true);
         }
     }
 }

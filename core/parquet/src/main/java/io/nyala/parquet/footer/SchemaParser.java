@@ -26,7 +26,9 @@ final class SchemaParser {
             int chunkIndex = parser.chunkCount;
             columns.add(ColumnParser.parseColumn(parser.readSubtree(), chunkIndex, metadata));
         }
-        return new FileSchema(ArrowDurations.markDurations(List.copyOf(columns), metadata), parser.chunkCount);
+        List<FileColumn> markedColumns =
+                SparkIntervals.markIntervals(ArrowDurations.markDurations(List.copyOf(columns), metadata), metadata);
+        return new FileSchema(PandasIndexes.addRangeIndexes(markedColumns, metadata), parser.chunkCount);
     }
 
     /** Returns the elements of the next column in depth-first order. */

@@ -68,6 +68,9 @@ final class ValueConverter {
         } else if (requiresExactValues && source.isPandasPeriod()) {
             throw new InexactValueException(
                     "a pandas period would be stored as a count of periods since 1970; convert it with to_timestamp() or astype(str) before you write the file");
+        } else if (requiresExactValues && source.isMonthCount()) {
+            throw new InexactValueException(
+                    "a year-month interval of Spark would be stored as a count of months; cast it to int before you write the file");
         }
         return widening.apply(LogicalValues.decodeValues(source, physical, requiresExactValues));
     }

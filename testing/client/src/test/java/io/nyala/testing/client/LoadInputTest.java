@@ -170,10 +170,7 @@ class LoadInputTest extends LoadTestBase {
 
     @Test
     void loadsAndImportsDurationsOfEveryUnitAndDepth() throws Exception {
-        Path tree = Files.createDirectories(
-                cluster.getImportDirectory(cluster.getWorkerNames().getFirst()).resolve(schemaName));
-        assertLoadSucceeds(
-                Files.copy(RESOURCES.resolve("pyarrow-durations.parquet"), tree.resolve("a.parquet")), "--create");
+        assertLoadSucceeds(copyToImportDirectory("pyarrow-durations.parquet"), "--create");
         execute("CREATE TABLE imported FROM FILES '" + schemaName + "'");
         for (String table : List.of("t", "imported")) {
             assertThat(query("SELECT concat_ws(' ', id, s, ms, us, ns, legs) FROM " + table + " ORDER BY id"))
@@ -210,6 +207,44 @@ class LoadInputTest extends LoadTestBase {
         assertThat(query("TABLE t ORDER BY 1")).containsExactly("660", "661");
     }
 
+    /** The file is DataFrame({"shipment_id": [1001, 1002, 1003], "weight": [5, 6, 7]}).set_index("shipment_id") of pandas 3. */
+    @Test
+    void refusesANamedRangeIndexOfPandas() throws Exception {
+        Path file = copyToImportDirectory("pandas-range-index.parquet");
+        assertLoadFails(file, "column \"shipment_id\" is a pandas range index", "--create");
+        assertFails("CREATE TABLE t FROM FILES '" + schemaName + "'", "0A000");
+        execute("CREATE TABLE t (shipment_id bigint, weight bigint)");
+        assertLoadFails(file, "reset_index()");
+
+        execute("ALTER TABLE t DROP COLUMN shipment_id");
+        assertLoadFails(file, "column \"shipment_id\" is not in the table");
+        assertLoadSucceeds(file, "--exclude-column", "shipment_id");
+        execute("ALTER TABLE t IMPORT FILES FROM '" + schemaName + "' (EXCLUDE_COLUMNS (shipment_id))");
+        assertThat(query("SELECT sum(weight) FROM t")).containsExactly("36");
+    }
+
+    /** The file is from Spark 4.1. Its column lease is interval '1-2' year to month. */
+    @Test
+    void keepsTheUnitOfSparkIntervals() throws Exception {
+        Path file = copyToImportDirectory("spark-intervals.parquet");
+        assertLoadFails(file, "column \"lease\": a year-month interval", "--create");
+        assertLoadSucceeds(file, "--create", "--allow-rounding");
+        assertThat(query("SELECT concat_ws(' ', transit, lease, diff, days) FROM t"))
+                .containsExactly("26:00:00 14 01:00:00 72:00:00");
+        execute("CREATE TABLE imported FROM FILES '" + schemaName + "' (EXCLUDE_COLUMNS (lease))");
+        assertThat(query("SELECT days::text FROM imported")).containsExactly("72:00:00");
+
+        execute("DROP TABLE t", "CREATE TABLE t (days bigint)");
+        assertLoadFails(file, "a duration in microseconds would lose its unit", "--exclude-column", "*");
+    }
+
+    /** pyarrow wrote the file, with a schema in Spark's notation and no Arrow schema. */
+    @Test
+    void keepsTheUnitOfANestedSparkInterval() throws Exception {
+        assertLoadSucceeds(RESOURCES.resolve("spark-nested-interval.parquet"), "--create");
+        assertThat(query("SELECT legs::text FROM t")).containsExactly("{\"a\":{\"stops\":2,\"waits\":[\"00:00:01.5\"]}}");
+    }
+
     @Test
     void doesNotGuessThatAQuotedEmptyFieldIsNull() throws Exception {
         execute("CREATE TABLE t (id int, note text)");
@@ -236,6 +271,12 @@ class LoadInputTest extends LoadTestBase {
                 "line 3: some lines end with a lone carriage return");
         assertLoadSucceeds(writeText("a.csv", "note\r\n\"a\rb\"\nc\r\r\n"));
         assertThat(query("TABLE t ORDER BY 1")).startsWith("a\rb", "c");
+    }
+
+    private Path copyToImportDirectory(String resourceName) throws IOException {
+        Path tree = Files.createDirectories(
+                cluster.getImportDirectory(cluster.getWorkerNames().getFirst()).resolve(schemaName));
+        return Files.copy(RESOURCES.resolve(resourceName), tree.resolve("a.parquet"));
     }
 
     private Path writeMembers(byte[] tail) throws IOException {
