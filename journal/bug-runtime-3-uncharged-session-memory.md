@@ -21,7 +21,7 @@ The temporary copies that functions and operators make of single values remain u
 a test written for them, and in the three runs below, they failed no statement with "Java heap space". That test was not kept.
 
 **Tests.** `StatementLimitsTest.openCursorsRetainOnlyTheirRows` and `sessionsThatFetchLongValuesAtOnceTakeTurns` failed on 6b86ebf8
-with "Java heap space". `aSecondCursorBeyondTheQuotaOfTheSessionsIsRefused` covers the refusal of portals.
+with "Java heap space". `aSecondCursorBeyondTheQuotaOfTheSessionsIsRefused` covers the refusal of portals, and fails with that check taken out.
 
 **Original scripts.** `open_cursors_fill_heap.py` exits with 0. `long_values_fill_heap.py` exits with 0 in three of three runs.
 

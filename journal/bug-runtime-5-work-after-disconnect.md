@@ -33,5 +33,6 @@ of waiting. `DisconnectTest` has such a `COPY` through pgjdbc, which failed with
 
 The first version sent `ParameterStatus` there too, after 1 s. A model tester of the fix showed that Go's lib/pq then drops its connection: three of six concurrent
 loads failed. That probe is now a notice, which psql prints, and therefore rarer (`theProbeBehindCopyDataIsANotice`). All nine loads of the tester's script then passed.
+With the notice taken out, that test hung, because its client skipped `ParameterStatus` probes. It now reads them, and then fails.
 
 **Cost.** A client that sends a statement and closes its socket without reading can no longer rely on the statement running to its end.

@@ -89,9 +89,7 @@ class DisconnectTest extends ClientTestBase {
             client.sendBytes(encodeMessage('Q', "SELECT pg_sleep(3600)"), encodeMessage('d', "1"));
             sendInput(client, UnreadInput.COPY_DATA);
 
-            assertThat(client.readMessages('N'))
-                    .extracting(WireClient.Message::type)
-                    .containsExactly('N');
+            assertThat(client.readMessageOrProbe().type()).isEqualTo('N');
         }
     }
 

@@ -122,12 +122,16 @@ final class WireClient implements AutoCloseable {
 
     /** Skips the probes for a disconnect, which depend on timing. */
     Message readMessage() throws IOException {
-        Message message = new Message((char) input.readUnsignedByte(), input.readNBytes(input.readInt() - 4));
+        Message message = readMessageOrProbe();
         boolean isProbe = backendKey.length > 0
                 && message.type() == 'S'
                 && new String(message.body(), UTF_8).startsWith("server_encoding");
         backendKey = message.type() == 'K' ? message.body() : backendKey;
         return isProbe ? readMessage() : message;
+    }
+
+    Message readMessageOrProbe() throws IOException {
+        return new Message((char) input.readUnsignedByte(), input.readNBytes(input.readInt() - 4));
     }
 
     /** Returns once the server has processed the request, and closed its connection. */
