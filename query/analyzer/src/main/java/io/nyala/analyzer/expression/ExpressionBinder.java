@@ -355,6 +355,12 @@ public final class ExpressionBinder {
                     FunctionRegistry.buildFieldAccess(row, index),
                     relationRow == null ? null : relationRow.fields().get(index).origin()));
         }
+        Namespace.NamedItem item = NameBinder.findWholeRowItem(scope, access.row());
+        if (item != null && !item.isScalar()) {
+            scope.state()
+                    .getPlaceholders()
+                    .addWholeRow(row, item.rowFields().stream().map(Field::value).toList());
+        }
         if (relationRow == null) {
             return fields;
         }
@@ -367,7 +373,6 @@ public final class ExpressionBinder {
             knownFields = scope.views().getLast().bindRecordFields(relationRow, fields);
         }
         // As in PostgreSQL, (p).kg means p.kg, although the value of p ignores its column aliases.
-        Namespace.NamedItem item = NameBinder.findWholeRowItem(scope, access.row());
         List<Field> itemFields = item == null ? List.of() : findItemFields(item, knownFields);
         if (item != null && (scope.views().isEmpty() || scope.views().getLast().appliesAliasesToRowFields())) {
             knownFields = new ArrayList<>(knownFields);

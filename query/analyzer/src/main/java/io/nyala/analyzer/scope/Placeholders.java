@@ -16,6 +16,8 @@ public final class Placeholders {
     private final Map<Column, DeferredExpression> pending = new HashMap<>();
     /** Maps the outputs of a repeated computation to those of its first occurrence. */
     private final Map<Column, Column> representatives = new HashMap<>();
+    /** The value of each field of the whole rows from which a field is selected directly, as in (p).kg. */
+    private final Map<Expression, List<Expression>> fieldValuesByRow = new HashMap<>();
 
     public void addPending(DeferredExpression deferred) {
         deferred.outputs().forEach(output -> pending.put(output, deferred));
@@ -34,6 +36,11 @@ public final class Placeholders {
         representatives.put(output, firstOutput);
     }
 
+    /** Gives each field of row the canonical form of the column of its FROM item, so that (p).kg matches the key p.kg. */
+    public void addWholeRow(Expression row, List<Expression> fieldValues) {
+        fieldValuesByRow.put(row, fieldValues);
+    }
+
     public void removePending(DeferredExpression deferred) {
         deferred.outputs().forEach(pending::remove);
     }
@@ -48,7 +55,22 @@ public final class Placeholders {
 
     /** Returns a form of expression that is equal for expressions that are written identically. */
     public Expression getCanonicalForm(Expression expression) {
-        return representatives.isEmpty() ? expression : Expressions.replaceColumns(expression, representatives);
+        Expression result =
+                fieldValuesByRow.isEmpty() ? expression : Expressions.rewriteBottomUp(expression, this::replaceRowField);
+        return representatives.isEmpty() ? result : Expressions.replaceColumns(result, representatives);
+    }
+
+    private Expression replaceRowField(Expression expression) {
+        if (expression instanceof Expression.Call call
+                && call.name().equals("$field")
+                && call.arguments().getLast() instanceof Expression.Literal literal
+                && literal.value() instanceof Long index
+                && fieldValuesByRow.get(call.arguments().getFirst()) instanceof List<Expression> values
+                && values.get(index.intValue()) instanceof Column column
+                && column.type().equals(call.type())) {
+            return column;
+        }
+        return expression;
     }
 
     /** Returns the columns that expressions refer to, including those that their pending computations refer to. */
