@@ -10,6 +10,10 @@ the pairs exist. Rows with a volatile value must be shared to be read twice, and
 
 **Tried.** Sharing the volatile guard in both places refused queries that `6b86ebf` answers, and was undone; see answer-8.
 
+A second attempt guards the subquery on its side by `EXISTS` over the other side. It was tried as a rewrite of the SQL, once each, on 30,000 rows per side and a loaded machine.
+With the guard alone in the `EXISTS`, a row that is no partner admits the subquery, which still fails, and a query that works in 0.17 s took 3.6 s. With the join's equality too, the result
+is PostgreSQL's, in 0.37 s. The rewrite was not built: it reads the other side twice, so it is wrong for a volatile one, and it would change the plan of every such query that works.
+
 **Untried.** Number the rows of the right side, compute the left join on them as a dependent join, and join the result to them again by that number. That gathers the
 right side on one worker, and cannot serve a correlated or recursive `FULL JOIN`. The recursive case needs an operator that evaluates a subquery row by row.
 

@@ -73,6 +73,8 @@ public final class ViewPrinter {
     private static final String UNPRINTABLE_PREFIX =
             "'no text equals this view: a literal has several types, or the table of a whole row has changed' ";
 
+    private static final String RENAMING_PREFIX = "SELECT * FROM (";
+
     private final AnalysisContext context;
     private final Predicate<Relation> isVisible;
     private final ViewExpansion expansion;
@@ -81,7 +83,11 @@ public final class ViewPrinter {
     private final Query query;
     private final List<SourceToken> tokens;
     private final Map<Integer, Integer> tokenIndexesByPosition = new HashMap<>();
-    private final Map<Integer, Edit> editsByStartIndex = new TreeMap<>();
+    private final TreeMap<Integer, Edit> editsByStartIndex = new TreeMap<>();
+
+    /** The select items that replace the asterisk of each "expression.*", by the token index of its dot. */
+    private final Map<Integer, List<String>> expansionsByDotIndex = new TreeMap<>();
+
     private int unusedNameCount;
 
     private ViewPrinter(AnalysisContext context, Predicate<Relation> isVisible, ViewMetadata view) {
@@ -109,6 +115,11 @@ public final class ViewPrinter {
                 new ViewPrinter(context, isVisible, view).formatQuery(namesColumns), SqlQuoting::quoteLiteral);
     }
 
+    /** Whether definition, a result of formatQuery, is that of a view that no text can express. */
+    public static boolean isUnprintable(String definition) {
+        return definition.startsWith(UNPRINTABLE_PREFIX) || definition.startsWith(RENAMING_PREFIX + UNPRINTABLE_PREFIX);
+    }
+
     private String formatQuery(boolean namesColumns) {
         QueryPlan expected;
         try {
@@ -125,7 +136,7 @@ public final class ViewPrinter {
                 || names.equals(expected.getFields().stream().map(Field::name).toList())) {
             return result;
         }
-        return "SELECT * FROM (%s) AS %s".formatted(result, formatAlias(view.getName(), names));
+        return RENAMING_PREFIX + result + ") AS " + formatAlias(view.getName(), names);
     }
 
     private String findEquivalentText(QueryPlan expected) {
@@ -195,6 +206,7 @@ public final class ViewPrinter {
 
     private String editText(Style style, boolean keepsLocalTimes) {
         editsByStartIndex.clear();
+        expansionsByDotIndex.clear();
         sourceMap.literalCasts.forEach((position, casts) -> replaceTokens(
                 getTokenIndex(position),
                 1,
@@ -219,13 +231,40 @@ public final class ViewPrinter {
         if (style != Style.RENAMED) {
             sourceMap.stars.forEach((star, use) -> editStar(star, use, style));
         }
+        expansionsByDotIndex.forEach((dotIndex, items) -> replaceTokens(
+                dotIndex + 1,
+                1,
+                String.join(
+                        ", "
+                                + applyEdits(
+                                        findItemStart(dotIndex),
+                                        tokens.get(dotIndex).startIndex()) + ".",
+                        items)));
+        return applyEdits(0, text.length());
+    }
+
+    /** Returns the index in the text at which the select item that has the token at tokenIndex starts. */
+    private int findItemStart(int tokenIndex) {
+        int index = tokenIndex;
+        for (int depth = 0; index > 0; index--) {
+            String syntax = tokens.get(index - 1).syntax();
+            if (depth == 0 && List.of(",", "select", "distinct", "all").contains(syntax)) {
+                break;
+            }
+            depth += syntax.matches("[)\\]]") ? 1 : syntax.matches("[(\\[]") ? -1 : 0;
+        }
+        return tokens.get(index).startIndex();
+    }
+
+    private String applyEdits(int startIndex, int endIndex) {
         StringBuilder result = new StringBuilder();
-        int copiedIndex = 0;
-        for (Map.Entry<Integer, Edit> edit : editsByStartIndex.entrySet()) {
+        int copiedIndex = startIndex;
+        for (Map.Entry<Integer, Edit> edit :
+                editsByStartIndex.subMap(startIndex, true, endIndex, true).entrySet()) {
             result.append(text, copiedIndex, edit.getKey()).append(edit.getValue().replacement);
             copiedIndex = edit.getValue().endIndex;
         }
-        return result.append(text, copiedIndex, text.length()).toString();
+        return result.append(text, copiedIndex, endIndex).toString();
     }
 
     private void editRelation(RelationUse use, Style style) {
@@ -317,15 +356,17 @@ public final class ViewPrinter {
                     editsByStartIndex.put(endIndex, new Edit(endIndex, " AS " + quoteIdentifier(itemName)));
                 }
             });
-        } else if (access.row() instanceof ColumnReference row) {
+            return;
+        }
+        List<String> items = names.entrySet().stream()
+                .map(entry -> quoteIdentifier(entry.getValue()) + " AS " + quoteIdentifier(entry.getKey()))
+                .toList();
+        if (access.row() instanceof ColumnReference row) {
             String prefix =
                     row.parts().stream().map(SqlQuoting::quoteIdentifier).collect(Collectors.joining(".", ", (", ")."));
-            replaceTokens(
-                    dotIndex + 1,
-                    1,
-                    names.entrySet().stream()
-                            .map(entry -> quoteIdentifier(entry.getValue()) + " AS " + quoteIdentifier(entry.getKey()))
-                            .collect(Collectors.joining(prefix)));
+            replaceTokens(dotIndex + 1, 1, String.join(prefix, items));
+        } else if (tokens.get(dotIndex).syntax().equals(".")) {
+            expansionsByDotIndex.put(dotIndex, items);
         }
     }
 

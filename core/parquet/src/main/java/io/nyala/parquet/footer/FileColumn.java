@@ -137,12 +137,28 @@ public sealed interface FileColumn {
 
         ScalarType withHybridCalendar(ZoneId zone) {
             return new ScalarType(
-                    physicalType, valueBytes, format, type, decimalScale, zone, durationUnit, isPandasPeriod, isMonthCount);
+                    physicalType,
+                    valueBytes,
+                    format,
+                    type,
+                    decimalScale,
+                    zone,
+                    durationUnit,
+                    isPandasPeriod,
+                    isMonthCount);
         }
 
         ScalarType withArrowMeaning(@Nullable TimeUnit unit, boolean isPeriod) {
             return new ScalarType(
-                    physicalType, valueBytes, format, type, decimalScale, hybridCalendarZone, unit, isPeriod, isMonthCount);
+                    physicalType,
+                    valueBytes,
+                    format,
+                    type,
+                    decimalScale,
+                    hybridCalendarZone,
+                    unit,
+                    isPeriod,
+                    isMonthCount);
         }
 
         ScalarType markAsMonthCount() {

@@ -98,7 +98,9 @@ final class SparkIntervals {
         if (typeName.matches("interval (year|month).*")) {
             return scalar.type().equals(DataType.INTEGER) ? scalar.markAsMonthCount() : scalar;
         }
-        return typeName.startsWith("interval ") && scalar.type().equals(DataType.BIGINT) && scalar.durationUnit() == null
+        return typeName.startsWith("interval ")
+                        && scalar.type().equals(DataType.BIGINT)
+                        && scalar.durationUnit() == null
                 ? scalar.withArrowMeaning(TimeUnit.MICROSECONDS, scalar.isPandasPeriod())
                 : scalar;
     }

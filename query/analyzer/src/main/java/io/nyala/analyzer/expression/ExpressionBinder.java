@@ -359,7 +359,8 @@ public final class ExpressionBinder {
         if (item != null && !item.isScalar()) {
             scope.state()
                     .getPlaceholders()
-                    .addWholeRow(row, item.rowFields().stream().map(Field::value).toList());
+                    .addWholeRow(
+                            row, item.rowFields().stream().map(Field::value).toList());
         }
         if (relationRow == null) {
             return fields;

@@ -55,8 +55,9 @@ public final class Placeholders {
 
     /** Returns a form of expression that is equal for expressions that are written identically. */
     public Expression getCanonicalForm(Expression expression) {
-        Expression result =
-                fieldValuesByRow.isEmpty() ? expression : Expressions.rewriteBottomUp(expression, this::replaceRowField);
+        Expression result = fieldValuesByRow.isEmpty()
+                ? expression
+                : Expressions.rewriteBottomUp(expression, this::replaceRowField);
         return representatives.isEmpty() ? result : Expressions.replaceColumns(result, representatives);
     }
 

@@ -3,6 +3,8 @@ package io.nyala.coordinator.system;
 import io.nyala.analyzer.ViewPrinter;
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.Parameters;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.column.Column;
@@ -75,6 +77,15 @@ public record CatalogRelation(
     @Nullable
     String formatViewStatement(CatalogView catalog) {
         String query = formatView(catalog, true);
+        // pg_dump empties the search path. Other sessions get the text, so that a listing of views does not fail.
+        if (query != null && catalog.getSearchPath().isEmpty() && ViewPrinter.isUnprintable(query)) {
+            throw new NyalaException(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "view %s.%s cannot be dumped, because no text equals it: a literal has several types, or the table of a whole row has changed"
+                                    .formatted(schema.name(), name))
+                    .withHint(
+                            "SHOW CREATE VIEW shows its text. Define it again, with one literal per type, or leave it out with pg_dump --exclude-table.");
+        }
         return query == null ? null : query + ";";
     }
 

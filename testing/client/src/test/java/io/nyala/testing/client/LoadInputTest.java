@@ -242,7 +242,8 @@ class LoadInputTest extends LoadTestBase {
     @Test
     void keepsTheUnitOfANestedSparkInterval() throws Exception {
         assertLoadSucceeds(RESOURCES.resolve("spark-nested-interval.parquet"), "--create");
-        assertThat(query("SELECT legs::text FROM t")).containsExactly("{\"a\":{\"stops\":2,\"waits\":[\"00:00:01.5\"]}}");
+        assertThat(query("SELECT legs::text FROM t"))
+                .containsExactly("{\"a\":{\"stops\":2,\"waits\":[\"00:00:01.5\"]}}");
     }
 
     @Test

@@ -65,6 +65,22 @@ class ViewDumpTest extends ClientTestBase {
         restoreWithPsql(definitions.toString(), expectedRows);
     }
 
+    @Test
+    void dumpFailsForAViewThatWouldNotRestore() throws Exception {
+        execute(
+                "CREATE TABLE t AS SELECT 'a' AS name, now() AS at",
+                "CREATE VIEW v AS SELECT name FROM t WHERE '2026-01-02' IN (name, at)");
+
+        ProcessResult dump = runClient("", "pg_dump", "--schema=" + schemaName);
+
+        assertThat(dump.exitStatus()).as(dump.output()).isOne();
+        assertThat(dump.output()).contains("view " + schemaName + ".v cannot be dumped");
+        assertThat(query("SELECT pg_get_viewdef('v')").getFirst()).contains("IN (name, at)");
+        assertThat(runClient("", "pg_dump", "--schema=" + schemaName, "--exclude-table=" + schemaName + ".v")
+                        .exitStatus())
+                .isZero();
+    }
+
     private void restoreWithPsql(String script, List<String> expectedRows) throws Exception {
         ProcessResult restore = runClient(script, "psql", "--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=on");
         assertThat(restore.exitStatus()).as(restore.output()).isZero();

@@ -32,6 +32,9 @@ class ViewRowFieldTest extends ClientTestBase {
                 "SELECT (p).kg, (s).kg AS last FROM parcels p LEFT JOIN staging s (kg, grams) ON true",
                 "SELECT (p).*, added FROM parcels p, staging s (a, b)",
                 "SELECT (parcels).*, 7 AS last FROM parcel_rows",
+                "SELECT (coalesce(parcels)).*, 7 AS last FROM parcel_rows",
+                "SELECT DISTINCT ((ARRAY[parcels, NULL])[1]).* FROM parcel_rows",
+                "SELECT to_json(p) IS NULL AS is_null, (ARRAY[CASE WHEN kg < 9 THEN p END])[1].* FROM parcels p",
                 "SELECT kg FROM (SELECT (parcels).kg::text, (parcels).grams FROM parcel_rows) s",
                 "SELECT (max_by(parcels, 1)).kg, ((array_agg(parcels))[1]).grams FROM parcel_rows",
                 "SELECT (lag(parcels, 0) OVER ()).kg, (coalesce(NULL, parcels)).grams FROM parcel_rows",
@@ -127,6 +130,27 @@ class ViewRowFieldTest extends ClientTestBase {
         assertThat(query("SELECT (p).kg FROM (SELECT p FROM parcels p (grams, kg)) s"))
                 .containsExactly("2");
         assertFails("SELECT (p).kg FROM parcels p (mass)", "42703");
+    }
+
+    @Test
+    void fieldOfAWholeRowIsTheSameKeyAsItsColumn() throws SQLException {
+        for (String sql : List.of(
+                "SELECT (p).kg FROM parcels p GROUP BY p.kg",
+                "SELECT p.kg FROM parcels p GROUP BY (p).kg",
+                "SELECT (p).kg FROM parcels p GROUP BY p",
+                "SELECT (p).grams FROM parcels p (grams, kg) GROUP BY grams",
+                "SELECT (p).kg FROM (TABLE parcels) p GROUP BY kg",
+                "SELECT (p).kg FROM staging LEFT JOIN parcels p ON true GROUP BY p.kg",
+                "SELECT (SELECT (p).kg) FROM parcels p GROUP BY p.kg",
+                "SELECT DISTINCT (p).kg FROM parcels p ORDER BY p.kg")) {
+            execute("CREATE OR REPLACE VIEW v (result) AS " + sql);
+            assertThat(query(sql)).as(sql).containsExactly("2");
+            assertThat(query("TABLE v")).as(sql).containsExactly("2");
+        }
+        assertThat(query("SELECT (p).kg, grouping((p).kg) FROM parcels p GROUP BY ROLLUP (p.kg) ORDER BY 2"))
+                .containsExactly("2|0", "null|1");
+        assertFails("SELECT (p).grams FROM parcels p GROUP BY p.kg", "42803");
+        assertFails("SELECT (CASE WHEN grams < 0 THEN p END).kg FROM parcels p GROUP BY p.kg", "42803");
     }
 
     @Test
