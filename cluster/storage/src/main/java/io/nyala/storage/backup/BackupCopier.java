@@ -7,9 +7,11 @@ import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.RestoredState;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.local.BackupDirectory;
@@ -42,7 +44,7 @@ public final class BackupCopier {
     private static final int BATCH_FILE_COUNT = 8;
     private static final int BATCHES_PER_WORKER = 2;
 
-    /** The number of consecutive versions with a file that no worker can copy, after which the backup fails. */
+    /** The number of consecutive versions with a file that no worker can copy, after which the backup fails or omits it. */
     private static final int MAX_FAILURE_COUNT = 5;
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -56,13 +58,17 @@ public final class BackupCopier {
         void reportProgress(long copiedBytes, long totalBytes);
     }
 
-    /** @param copiedCount the files that the directory lacked */
-    public record Result(MetadataState state, long copiedCount, long copiedBytes) {}
+    /**
+     * @param copiedCount the files that the directory lacked
+     * @param lostFiles the files of state that were omitted, since all their holders have answered that they have no intact replica
+     */
+    public record Result(MetadataState state, long copiedCount, long copiedBytes, Set<FileIdentity> lostFiles) {}
 
     /** @param workerNames in the order in which they are asked */
     private record FileBatch(List<FileIdentity> files, List<String> workerNames) {}
 
-    private record Outcome(FileBatch batch, List<FileIdentity> failedFiles, String problem) {}
+    /** @param areFilesLost whether every worker of batch has answered that it has no intact replica of failedFiles */
+    private record Outcome(FileBatch batch, List<FileIdentity> failedFiles, boolean areFilesLost, String problem) {}
 
     private final RpcTransport transport;
     private final Supplier<MembershipView> viewSource;
@@ -70,6 +76,7 @@ public final class BackupCopier {
     private final boolean verifiesExistingFiles;
     private final Set<FileIdentity> doneFiles = new HashSet<>();
     private final Map<FileIdentity, Integer> failureCounts = new HashMap<>();
+    private final Set<FileIdentity> lostFiles = new HashSet<>();
     private long copiedCount;
     private long copiedBytes;
 
@@ -89,7 +96,7 @@ public final class BackupCopier {
         return snapshot.getTables().flatMap(TableMetadata::streamFiles);
     }
 
-    /** Returns once every file of one result of stateSource is durable in the directory. */
+    /** Returns once every file of one result of stateSource is durable in the directory, or lost. */
     public Result copyFiles(Supplier<MetadataState> stateSource, ProgressListener listener) throws IOException {
         MetadataState state = stateSource.get();
         while (!runRound(state, listener)) {
@@ -97,7 +104,7 @@ public final class BackupCopier {
             state = stateSource.get();
         }
         directory.syncDirectories();
-        return new Result(state, copiedCount, copiedBytes);
+        return new Result(state, copiedCount, copiedBytes, Set.copyOf(lostFiles));
     }
 
     private boolean runRound(MetadataState state, ProgressListener listener) {
@@ -113,7 +120,8 @@ public final class BackupCopier {
                 .count();
         List<Outcome> failures = new ArrayList<>();
         batches.stream()
-                .gather(Gatherers.mapConcurrent((int) Math.max(1, BATCHES_PER_WORKER * workerCount), this::copyBatch))
+                .gather(Gatherers.mapConcurrent(
+                        (int) Math.max(1, BATCHES_PER_WORKER * workerCount), batch -> copyBatch(state, batch)))
                 .forEach(outcome -> {
                     for (FileIdentity file : outcome.batch.files) {
                         if (!outcome.failedFiles.contains(file)) {
@@ -127,8 +135,9 @@ public final class BackupCopier {
                     }
                     listener.reportProgress(copiedBytes, totalBytes);
                 });
+        lostFiles.clear();
         failures.forEach(this::recordFailure);
-        return failures.isEmpty();
+        return failures.stream().allMatch(outcome -> lostFiles.containsAll(outcome.failedFiles));
     }
 
     private List<FileBatch> planBatches(MetadataState state) {
@@ -155,9 +164,10 @@ public final class BackupCopier {
         return batches;
     }
 
-    private Outcome copyBatch(FileBatch batch) {
+    private Outcome copyBatch(MetadataState state, FileBatch batch) {
         List<FileIdentity> remainingFiles = batch.files;
         StringJoiner problems = new StringJoiner("; ");
+        boolean haveAllAnswered = true;
         for (String name : batch.workerNames) {
             if (remainingFiles.isEmpty()) {
                 break;
@@ -170,6 +180,9 @@ public final class BackupCopier {
                 problems.add(name + " has no intact replica");
             } catch (NyalaException e) {
                 problems.add(name + ": " + e.getMessage());
+                // A running restore has yet to fetch the files that only its backup has.
+                haveAllAnswered &= state.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED
+                        && !name.equals(RestoredState.BACKUP_MEMBER_NAME);
             }
         }
         if (remainingFiles.isEmpty()) {
@@ -177,9 +190,12 @@ public final class BackupCopier {
                     .filter(file -> !directory.containsFile(file))
                     .toList();
             return new Outcome(
-                    batch, remainingFiles, "a worker copied it, but its " + directory.root() + " is another directory");
+                    batch,
+                    remainingFiles,
+                    false,
+                    "a worker copied it, but its " + directory.root() + " is another directory");
         }
-        return new Outcome(batch, remainingFiles, problems.toString());
+        return new Outcome(batch, remainingFiles, haveAllAnswered, problems.toString());
     }
 
     private BackupResponse requestCopies(String workerName, List<FileIdentity> files) {
@@ -197,7 +213,11 @@ public final class BackupCopier {
 
     private void recordFailure(Outcome outcome) {
         for (FileIdentity file : outcome.failedFiles) {
-            if (failureCounts.merge(file, 1, Integer::sum) >= MAX_FAILURE_COUNT) {
+            if (failureCounts.merge(file, 1, Integer::sum) < MAX_FAILURE_COUNT) {
+                continue;
+            } else if (outcome.areFilesLost) {
+                lostFiles.add(file);
+            } else {
                 throw new NyalaException(
                                 SqlState.IO_ERROR,
                                 "cannot back up data file %s (%s)"

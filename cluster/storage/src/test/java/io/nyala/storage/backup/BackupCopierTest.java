@@ -68,11 +68,25 @@ class BackupCopierTest {
     }
 
     @Test
-    void failsForAFileWithoutAnIntactReplica() throws IOException {
-        Files.writeString(workers.getWorker("b").directory().getPath(workers.addFile("b")), "corrupt");
+    void reportsAFileWithoutAnIntactReplicaAndCopiesTheOthers() throws IOException {
+        long lostId = workers.addFile("b");
+        workers.addFile("b");
+        workers.corruptFile(lostId, "b");
+
+        BackupCopier.Result result = copier.copyFiles(workers::getState, (_, _) -> {});
+
+        assertThat(result.lostFiles()).extracting(FileIdentity::fileId).containsExactly(lostId);
+        assertThat(result.copiedCount()).isOne();
+    }
+
+    @Test
+    void failsForAFileWhoseOnlyIntactReplicaMayBeOnAStoppedWorker() {
+        workers.corruptFile(workers.addFile("a", "b"), "a");
+        workers.killWorker("b");
 
         assertThatThrownBy(() -> copier.copyFiles(workers::getState, (_, _) -> {}))
-                .hasMessageContaining("b has no intact replica");
+                .hasMessageContaining("a has no intact replica")
+                .hasMessageContaining("b: it is not running");
     }
 
     /** Opening a named pipe blocks as a hung mount does. */

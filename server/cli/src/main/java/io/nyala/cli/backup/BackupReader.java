@@ -76,6 +76,13 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
                 "The new backup is complete. The cluster's tables no longer have these files, so they were not replaced.");
     }
 
+    /** Throws, naming the tables, unless lostFiles is empty. */
+    void checkOmittedFiles(Set<FileIdentity> lostFiles) {
+        checkFiles(
+                (_, file) -> lostFiles.contains(file),
+                "The cluster has no intact replica of these files. The backup has all other files, and no older backup was deleted.");
+    }
+
     private static boolean isIntact(BackupDirectory backup, FileIdentity file) {
         try {
             return backup.hasIntactCopy(file);

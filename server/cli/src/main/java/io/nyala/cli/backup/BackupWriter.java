@@ -53,6 +53,8 @@ record BackupWriter(Settings settings, BackupDirectory directory) {
                     verifiesExistingFiles ? "verified or copied" : "copied",
                     result.copiedCount(),
                     result.copiedBytes());
+            // This precedes the retention, since older backups may have intact versions of the damaged tables.
+            new BackupReader(result.state(), directory, number).checkOmittedFiles(result.lostFiles());
             if (keptCount != null) {
                 new BackupRetention(directory).deleteOldBackups(result.state(), keptCount);
             }

@@ -142,6 +142,30 @@ class BackupDirectoryTest {
     }
 
     @Test
+    void aFileThatTheClusterHasLostIsNamedAndTheOtherTablesAreBackedUp() throws Exception {
+        source.query(CREATE_TABLE);
+        backups.createBackup(source).checkSuccess();
+        source.query("UPDATE orders SET id = 8");
+        Files.writeString(source.listAssignedFiles("worker-1").iterator().next(), "corrupt");
+        source.query("CREATE TABLE lines AS SELECT 9 AS id");
+
+        CommandRun backup = backups.createBackup(source, "--keep", 1);
+
+        assertThat(backups.listFiles("metadata"))
+                .as("the new backup, and the intact one")
+                .hasSize(2);
+        assertThat(backup.exitStatus()).isOne();
+        assertThat(backup.errorText()).contains("backup 2 is damaged", "[public.orders]", "no intact replica");
+        assertThat(backups.seedNewCluster(source, root.resolve("copy")).errorText())
+                .contains("[public.orders]");
+        try (StorageCluster copy = StorageCluster.start(root.resolve("copy"), 1, Map.of())) {
+            waitUntil(
+                    "the copy has the intact table",
+                    () -> copy.query("SELECT id FROM lines").equals(List.of("9")));
+        }
+    }
+
+    @Test
     void damagedFilesAreNamedAndAffectOnlyTheirTable() throws Exception {
         source.query("DROP TABLE IF EXISTS orders, lines");
         for (String name : List.of("orders", "lines")) {
