@@ -5,6 +5,8 @@ import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.storage.layout.SortOrder;
 import io.nyala.vector.Values;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -59,6 +61,9 @@ final class CompactionPlanner {
     private Map<Integer, Observation> observationsByTableId = Map.of();
     private final LongSet excludedIds = new LongOpenHashSet();
 
+    /** By file id, the largest number of files in a group with that file, if it is below MAX_FILE_COUNT. */
+    private final Long2IntMap maxCountsById = new Long2IntOpenHashMap();
+
     /**
      * The input of one commit.
      *
@@ -77,6 +82,11 @@ final class CompactionPlanner {
     /** Plans no further merge of files, whose merge has exceeded a limit and would do so in every round. */
     void excludeFiles(List<DataFile> files) {
         files.forEach(file -> excludedIds.add(file.fileId()));
+    }
+
+    /** Plans files, whose merge has run out of space, in groups of half as many files. */
+    void halveGroup(List<DataFile> files) {
+        files.forEach(file -> maxCountsById.put(file.fileId(), Math.ceilDiv(files.size(), 2)));
     }
 
     /** @param tables all that this worker is responsible for */
@@ -113,6 +123,10 @@ final class CompactionPlanner {
             observations.put(table.getId(), new Observation(stateHash, candidateIds));
         }
         observationsByTableId = observations;
+        maxCountsById
+                .keySet()
+                .removeIf((long fileId) -> observations.values().stream()
+                        .noneMatch(observation -> observation.candidateIds.contains(fileId)));
         return merges;
     }
 
@@ -140,23 +154,34 @@ final class CompactionPlanner {
         return partitions;
     }
 
-    private static List<List<Candidate>> groupCandidates(List<Candidate> candidates, int sizeFactor) {
+    private List<List<Candidate>> groupCandidates(List<Candidate> candidates, int sizeFactor) {
         List<List<Candidate>> groups = new ArrayList<>();
         List<Candidate> group = new ArrayList<>();
         GroupSize size = GroupSize.EMPTY;
+        int maxCount = MAX_FILE_COUNT;
         for (Candidate candidate : candidates.stream()
                 .sorted(Comparator.comparingLong(each -> each.file.fileId()))
                 .toList()) {
-            if (size.addFiles(List.of(candidate.file)).exceedsLimits(sizeFactor)) {
+            maxCount = Math.min(maxCount, getMaxCount(candidate));
+            if (group.size() >= maxCount
+                    || size.addFiles(List.of(candidate.file)).exceedsLimits(sizeFactor)) {
                 addIfWorthwhile(groups, group);
                 group = new ArrayList<>();
                 size = GroupSize.EMPTY;
+                maxCount = getMaxCount(candidate);
             }
             group.add(candidate);
             size = size.addFiles(List.of(candidate.file));
         }
         addIfWorthwhile(groups, group);
         return groups;
+    }
+
+    /** A file that is only small would never be merged in a group of fewer than MIN_FILE_COUNT. */
+    private int getMaxCount(Candidate candidate) {
+        return Math.max(
+                maxCountsById.getOrDefault(candidate.file.fileId(), MAX_FILE_COUNT),
+                candidate.isUnsorted ? 1 : MIN_FILE_COUNT);
     }
 
     /** Combines groups of different partitions within the limits of one sorted group, since every worker receives each commit. */

@@ -83,6 +83,8 @@ final class Compactor {
                 runMerge(merge.withGroups(merge.groups().subList(groupCount / 2, groupCount)));
             } else if (e.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
                 planner.excludeFiles(merge.listFiles());
+            } else if (e.getSqlState() == SqlState.DISK_FULL && !merge.order().equals(SortOrder.NONE)) {
+                planner.halveGroup(merge.listFiles());
             }
         }
     }

@@ -209,6 +209,29 @@ class AlterTrafficTest {
         assertThat(mergedFileCount).hasValue(8);
     }
 
+    @Test
+    void partitionThatExceedsTheSpillLimitIsSortedInSmallerGroups() {
+        Compactor limited = new Compactor(
+                services,
+                store,
+                (table, batches, writeId) -> {
+                    List<NewFile> files = writeRows(table, batches, writeId);
+                    if (files.getFirst().rowCount() > 1) {
+                        throw new NyalaException(SqlState.DISK_FULL, "injected");
+                    }
+                    return files.stream().map(ORDER::markFile).toList();
+                },
+                mergedFileCount);
+        IntStream.range(0, 6).forEach(_ -> insertPartitions(1, true));
+        planSort(1);
+
+        IntStream.range(0, 10).forEach(_ -> limited.runRound());
+
+        assertThat(mergedFileCount).as("each file is rewritten once").hasValue(7);
+        IntStream.range(0, 3).forEach(_ -> compactor.runRound());
+        assertThat(listFiles()).extracting(DataFile::rowCount).containsExactly(7L);
+    }
+
     private void planSort(int partitionCount) {
         insertPartitions(partitionCount, true);
         workers.commit(ORDER.createChange(TABLE_ID));

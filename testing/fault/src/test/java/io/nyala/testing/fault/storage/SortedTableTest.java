@@ -10,13 +10,11 @@ import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.ColumnReader;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +95,6 @@ class SortedTableTest {
     }
 
     @Test
-    @KnownBug(id = "operations-56", failure = "the files of large_table are rewritten")
     void partitionLargerThanTheSpillLimitIsSortedInSeveralMerges(@TempDir Path root) throws Exception {
         Map<String, String> settings = Map.of("compaction-delay", "1s", "spill-threshold", "2m", "spill-limit", "12m");
         try (StorageCluster cluster = StorageCluster.start(root, 1, settings)) {
@@ -118,7 +115,6 @@ class SortedTableTest {
                 "BEGIN;" + insertSql.repeat(insertCount) + "ALTER TABLE " + tableName + " SORT BY (hash); COMMIT");
         waitUntil(
                 "the files of " + tableName + " are rewritten",
-                Duration.ofSeconds(15),
                 () -> cluster.nodes().readMetric("worker-1", "nyala_merged_files_total") >= initialCount + insertCount);
     }
 
