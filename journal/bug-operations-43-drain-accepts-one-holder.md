@@ -20,5 +20,7 @@ for a third, without saying so. It also waits up to `repair-delay` for a set who
 
 **A gap,** found by a model tester of this fix: a draining worker that restarted or paused left its sets at once. It now stays whether or not it answers.
 `ReplicaSetMoverTest.aDrainingMemberThatDoesNotAnswerStaysUntilTwoOtherMembersRun` failed without that. A new `node remove` of a worker that is down still needs only one verified holder.
-A drain that is cancelled while its set has four members leaves that fourth replica.
 The tester's `drain_leaves_one_running_replica.py` passes with both variants.
+
+**A remainder.** A drain that was cancelled while its set had four members left that fourth replica. Once all members are active and running, the set now shrinks to three, in as many racks as possible,
+which first verify its files. `ReplicaSetMoverTest.aCancelledDrainLeavesThreeVerifiedReplicas` failed without that.

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -121,6 +122,10 @@ final class RepairPlanner {
                 if (!workerNames.equals(set.workerNames())) {
                     moves.add(new Move(set, workerNames));
                 }
+            } else if (set.workerNames().size() > ReplicaPlacement.REPLICA_COUNT
+                    && areAllServing(snapshot, view, set)
+                    && isLeader(snapshot, view, set, nowNanos)) {
+                moves.add(new Move(set, omitSurplusMember(view, set)));
             }
         }
         return moves;
@@ -199,6 +204,22 @@ final class RepairPlanner {
             workerNames.add(RestoredState.BACKUP_MEMBER_NAME);
         }
         return workerNames.stream().sorted().toList();
+    }
+
+    /** Whether all members of set are active and running, so that it needs no repair. */
+    static boolean areAllServing(MetadataSnapshot snapshot, MembershipView view, ReplicaSet set) {
+        return set.workerNames().stream()
+                .allMatch(name -> view.isAlive(name) && snapshot.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE);
+    }
+
+    /** A cancelled drain can leave a set with a fourth member. Returns all members but one, in as many racks as possible. */
+    private static List<String> omitSurplusMember(MembershipView view, ReplicaSet set) {
+        return set.workerNames().stream()
+                .map(omittedName -> set.workerNames().stream()
+                        .filter(name -> !name.equals(omittedName))
+                        .toList())
+                .max(Comparator.comparingLong(names -> countRacks(view, names)))
+                .orElseThrow();
     }
 
     private static boolean lacksRunningMembers(MembershipView view, ReplicaPlacement placement, List<String> names) {

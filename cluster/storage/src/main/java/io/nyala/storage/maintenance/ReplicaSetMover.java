@@ -185,10 +185,24 @@ final class ReplicaSetMover {
                         move.workerNames());
                 return;
             } catch (NyalaException e) {
-                if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE || attempt == MAX_COMMIT_ATTEMPTS) {
+                if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+                    throw e;
+                } else if (attempt == MAX_COMMIT_ATTEMPTS) {
+                    splitBusySet(move);
                     throw e;
                 }
             }
+        }
+    }
+
+    /** Steady writes can refuse every commit of a balancing move. The part of a split receives no new file, and so can move. */
+    private void splitBusySet(Move move) {
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        ReplicaSet set = move.set();
+        if (move.workerNames().size() == set.workerNames().size()
+                && RepairPlanner.areAllServing(snapshot, repairView.get(), set)) {
+            SplitPlanner.planSplit(snapshot, set.id(), 1)
+                    .ifPresent(split -> services.metadata().commitChanges(List.of(split), List.of(), true));
         }
     }
 

@@ -6,7 +6,10 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.FileIdentity;
@@ -306,6 +309,53 @@ class ReplicaSetMoverTest {
                                         : CompletableFuture.failedFuture(error))
                         .join())
                 .isTrue();
+    }
+
+    @Test
+    void aCancelledDrainLeavesThreeVerifiedReplicas() {
+        long fileId = workers.addFile("a", "b", "c");
+        List.of("b", "c").forEach(workers::killWorker);
+        workers.commit(new Change.SetWorkerLifecycle("a", WorkerLifecycle.DRAINING));
+        ReplicaSetMover mover = createMover(Duration.ofMinutes(5));
+        mover.moveReplicaSets();
+        workers.commit(new Change.SetWorkerLifecycle("a", WorkerLifecycle.ACTIVE));
+        workers.startWorker("b");
+        mover.moveReplicaSets();
+        assertThat(getMembers()).as("while a member is down").hasSize(4);
+
+        workers.startWorker("c");
+        workers.corruptFile(fileId, "b", "c", "d");
+        mover.moveReplicaSets();
+
+        assertThat(getMembers())
+                .hasSize(3)
+                .allSatisfy(
+                        name -> assertThat(workers.getWorker(name).directory().getPath(fileId))
+                                .content()
+                                .startsWith("content"));
+    }
+
+    @Test
+    void balancingMovesTheFilesOfASetThatReceivesAFileDuringEveryCommit() {
+        workers.commit(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED));
+        workers.startWorker("e");
+        long fileId = workers.addFile("a", "b", "c");
+        for (int index = 0; index < 400; index++) {
+            workers.addFile("a", "b", "d");
+            workers.addCommitHook(() -> workers.addFile("a", "b", "c"));
+        }
+        // Only the set of a, b and c can move: the other has a lost file.
+        workers.corruptFile(workers.addFile("a", "b", "d"), "a", "b", "d");
+
+        runBalancingRounds();
+
+        DataFile file = workers.getState()
+                .findTable(TestWorkers.TABLE_ID)
+                .orElseThrow()
+                .findFilesById(List.of(fileId))
+                .getFirst();
+        assertThat(workers.getState().getReplicaSet(file.replicaSetId()).workerNames())
+                .contains("e");
     }
 
     private void runBalancingRounds() {
