@@ -9,7 +9,7 @@
 **Fix.** `SetExtension` can compare and set a field at every level. Each removal now changes the cluster's field `CLUSTER_LAST_REMOVAL`, and removals and repairs require the value of the snapshot on which they decided.
 
 **Limit.** Nodes of 6b86ebf8 neither check nor change that field, and no commit of files does. So until the upgrade is complete, a removal through such a node
-is as unsafe as in that release, and a file that is committed during the removal's own commit is not verified. That file has another confirmed holder unless its write began in a cluster of one worker.
+is as unsafe as in that release, and a file that is committed during the removal's own commit is not verified. That is [operations-67](bug-operations-67-file-committed-during-removal-below-level-4.md).
 
 **Test.** `CommitGuardTest.concurrentRemovalsConflictBelowFeatureLevel4` failed without the fix. There is no script. Three removals succeeded on a real cluster whose catalog and four of six
 workers ran 6b86ebf8, and no node logged an error.

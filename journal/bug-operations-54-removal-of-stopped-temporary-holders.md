@@ -9,7 +9,8 @@
 **Fix.** The removal of any other worker asks each running coordinator that has an open write. The coordinator has another holder verify the files, and counts those for which none does.
 The removal is then refused with 55000, as for a permanent table.
 
-**Limit.** A coordinator that does not answer is not awaited, since the removal may be what restores writes. Its temporary table is lost if all holders of a file are stopped too, and removed.
+**Limit.** A coordinator that does not answer is not awaited, since the removal may be what restores writes. Its temporary table is lost if all holders of a file are stopped too, and removed:
+[operations-65](bug-operations-65-silent-coordinator-and-stopped-holders.md).
 
 **Test.** `CommitGuardTest.aStoppedWorkerIsRemovedOnlyIfAnotherHolderVerifiesItsTemporaryFiles` failed without the fix.
 

@@ -1,13 +1,22 @@
-# operations-55: concurrent removals of running holders lose a temporary table
+# operations-55: concurrent removals of running holders lost a temporary table
 
-**Found by** a model tester of the fix of operations-54.
+**Found by** a model tester of the fix of [operations-54](bug-operations-54-removal-of-stopped-temporary-holders.md).
 
-**Symptom.** Three sessions call `system.set_worker_lifecycle(name, 'removed')` at once, without a drain, for the three running holders of a temporary file.
-All three succeed, and each read of the table then fails with 57P03 (3 of 3 runs). If the calls run one after the other, the third fails with 55000 and the rows stay.
+**Symptom.** Three sessions called `system.set_worker_lifecycle(name, 'removed')` at once, without a drain, for the three running holders of a temporary file.
+All three succeeded, and each read of the table then failed with 57P03 (3 of 3 runs).
 
-**Cause,** according to the tester. `RemovalGuard.checkLastTemporaryReplicas` receives only a count. The holder that verified the file is not among the `keeperNames` of
-`Change.VerifyReplicas`, so the commit does not check that it remains, and each holder verifies for the others.
+**Cause.** The coordinator reported only a count. The holder that had verified the file was not in the condition of the commit, so each holder verified for the others.
 
-**Fix.** Not attempted. The tester proposes to return the verifying holders in the response.
+**Fix.** The response names those holders, and the commit fails with 40001 if one of them has been removed.
 
-**Test.** `TemporaryTableFaultTest.concurrentRemovalsKeepOneHolderOfATemporaryFile`, an intermittent `@KnownBug`, since it cannot force the race. It failed at its stated assertion in its one run.
+**Two related gaps,** found by reading the code:
+
+| Symptom | Fix |
+|---|---|
+| A table that was dropped during its verification refused the removal of a stopped holder with 55000 | The coordinator checks again, after a failed verification, that the table exists |
+| Without a drain, a running holder handed over nothing for a coordinator that did not answer | It copies the files of that coordinator's open writes, as a draining worker does. Suspect coordinators are asked too |
+
+**Tests.** In `CommitGuardTest`, `aRemovalFailsIfTheVerifyingHolderOfATemporaryFileIsRemovedFirst`, `aTemporaryTableThatIsDroppedDuringItsVerificationDoesNotFailARemoval` and
+`aRunningWorkerThatDoesNotDrainHandsOverTheOpenWritesOfADeadCoordinator` failed without the fix. `TemporaryTableFaultTest.concurrentRemovalsKeepOneHolderOfATemporaryFile` runs the race on real processes.
+
+**Cost.** One optional field. A removal without a drain waits for a suspect coordinator until its silence timeout.

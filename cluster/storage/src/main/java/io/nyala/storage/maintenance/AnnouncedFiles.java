@@ -28,6 +28,14 @@ final class AnnouncedFiles {
         retainedWriteIds.add(writeId);
     }
 
+    void releaseWrite(long writeId) {
+        retainedWriteIds.remove(writeId);
+    }
+
+    boolean isRetained(long writeId) {
+        return retainedWriteIds.contains(writeId);
+    }
+
     void removeOtherWrites(Set<Long> openWriteIds) {
         filesByWriteId.keySet().retainAll(openWriteIds);
         retainedWriteIds.retainAll(openWriteIds);

@@ -142,6 +142,7 @@ public final class GuardedMetadataService implements MetadataService {
     @Override
     public void abortWrite(long writeId) {
         initialViewsByWriteId.remove(writeId);
+        announcedFiles.releaseWrite(writeId);
         delegate.abortWrite(writeId);
     }
 

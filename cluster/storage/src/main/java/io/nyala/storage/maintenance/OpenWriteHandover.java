@@ -33,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Hands over a draining worker's files of open writes whose coordinator does not answer. It may be only paused, and the files
+ * Hands over a leaving worker's files of open writes whose coordinator does not answer. It may be only paused, and the files
  * may be those of temporary tables, which its TemporaryFileMover then searches for. Only that coordinator knows their
  * checksums, so each file goes to a worker that lacks it, and replaces no other copy.
  */
@@ -47,21 +47,30 @@ record OpenWriteHandover(
     /** Each copy has a timeout of its own, and the connection's watch detects a worker that has stopped. */
     static final Duration HANDOVER_TIMEOUT = Duration.ofDays(1);
 
-    /** Blocks until drainingName has handed over its files of writeIds. Returns the workers whose copies replace them. */
+    /**
+     * Blocks until leavingName has handed over its files of writeIds. Returns the workers whose copies replace them.
+     *
+     * @param isDraining if false, an unreachable leavingName counts as stopped, and hands over nothing
+     */
     static List<String> requestHandover(
-            ClusterServices services, String drainingName, List<Long> writeIds, Runnable cancellationCheck) {
+            ClusterServices services,
+            String leavingName,
+            List<Long> writeIds,
+            boolean isDraining,
+            Runnable cancellationCheck) {
         CompletableFuture<HandoverResponse> response = services.sendRequest(
-                        drainingName,
+                        leavingName,
                         ClusterServices.HANDOVER_MESSAGE,
                         HandoverRequest.newBuilder().addAllWriteIds(writeIds).build(),
                         HandoverResponse.parser(),
                         HANDOVER_TIMEOUT)
                 .exceptionally(error -> {
                     NyalaException cause = NyalaException.from(error);
-                    if (cause.getSqlState() != SqlState.CANNOT_CONNECT_NOW) {
-                        throw createWaitError(drainingName, cause.getMessage());
+                    boolean isStopped = !isDraining && cause.getSqlState() == SqlState.CONNECTION_FAILURE;
+                    // A worker of an earlier release has no handler, and answers CANNOT_CONNECT_NOW.
+                    if (!isStopped && cause.getSqlState() != SqlState.CANNOT_CONNECT_NOW) {
+                        throw createWaitError(leavingName, cause.getMessage());
                     }
-                    // A worker of an earlier release has no handler.
                     return HandoverResponse.getDefaultInstance();
                 });
         List<String> keeperNames =
@@ -70,15 +79,15 @@ record OpenWriteHandover(
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         for (String name : keeperNames) {
             if (snapshot.getWorkerLifecycle(name) != WorkerLifecycle.ACTIVE) {
-                throw createWaitError(drainingName, name + " is being removed too");
+                throw createWaitError(leavingName, name + " is being removed too");
             }
         }
         return keeperNames;
     }
 
-    private static NyalaException createWaitError(String drainingName, String cause) {
+    private static NyalaException createWaitError(String leavingName, String cause) {
         return new NyalaException(
-                SqlState.OBJECT_IN_USE, drainingName + " has yet to hand over the files of open writes: " + cause);
+                SqlState.OBJECT_IN_USE, leavingName + " has yet to hand over the files of open writes: " + cause);
     }
 
     /** @param executor runs tasks that block */
@@ -109,7 +118,7 @@ record OpenWriteHandover(
         while (!pendingIds.isEmpty()) {
             List<String> candidateNames = placement.chooseWorkers(writeId, List.of(), triedNames);
             if (candidateNames.isEmpty() && keeperNames.isEmpty()) {
-                throw new NyalaException(SqlState.CONNECTION_FAILURE, lastError.getMessage(), lastError);
+                throw new NyalaException(SqlState.OBJECT_IN_USE, lastError.getMessage(), lastError);
             } else if (candidateNames.isEmpty()) {
                 break;
             }

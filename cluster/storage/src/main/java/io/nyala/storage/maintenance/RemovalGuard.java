@@ -20,9 +20,11 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -44,19 +46,21 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
     List<Change> checkRemoval(List<String> removedNames, Runnable cancellationCheck) {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         boolean isDraining = isDraining(snapshot, removedNames);
-        List<Long> unreportedWriteIds = isDraining ? checkTemporaryFiles(removedNames, cancellationCheck) : List.of();
-        if (!isDraining) {
-            checkLastTemporaryReplicas(snapshot, removedNames, cancellationCheck);
-        }
+        TemporaryReports reports = isDraining
+                ? checkTemporaryFiles(removedNames, cancellationCheck)
+                : checkLastTemporaryReplicas(snapshot, removedNames, cancellationCheck);
+        List<Long> unreportedWriteIds = listUnreportedWrites(reports, removedNames);
         IntSet setIds = new IntOpenHashSet();
         removedNames.forEach(name -> setIds.addAll(FileLists.findSetIds(snapshot, name)));
         Removal removal = new Removal(snapshot, removedNames, isDraining, cancellationCheck);
-        Set<String> keeperNames = new TreeSet<>();
+        Set<String> keeperNames = new TreeSet<>(reports.keeperNames);
         keeperNames.addAll(verifySets(removal, FileLists.findFiles(snapshot, setIds, _ -> true), false));
         keeperNames.addAll(verifySets(removal, FileLists.findRetiredFiles(snapshot, setIds, _ -> true), true));
         for (String name : unreportedWriteIds.isEmpty() ? List.<String>of() : removedNames) {
-            keeperNames.addAll(
-                    OpenWriteHandover.requestHandover(services, name, unreportedWriteIds, cancellationCheck));
+            if (isDraining || services.membership().getView().isAlive(name)) {
+                keeperNames.addAll(OpenWriteHandover.requestHandover(
+                        services, name, unreportedWriteIds, isDraining, cancellationCheck));
+            }
         }
         Change.VerifyReplicas condition =
                 new Change.VerifyReplicas(removedNames, snapshot.getVersion(), List.copyOf(keeperNames));
@@ -66,6 +70,12 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
     /** @param isDraining whether all of names run and hand over their files */
     private record Removal(
             MetadataSnapshot snapshot, List<String> names, boolean isDraining, Runnable cancellationCheck) {}
+
+    /**
+     * @param coordinatorNames the coordinators that have reported the files of their temporary tables
+     * @param keeperNames the remaining holders that have verified those files
+     */
+    private record TemporaryReports(Collection<String> coordinatorNames, Collection<String> keeperNames) {}
 
     /** Returns the members that have verified the files. */
     private List<String> verifySets(Removal removal, List<DataFile> files, boolean areRetired) {
@@ -139,15 +149,9 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
                 .toList();
     }
 
-    /**
-     * Only its coordinator knows the files of a temporary table. A dead one, or one of an earlier release, is not awaited.
-     * Returns the open writes of the dead ones, whose sessions may be only paused.
-     */
-    private List<Long> checkTemporaryFiles(List<String> removedNames, Runnable cancellationCheck) {
-        List<String> runningNames = services.membership().getView().getWorkers().stream()
-                .filter(worker -> worker.state() != WorkerState.DEAD)
-                .map(WorkerInfo::name)
-                .toList();
+    /** Only its coordinator knows the files of a temporary table. A dead one, or one of an earlier release, is not awaited. */
+    private TemporaryReports checkTemporaryFiles(List<String> removedNames, Runnable cancellationCheck) {
+        List<String> runningNames = listRunningWorkers();
         TemporaryFilesRequest request = TemporaryFilesRequest.newBuilder()
                 .addAllWorkerNames(removedNames)
                 .build();
@@ -168,29 +172,46 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
         if (fileCount > 0) {
             throw createHandoverError(removedNames, fileCount, "temporary tables");
         }
+        return new TemporaryReports(runningNames, List.of());
+    }
+
+    private List<String> listRunningWorkers() {
+        return services.membership().getView().getWorkers().stream()
+                .filter(worker -> worker.state() != WorkerState.DEAD)
+                .map(WorkerInfo::name)
+                .toList();
+    }
+
+    /** Returns the open writes of the remaining coordinators that reports lacks, whose sessions may be only paused. */
+    private List<Long> listUnreportedWrites(TemporaryReports reports, List<String> removedNames) {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         return snapshot.getOpenWrites().entrySet().stream()
                 .filter(write -> {
                     String name = write.getValue().name();
-                    return !runningNames.contains(name) && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED;
+                    return !reports.coordinatorNames.contains(name)
+                            && !removedNames.contains(name)
+                            && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED;
                 })
                 .map(Map.Entry::getKey)
                 .toList();
     }
 
-    /** A stopped worker hands over nothing, so another holder must verify its temporary files. No coordinator is awaited. */
-    private void checkLastTemporaryReplicas(
+    /**
+     * Without a drain, another holder must verify the temporary files. A coordinator that does not answer is not awaited,
+     * since it may be lost too, and the removal may be what restores writes.
+     */
+    private TemporaryReports checkLastTemporaryReplicas(
             MetadataSnapshot snapshot, List<String> removedNames, Runnable cancellationCheck) {
         TemporaryFilesRequest request = TemporaryFilesRequest.newBuilder()
                 .addAllWorkerNames(removedNames)
                 .setCountsOnlyLastReplicas(true)
                 .build();
-        Map<String, CompletableFuture<Long>> countsByName = new TreeMap<>();
+        List<String> runningNames = listRunningWorkers();
+        Map<String, CompletableFuture<Optional<TemporaryFilesResponse>>> responsesByName = new TreeMap<>();
         snapshot.getOpenWrites().values().stream()
                 .map(NodeIdentity::name)
-                .filter(name -> !removedNames.contains(name)
-                        && services.membership().getView().isAlive(name))
-                .forEach(name -> countsByName.computeIfAbsent(
+                .filter(name -> !removedNames.contains(name) && runningNames.contains(name))
+                .forEach(name -> responsesByName.computeIfAbsent(
                         name,
                         _ -> services.sendRequest(
                                         name,
@@ -198,17 +219,25 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
                                         request,
                                         TemporaryFilesResponse.parser(),
                                         OpenWriteHandover.HANDOVER_TIMEOUT)
-                                .handle((response, error) -> error == null ? response.getFileCount() : 0)));
-        countsByName.forEach((name, count) -> {
-            long fileCount = Futures.awaitResult(count, cancellationCheck);
-            if (fileCount > 0) {
+                                .handle((response, _) -> Optional.ofNullable(response))));
+        Set<String> coordinatorNames = new TreeSet<>(runningNames);
+        Set<String> keeperNames = new TreeSet<>();
+        responsesByName.forEach((name, future) -> {
+            TemporaryFilesResponse response =
+                    Futures.awaitResult(future, cancellationCheck).orElse(null);
+            if (response == null) {
+                coordinatorNames.remove(name);
+            } else if (response.getFileCount() == 0) {
+                keeperNames.addAll(response.getKeeperNamesList());
+            } else {
                 throw new NyalaException(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                                 "cannot remove %s, which may have the only replica of %d files of temporary tables on %s"
-                                        .formatted(String.join(", ", removedNames), fileCount, name))
+                                        .formatted(String.join(", ", removedNames), response.getFileCount(), name))
                         .withHint("Start a worker that has the files, or drop those tables or end their sessions.");
             }
         });
+        return new TemporaryReports(coordinatorNames, keeperNames);
     }
 
     private static long countUnknownFiles(String coordinatorName, NyalaException error) {

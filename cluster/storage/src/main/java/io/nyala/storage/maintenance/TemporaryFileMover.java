@@ -21,7 +21,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -60,27 +62,48 @@ final class TemporaryFileMover {
     void registerHandler(Executor executor) {
         services.transport().registerHandler(ClusterServices.TEMPORARY_FILES_MESSAGE, message -> {
             TemporaryFilesRequest request = message.parsePayload(TemporaryFilesRequest.parser());
-            message.respondWhenComplete(CompletableFuture.supplyAsync(
-                    () -> TemporaryFilesResponse.newBuilder()
-                            .setFileCount(countFiles(request))
-                            .build(),
-                    executor));
+            message.respondWhenComplete(CompletableFuture.supplyAsync(() -> countFiles(request), executor));
         });
     }
 
-    private long countFiles(TemporaryFilesRequest request) {
-        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+    private TemporaryFilesResponse countFiles(TemporaryFilesRequest request) {
         List<String> leavingNames = request.getWorkerNamesList();
-        return CommitGuard.groupFiles(announcedFiles.streamRetainedFiles().toList()).entrySet().stream()
-                .filter(entry -> !snapshot.isWriteClosed(entry.getKey().writeId())
-                        && !Collections.disjoint(entry.getKey().names(), leavingNames))
-                .filter(entry -> !request.getCountsOnlyLastReplicas()
-                        || entry.getKey().names().stream()
-                                .filter(name -> !leavingNames.contains(name)
-                                        && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED)
-                                .noneMatch(name -> tryVerification(name, entry.getKey(), entry.getValue())))
-                .mapToLong(entry -> entry.getValue().size())
-                .sum();
+        Set<String> keeperNames = new TreeSet<>();
+        long fileCount = 0;
+        for (Map.Entry<HolderGroup, List<FileIdentity>> entry : CommitGuard.groupFiles(
+                        announcedFiles.streamRetainedFiles().toList())
+                .entrySet()) {
+            HolderGroup group = entry.getKey();
+            if (!isInUse(group) || Collections.disjoint(group.names(), leavingNames)) {
+                continue;
+            }
+            Optional<String> keeperName = request.getCountsOnlyLastReplicas()
+                    ? findKeeper(group, entry.getValue(), leavingNames)
+                    : Optional.empty();
+            keeperName.ifPresent(keeperNames::add);
+            // A verification also fails if the table is dropped meanwhile.
+            if (keeperName.isEmpty() && isInUse(group)) {
+                fileCount += entry.getValue().size();
+            }
+        }
+        return TemporaryFilesResponse.newBuilder()
+                .setFileCount(fileCount)
+                .addAllKeeperNames(keeperNames)
+                .build();
+    }
+
+    private boolean isInUse(HolderGroup group) {
+        return announcedFiles.isRetained(group.writeId())
+                && !services.metadata().getSnapshot().isWriteClosed(group.writeId());
+    }
+
+    /** Returns the first holder that is not among leavingNames and verifies files. */
+    private Optional<String> findKeeper(HolderGroup group, List<FileIdentity> files, List<String> leavingNames) {
+        return group.names().stream()
+                .filter(name -> !leavingNames.contains(name)
+                        && services.metadata().getSnapshot().getWorkerLifecycle(name) != WorkerLifecycle.REMOVED)
+                .filter(name -> tryVerification(name, group, files))
+                .findFirst();
     }
 
     private boolean tryVerification(String holderName, HolderGroup group, List<FileIdentity> files) {

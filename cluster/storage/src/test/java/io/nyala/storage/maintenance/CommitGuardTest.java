@@ -33,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Worker d commits files that a, b and c hold, and removes workers. */
 class CommitGuardTest {
@@ -196,11 +198,7 @@ class CommitGuardTest {
 
     @Test
     void aStoppedWorkerIsRemovedOnlyIfAnotherHolderVerifiesItsTemporaryFiles() {
-        workers.putInfo(WorkerInfo.createAlive(
-                "coordinator",
-                workers.getInfo("d").incarnation(),
-                workers.getInfo("d").address(),
-                "d"));
+        registerCoordinator();
         long writeId = createTemporaryFile("a", "b");
         workers.killWorker("a");
         workers.corruptFile(FileIds.createFileId(writeId, 0), "b");
@@ -209,6 +207,72 @@ class CommitGuardTest {
 
         workers.storeFile(writeId, "b");
         removeWorkers("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRemovalFailsIfTheVerifyingHolderOfATemporaryFileIsRemovedFirst(boolean isLevelRaised) {
+        if (isLevelRaised) {
+            workers.commit(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED));
+        }
+        registerCoordinator();
+        createTemporaryFile("a", "b");
+        workers.addCopyHook(() -> removeWorkers("b"));
+
+        assertThatThrownBy(() -> removeWorkers("a"))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.SERIALIZATION_FAILURE);
+        assertThatThrownBy(() -> removeWorkers("a")).hasMessageContaining("files of temporary tables");
+    }
+
+    @Test
+    void aTemporaryTableThatIsDroppedDuringItsVerificationDoesNotFailARemoval() {
+        registerCoordinator();
+        long writeId = createTemporaryFile("a", "b");
+        workers.killWorker("a");
+        workers.addCopyHook(() -> {
+            metadata.abortWrite(writeId);
+            workers.expireFile(FileIds.createFileId(writeId, 0));
+        });
+
+        removeWorkers("a");
+
+        assertThat(workers.getState().getWorkerLifecycle("a")).isEqualTo(WorkerLifecycle.REMOVED);
+    }
+
+    @Test
+    void aRunningWorkerThatDoesNotDrainHandsOverTheOpenWritesOfADeadCoordinator() {
+        registerHandover("a");
+        long fileId = workers.storeFile(beginWrite(), "a").fileId();
+
+        removeWorkers("a");
+
+        assertThat(workers.findHolders(fileId)).hasSize(2);
+    }
+
+    @Test
+    void anUnreachableWorkerThatIsNotMarkedDeadCanBeRemovedBesideAnOpenWriteOfADeadCoordinator() {
+        workers.storeFile(beginWrite(), "a", "b");
+        workers.getWorker("a").transport().close();
+
+        removeWorkers("a");
+
+        assertThat(workers.getState().getWorkerLifecycle("a")).isEqualTo(WorkerLifecycle.REMOVED);
+    }
+
+    /** Makes worker d answer for the coordinator that the open writes of TestWorkers name. */
+    private void registerCoordinator() {
+        WorkerInfo info = workers.getInfo("d");
+        workers.putInfo(WorkerInfo.createAlive("coordinator", info.incarnation(), info.address(), "d"));
+    }
+
+    private void registerHandover(String name) {
+        TestWorkers.Worker worker = workers.getWorker(name);
+        new OpenWriteHandover(
+                        worker.services(),
+                        worker.directory(),
+                        worker.copier(),
+                        worker.services().membership()::getView)
+                .registerHandler(Thread::startVirtualThread);
     }
 
     /** Returns its write, which worker d retains. */
@@ -243,15 +307,7 @@ class CommitGuardTest {
 
     @Test
     void aRemovalCopiesTheOpenWritesOfADeadCoordinatorAndReplacesNoCopy() {
-        List.of("a", "b").forEach(name -> {
-            TestWorkers.Worker worker = workers.getWorker(name);
-            new OpenWriteHandover(
-                            worker.services(),
-                            worker.directory(),
-                            worker.copier(),
-                            worker.services().membership()::getView)
-                    .registerHandler(Thread::startVirtualThread);
-        });
+        List.of("a", "b").forEach(this::registerHandover);
         // The coordinator of these writes is not in the membership view.
         NewFile sharedFile = workers.storeFile(beginWrite(), "a", "b", "c");
         long lonelyId = workers.storeFile(beginWrite(), "a").fileId();

@@ -3,6 +3,7 @@ package io.nyala.testing.fault.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.cli.cluster.FileHandover;
+import io.nyala.testing.harness.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
@@ -26,6 +27,21 @@ class HandoverTimeoutTest {
             long byteCount = Long.parseLong(
                     cluster.query("SELECT sum(size_bytes) FROM system.files").getFirst());
             assertThat(new FileHandover(connection, "worker-1", 1024).computeProgressTimeout())
+                    .isGreaterThan(Duration.ofSeconds(byteCount / 1024));
+        }
+    }
+
+    @Test
+    @KnownBug(id = "operations-66", failure = "the timeout of node remove")
+    void coversTheCopyAtALowRepairRate(@TempDir Path root) throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 1, Map.of("repair-rate", "1k"));
+                Connection connection = cluster.nodes().openConnection(0)) {
+            cluster.query("CREATE TABLE notes AS SELECT md5(i::text) FROM generate_series(1, 100000) AS i");
+            long byteCount = Long.parseLong(
+                    cluster.query("SELECT sum(size_bytes) FROM system.files").getFirst());
+
+            assertThat(new FileHandover(connection, "worker-1").computeProgressTimeout())
+                    .as("the timeout of node remove")
                     .isGreaterThan(Duration.ofSeconds(byteCount / 1024));
         }
     }

@@ -3,6 +3,7 @@ package io.nyala.testing.fault.storage;
 import static io.nyala.testing.harness.LocalCluster.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.CommandRun;
@@ -154,20 +155,7 @@ class TemporaryTableFaultTest {
     void aRemovalKeepsTheTemporaryTableOfAPausedWorker(@TempDir Path directory) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(directory, 3, 1, HEAP_BYTES, Map.of());
                 Connection session = cluster.openConnection(0)) {
-            // Draining workers get no file, so worker-2 is the only holder.
-            for (String name : List.of("worker-1", "worker-3")) {
-                cluster.executeSql(0, "CALL system.set_worker_lifecycle('" + name + "', 'draining')");
-            }
-            Await.waitUntil(
-                    "worker-2 is the only witness",
-                    () -> cluster.fetchPage("worker-1", "/health").contains("\"witness_count\":1"));
-            executeSql(session, CREATE_SQL);
-            cluster.freezeNodes("worker-1");
-            Await.waitUntil(
-                    "worker-1 is marked dead",
-                    () -> cluster.executeSql(2, "SELECT state FROM system.nodes WHERE name = 'worker-1'")
-                            .equals(List.of(List.of("dead"))));
-            cluster.executeSql(2, "CALL system.set_worker_lifecycle('worker-3', 'active')");
+            createTableAndPauseCoordinator(cluster, session);
             CommandRun.executeCommand("node", "remove", "--url", cluster.getSqlUrl(2), "worker-2")
                     .checkSuccess();
             Await.waitUntil(
@@ -185,7 +173,40 @@ class TemporaryTableFaultTest {
     }
 
     @Test
-    @KnownBug(id = "operations-55", failure = "the holders that remain", isIntermittent = true)
+    @KnownBug(id = "operations-65", failure = "the removal of the only holder")
+    void theStoppedHolderOfThePausedWorkersTableIsNotRemoved(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(directory, 3, 1, HEAP_BYTES, Map.of());
+                Connection session = cluster.openConnection(0)) {
+            createTableAndPauseCoordinator(cluster, session);
+            cluster.killNodes("worker-2");
+
+            Throwable error = catchThrowable(() -> cluster.executeSql(
+                    2, "SET sync_mode = off; CALL system.set_worker_lifecycle('worker-2', 'removed')"));
+
+            cluster.resumeNodes("worker-1");
+            assertThat(error).as("the removal of the only holder").hasFieldOrPropertyWithValue("SQLState", "55000");
+        }
+    }
+
+    /** Creates a temporary table in session, whose only holder is worker-2, and pauses worker-1 until it is marked dead. */
+    private static void createTableAndPauseCoordinator(LocalCluster cluster, Connection session) throws Exception {
+        // Draining workers get no file, so worker-2 is the only holder.
+        for (String name : List.of("worker-1", "worker-3")) {
+            cluster.executeSql(0, "CALL system.set_worker_lifecycle('" + name + "', 'draining')");
+        }
+        Await.waitUntil(
+                "worker-2 is the only witness",
+                () -> cluster.fetchPage("worker-1", "/health").contains("\"witness_count\":1"));
+        executeSql(session, CREATE_SQL);
+        cluster.freezeNodes("worker-1");
+        Await.waitUntil(
+                "worker-1 is marked dead",
+                () -> cluster.executeSql(2, "SELECT state FROM system.nodes WHERE name = 'worker-1'")
+                        .equals(List.of(List.of("dead"))));
+        cluster.executeSql(2, "CALL system.set_worker_lifecycle('worker-3', 'active')");
+    }
+
+    @Test
     void concurrentRemovalsKeepOneHolderOfATemporaryFile(@TempDir Path directory) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(directory, 7, 1, HEAP_BYTES, Map.of());
                 Connection session = cluster.openConnection(6)) {
