@@ -97,11 +97,13 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
 
     private void watchToken(Path token, Path referenceFile, Executor controlLoop) {
         Path tokenDirectory = Objects.requireNonNull(token.getParent());
+        boolean wasUsable = false;
         try {
             do {
                 hasToken = isUsable(token, tokenDirectory) && Files.notExists(getVoidMarker(token));
+                wasUsable |= hasToken;
             } while (!revocationRequest.await(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
-            while (!deleteToken(token, tokenDirectory, referenceFile)) {
+            while (!deleteToken(token, tokenDirectory, referenceFile, wasUsable)) {
                 Thread.sleep(POLL_INTERVAL);
             }
             controlLoop.execute(() -> revocation.complete(null));
@@ -150,10 +152,14 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
         }
     }
 
-    /** Returns false if commits must wait, because the token may still be usable. */
-    private boolean deleteToken(Path token, Path tokenDirectory, Path referenceFile) {
+    /**
+     * Returns false if commits must wait, because the token may still be usable.
+     *
+     * @param wasUsable whether the token has granted the permit. If so, an access error does not count as its absence
+     */
+    private boolean deleteToken(Path token, Path tokenDirectory, Path referenceFile, boolean wasUsable) {
         try {
-            if (isUsable(token, tokenDirectory)) {
+            if (wasUsable ? !Files.notExists(token) : isUsable(token, tokenDirectory)) {
                 voidOtherTokens(token, tokenDirectory);
                 Files.delete(token);
                 DurableFiles.syncPath(tokenDirectory);

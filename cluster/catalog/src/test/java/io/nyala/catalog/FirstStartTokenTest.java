@@ -2,9 +2,13 @@ package io.nyala.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.catalog.service.CatalogConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -80,6 +84,29 @@ class FirstStartTokenTest {
 
             TestCluster.waitUntil(() -> cluster.getCatalog(0).getVersion() > 0);
         }
+    }
+
+    /** A symbolic link to itself makes every access to the token fail, as a faulty mount does. */
+    @Test
+    void tokenIsDeletedAfterAnAccessError() throws IOException {
+        Path mount = directory.resolve("mount");
+        replaceLink(mount, tokenDirectory);
+        FirstStartToken.createToken(directory, mount);
+        try (FirstStartToken permit =
+                FirstStartToken.start(new CatalogConfig(directory, List.of()), false, Runnable::run)) {
+            TestCluster.waitUntil(permit::isGranted);
+            replaceLink(mount, mount);
+
+            assertThat(permit.revokePermit()).failsWithin(Duration.ofMillis(500));
+
+            replaceLink(mount, tokenDirectory);
+            TestCluster.waitUntil(() -> permit.revokePermit().isDone());
+            assertThat(tokenDirectory).isEmptyDirectory();
+        }
+    }
+
+    private static void replaceLink(Path link, Path target) throws IOException {
+        Files.move(Files.createSymbolicLink(link.resolveSibling("link"), target), link, StandardCopyOption.ATOMIC_MOVE);
     }
 
     private TestCluster createCluster(String name) throws IOException {
