@@ -16,7 +16,7 @@ state can use the same blob as a table's current definition.
 A model developer found by reading that the fix could not replay those logs. An adoption now derives a missing blob from the whole definitions in the undo log; ids are
 content hashes, so it cannot get a wrong one. `CatalogStoreTest.adoptionMayOmitAnUndoDefinitionWithoutItsComments` builds such an entry, and failed before with the missing blob.
 
-**What stays.** A commit's entries beyond 32 MiB get the smaller form at any level, because they could exhaust the heap.
+**A commit with over 32 MiB of such entries** is [commit-59](bug-commit-59-adoption-after-large-alter.md).
 
 **Tests.** `ReleasedDataTest.aLogWithARecoveryFromAWorkerReplaysAsBefore` opens such a log of dbed90a and of 6b86ebf8, and `LargeDefinitionsTest`
 has a case. That case and the log of 6b86ebf8 fail without the fix. So did a script with real processes of both releases, which now passes. The two earlier undo cases of

@@ -142,11 +142,13 @@ final class ColumnEditor {
     }
 
     private void setColumns(List<Column> columns) {
-        if (state.featureLevel < FeatureLevel.VERIFIED_COMMITS
-                && state.undoLog.measureBlobs(state.version, UndoLog.Kind.COLUMNS_CHANGED) < MAX_WHOLE_UNDO_BYTES) {
+        boolean isFirstChange = !state.undoLog.hasEntry(state.version, UndoLog.Kind.COLUMNS_CHANGED, table.getId());
+        if (state.featureLevel < FeatureLevel.VERIFIED_COMMITS) {
             // An adoption by an earlier release omits this blob, since that release's undo log has it.
-            addUndoEntry(table.definitionBlob);
-        } else if (!state.undoLog.hasEntry(state.version, UndoLog.Kind.COLUMNS_CHANGED, table.getId())) {
+            if (isFirstChange || state.undoLog.measureBlobs(state.version, UndoLog.Kind.COLUMNS_CHANGED) < MAX_WHOLE_UNDO_BYTES) {
+                addUndoEntry(table.definitionBlob);
+            }
+        } else if (isFirstChange) {
             // A read of an earlier version needs neither the comments nor the definitions within one commit.
             addUndoEntry(definition.withoutComments().encode());
         }

@@ -6,9 +6,12 @@ import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.format.FeatureLevel;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.pcollections.TreePMap;
@@ -62,10 +65,27 @@ record UndoLog(
                 in.readLong(),
                 EMPTY_KEYS.withChunks(blobReader.get()),
                 EMPTY_KEYS.withChunks(blobReader.get()),
-                TreePMap.from(in.readMap(
-                        in::readLong,
-                        () -> in.readList(() ->
-                                new Entry(in.readEnum(Kind.class), in.readInt(), blobReader.get(), in.readBytes())))));
+                TreePMap.from(in.readMap(in::readLong, () -> decodeEntries(in, blobs))));
+    }
+
+    /**
+     * Omits a table's definitions after its first in this version if blobs lacks them, since no read uses them. An adoption by an
+     * earlier release can name those that ColumnEditor did not retain. See journal/bug-commit-59-adoption-after-large-alter.md.
+     */
+    private static List<Entry> decodeEntries(BinaryReader in, Map<BlobId, Blob> blobs) {
+        List<Entry> entries = new ArrayList<>();
+        Set<Integer> alteredTableIds = new HashSet<>();
+        for (int remainingCount = in.readInt(); remainingCount > 0; remainingCount--) {
+            Kind kind = in.readEnum(Kind.class);
+            int tableId = in.readInt();
+            List<BlobId> blobIds = in.readList(in::readBlobId);
+            ByteString details = in.readBytes();
+            boolean isRequired = kind != Kind.COLUMNS_CHANGED || alteredTableIds.add(tableId);
+            if (isRequired || blobs.keySet().containsAll(blobIds)) {
+                entries.add(new Entry(kind, tableId, blobIds.stream().map(blobId -> Blob.requireBlob(blobs, blobId)).toList(), details));
+            }
+        }
+        return List.copyOf(entries);
     }
 
     ByteString encode() {

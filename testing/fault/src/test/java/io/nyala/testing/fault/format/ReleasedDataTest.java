@@ -123,10 +123,10 @@ class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"dbed90a", "6b86ebf"})
-    void aLogWithARecoveryFromAWorkerReplaysAsBefore(String release, @TempDir Path root)
+    @ValueSource(strings = {"adoption/dbed90a", "adoption/6b86ebf", "large-adoption/6b86ebf"})
+    void aLogWithARecoveryFromAWorkerReplaysAsBefore(String archiveName, @TempDir Path root)
             throws IOException, SQLException {
-        extractArchive(RELEASES.resolveSibling("adoption/" + release + ".zip"), root);
+        extractArchive(RELEASES.resolveSibling(archiveName + ".zip"), root);
         deleteOtherMetadata(root, MetadataSource.CATALOG);
         try (LocalCluster cluster = startOnFreePorts(root);
                 Connection connection = cluster.openConnection(0)) {
