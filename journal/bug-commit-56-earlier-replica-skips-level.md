@@ -11,4 +11,8 @@ A model tester found that the unreleased builds of level 4 read only up to versi
 "a catalog log entry has format version 5" and stops its log. It won none of 15 elections, no worker halted, and it caught up once it was upgraded again. The script still exits with 1, because
 that release's `/health` answers 200 with its earlier version; this release cannot change that.
 
+**The alert.** No node reported that the cluster had lost that replica. Each upgraded replica now lists a peer whose last reported level is below the cluster's in its `alerts`.
+A first form used only the latest poll, and with real processes the alert was absent in 17 of 40 samples, because the earlier release keeps restarting its log. It now stays until the peer reports a sufficient level.
+`VotingBarrierTest.replicaBelowTheFeatureLevelOfTheClusterRaisesAnAlert` uses the new method, so it was not run before the fix.
+
 **Cost.** Log entries of format version 5.

@@ -219,7 +219,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                         setAsideAlerts.stream(),
                         clusterMismatches.values().stream(),
                         Stream.ofNullable(failureAlert),
-                        Stream.ofNullable(replica).flatMap(RaftReplica::streamAlerts))
+                        Stream.ofNullable(replica).flatMap(RaftReplica::streamAlerts),
+                        Stream.ofNullable(replica).flatMap(current -> current.getBarrier().listLevelAlerts(store.getState().getFeatureLevel()).stream()))
                 .flatMap(Function.identity())
                 .toList();
     }

@@ -50,6 +50,10 @@ public final class VotingBarrier {
     @GuardedBy("this")
     private Map<String, ReplicaStatus> peerStatuses = Map.of();
 
+    /** Outlasts a peer's silence, since one that cannot read the log keeps restarting it. */
+    @GuardedBy("this")
+    private final Map<String, Integer> featureLevelsByPeerName = new LinkedHashMap<>();
+
     /** @param localState EMPTY or RESTARTED */
     public VotingBarrier(List<String> replicaNames, String localName, RecoveryState localState) {
         this.replicaNames = replicaNames;
@@ -82,6 +86,7 @@ public final class VotingBarrier {
             Predicate<Map<String, RecoveryState>> hasEvidence,
             long unusedTerm) {
         peerStatuses = statuses;
+        statuses.forEach((name, status) -> featureLevelsByPeerName.put(name, status.getSupportedFeatureLevel()));
         if (localState == RecoveryState.CONTINUOUS) {
             return;
         }
@@ -121,6 +126,15 @@ public final class VotingBarrier {
                 : peerStatuses.values().stream()
                         .mapToInt(ReplicaStatus::getSupportedFeatureLevel)
                         .reduce(FeatureLevel.SUPPORTED, Math::min);
+    }
+
+    /** Names each replica that does not support clusterLevel. Its log has stopped, which its release may not report. */
+    synchronized List<String> listLevelAlerts(int clusterLevel) {
+        return featureLevelsByPeerName.entrySet().stream()
+                .filter(peer -> peer.getValue() < clusterLevel)
+                .map(peer -> "the catalog replica %s last reported feature level %d, but the cluster has level %d; upgrade it"
+                        .formatted(peer.getKey(), peer.getValue(), clusterLevel))
+                .toList();
     }
 
     public synchronized ReplicaStatus.Builder createStatus(long currentTerm, TermIndex ownLastEntry, boolean serving) {

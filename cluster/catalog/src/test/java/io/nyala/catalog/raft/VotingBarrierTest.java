@@ -149,6 +149,25 @@ class VotingBarrierTest {
                 .containsEntry("c", RecoveryState.CONTINUOUS);
     }
 
+    @Test
+    void replicaBelowTheFeatureLevelOfTheClusterRaisesAnAlert() {
+        ReplicaStatus.Builder status = createStatus(2, OLD_ENTRY).toBuilder();
+        barrier.recordStatuses(
+                OLD_ENTRY,
+                Map.of("b", status.setSupportedFeatureLevel(2).build(), "c", status.setSupportedFeatureLevel(5).build()),
+                false,
+                _ -> false,
+                UNUSED_TERM);
+        barrier.recordStatuses(OLD_ENTRY, Map.of(), false, _ -> false, UNUSED_TERM);
+
+        assertThat(barrier.listLevelAlerts(2)).as("during an upgrade").isEmpty();
+        assertThat(barrier.listLevelAlerts(5))
+                .containsExactly("the catalog replica b last reported feature level 2, but the cluster has level 5; upgrade it");
+
+        barrier.recordStatuses(OLD_ENTRY, Map.of("b", status.build()), false, _ -> false, UNUSED_TERM);
+        assertThat(barrier.listLevelAlerts(5)).as("after its upgrade").isEmpty();
+    }
+
     private static ReplicaStatus createStatus(long term, TermIndex lastEntry) {
         return ReplicaStatus.newBuilder()
                 .setCaughtUp(true)
