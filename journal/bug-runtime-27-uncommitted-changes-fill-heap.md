@@ -15,7 +15,7 @@ holds more than 256 KiB. The smaller quota of the sessions was rejected: it woul
 **Test.** `StatementLimitsTest.uncommittedChangesStayWithinTheirQuota`, whose two cases failed as above.
 
 **A regression.** A model tester of this fix had the first `INSERT` of a block refused, because its 78 kB of text counted as a change. The text of a statement that writes rows no longer counts; both cases of the test failed before.
-That tester's other finds are runtime-31.
+That tester's other finds are [runtime-31](bug-runtime-31-inexact-transaction-charges.md).
 
 **Cost.** Changes other than new files are encoded once more, for their size, unless they commit with their statement. A large idle transaction makes other
 large ones fail. The first statement of each transaction can exceed the quota by its own files.

@@ -274,6 +274,10 @@ public final class Session implements ClientSession {
         getTransaction().createTemporarySchema();
     }
 
+    public void checkSavepointQuota() {
+        memory.checkSavepointQuota(getTransaction());
+    }
+
     public TemporarySchema getTemporarySchema() {
         return temporarySchema;
     }

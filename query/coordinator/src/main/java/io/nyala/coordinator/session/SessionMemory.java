@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.memory.MemoryQuota;
-import io.nyala.metadata.Change;
 import io.nyala.parser.ParserLimits;
 import io.nyala.runtime.admission.WorkerMemory;
 import java.time.Duration;
@@ -28,6 +27,11 @@ final class SessionMemory {
 
     /** A session may retain this much whatever the others hold. */
     private static final long GUARANTEED_BYTES = 256 << 10;
+
+    private static final int BYTES_PER_SAVEPOINT = 150;
+
+    /** Drivers set a savepoint before every statement, also in transactions that only read. */
+    private static final int GUARANTEED_SAVEPOINT_COUNT = 10_000;
 
     private final WorkerMemory quotas;
     private final ChangeSizes changeSizes = new ChangeSizes();
@@ -113,7 +117,7 @@ final class SessionMemory {
                 byteCount += buffer.getByteCount();
             }
         }
-        chargeChanges(transaction == null ? List.of() : transaction.getChanges());
+        chargeTransaction(transaction);
         if (byteCount != retainedBytes) {
             quotas.sessions().addBytes(byteCount - retainedBytes);
             retainedBytes = byteCount;
@@ -127,20 +131,42 @@ final class SessionMemory {
      * @param retainsText whether the statement's text may become a change, unlike the values of rows
      */
     void checkTransactionQuota(Transaction transaction, boolean retainsText) {
-        chargeChanges(transaction.getChanges());
-        MemoryQuota quota = quotas.transactions();
+        chargeTransaction(transaction);
         if (changeBytes + (transaction.isBlock() && retainsText ? statementBytes : 0) > GUARANTEED_BYTES
-                && quota.getUsedBytes() > quota.getLimitBytes()) {
-            throw new NyalaException(
-                            SqlState.OUT_OF_MEMORY,
-                            "out of memory: the uncommitted changes of this worker's transactions exceed %d MiB, and those of this one take %d MiB"
-                                    .formatted(quota.getLimitBytes() >> 20, changeBytes >> 20))
-                    .withHint("Commit more often, or end the transactions that are idle.");
+                && isTransactionQuotaExceeded()) {
+            throw createTransactionError("Commit more often, or end the transactions that are idle.");
         }
     }
 
-    private void chargeChanges(List<Change> changes) {
-        long byteCount = changeSizes.estimateTotalBytes(changes);
+    /**
+     * Call before transaction sets a savepoint. A refusal releases all of its savepoints, because a driver would roll back to
+     * the previous one and silently discard the statement in between.
+     */
+    void checkSavepointQuota(Transaction transaction) {
+        chargeTransaction(transaction);
+        if (transaction.getSavepoints().getCount() >= GUARANTEED_SAVEPOINT_COUNT && isTransactionQuotaExceeded()) {
+            transaction.getSavepoints().releaseAll();
+            throw createTransactionError("Roll back the whole transaction. Release savepoints that are no longer needed.");
+        }
+    }
+
+    private boolean isTransactionQuotaExceeded() {
+        return quotas.transactions().getUsedBytes() > quotas.transactions().getLimitBytes();
+    }
+
+    private NyalaException createTransactionError(String hint) {
+        return new NyalaException(
+                        SqlState.OUT_OF_MEMORY,
+                        "out of memory: the uncommitted changes of this worker's transactions exceed %d MiB, and those of this one take %d MiB"
+                                .formatted(quotas.transactions().getLimitBytes() >> 20, changeBytes >> 20))
+                .withHint(hint);
+    }
+
+    private void chargeTransaction(@Nullable Transaction transaction) {
+        long byteCount = changeSizes.estimateTotalBytes(transaction == null ? List.of() : transaction.getChanges());
+        if (transaction != null) {
+            byteCount += transaction.getSkippedBytes() + (long) BYTES_PER_SAVEPOINT * transaction.getSavepoints().getCount();
+        }
         if (byteCount != changeBytes) {
             quotas.transactions().addBytes(byteCount - changeBytes);
             changeBytes = byteCount;

@@ -7,6 +7,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.session.DefinitionChecks.ActingRoles;
+import io.nyala.coordinator.session.SavepointStack.Savepoint;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.DefinitionKey;
@@ -43,17 +44,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The uncommitted work of a session. Nothing of it is visible elsewhere before commit, which is one catalog commit. */
 public final class Transaction {
-    private record Savepoint(
-            String name,
-            int changeCount,
-            int writeCount,
-            long portalSequence,
-            int statementLogSize,
-            int verificationCount,
-            int removalCount,
-            List<InsertBuffer> buffers,
-            SessionSettings.State settings) {}
-
     private final MetadataService metadata;
     private final ClientChannel channel;
     private final SessionSettings settings;
@@ -66,7 +56,7 @@ public final class Transaction {
     private final List<Long> writeIds = new ArrayList<>();
     private final WriteLog writeLog = new WriteLog();
     private final SequencedSet<Change> definitionChecks = new LinkedHashSet<>();
-    private final List<Savepoint> savepoints = new ArrayList<>();
+    private final SavepointStack savepoints = new SavepointStack();
     private final Deque<String> writeQueryIds = new ArrayDeque<>();
     private final Map<Integer, InsertBuffer> insertBuffers = new LinkedHashMap<>();
     private final RemovalChecks removalChecks = new RemovalChecks();
@@ -175,7 +165,7 @@ public final class Transaction {
 
     /** The savepoint retains the rows that are still buffered, so the caller should have tried to flush them. */
     public void addSavepoint(String name) {
-        savepoints.add(new Savepoint(
+        savepoints.addSavepoint(new Savepoint(
                 name,
                 changes.size(),
                 writeIds.size(),
@@ -188,23 +178,16 @@ public final class Transaction {
     }
 
     public void releaseSavepoint(String name) {
-        savepoints.subList(findSavepoint(name), savepoints.size()).clear();
+        savepoints.releaseSavepoint(name);
     }
 
     public void rollbackToSavepoint(String name) {
-        int index = findSavepoint(name);
-        Savepoint savepoint = savepoints.get(index);
-        savepoints.subList(index + 1, savepoints.size()).clear();
-        discardWork(savepoint.changeCount(), savepoint.writeCount());
-        removalChecks.discardChecks(savepoint.removalCount());
+        Savepoint savepoint = savepoints.releaseAfter(name);
+        discardWorkAfter(savepoint);
         savepoint
                 .buffers()
                 .forEach(buffer -> insertBuffers.put(buffer.getTable().getId(), buffer.copyBuffer()));
         portals.closePortalsFrom(savepoint.portalSequence());
-        writeLog.truncate(savepoint.statementLogSize());
-        while (definitionChecks.size() > savepoint.verificationCount()) {
-            definitionChecks.removeLast();
-        }
         settings.restoreState(savepoint.settings());
         isFailed = false;
     }
@@ -243,11 +226,10 @@ public final class Transaction {
         return isSingleStatement() && !hasSentNotice ? repeatablePortal : null;
     }
 
+    /** Frees the changes, files and locks that every rollback would discard. */
     void markFailed() {
         isFailed = true;
-        if (savepoints.isEmpty() && writeIds.remove(Long.valueOf(lockWriteId))) {
-            metadata.abortWrite(lockWriteId);
-        }
+        discardWorkAfter(savepoints.getLatest(initialSettings));
     }
 
     /** Returns the snapshot that all statements read under REPEATABLE READ, once the first has run. */
@@ -325,7 +307,7 @@ public final class Transaction {
     void skipChange(MetadataSnapshot committedSnapshot, Change change, ActingRoles roles) {
         MetadataSnapshot snapshot = applyChanges(committedSnapshot);
         boolean isTemporary = TemporarySchema.isTemporaryChange(change, snapshot, snapshot);
-        writeLog.recordChange(change, snapshot, snapshot, isTemporary);
+        writeLog.recordSkippedChange(change, snapshot, isTemporary);
         if (!isTemporary) {
             removalChecks.addChecks(List.of(change), committedSnapshot, snapshot);
             definitionChecks.addAll(DefinitionChecks.listVerifications(change, committedSnapshot, roles));
@@ -355,6 +337,15 @@ public final class Transaction {
 
     List<Change> getChanges() {
         return Collections.unmodifiableList(changes);
+    }
+
+    SavepointStack getSavepoints() {
+        return savepoints;
+    }
+
+    /** Estimates the heap that the statements and objects which the transaction has skipped retain. */
+    long getSkippedBytes() {
+        return writeLog.getSkippedBytes();
     }
 
     Map<Integer, InsertBuffer> getInsertBuffers() {
@@ -485,12 +476,12 @@ public final class Transaction {
         changedSnapshot = null;
     }
 
-    private int findSavepoint(String name) {
-        int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
-        if (index < 0) {
-            throw new NyalaException(
-                    SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+    private void discardWorkAfter(Savepoint savepoint) {
+        discardWork(savepoint.changeCount(), savepoint.writeCount());
+        removalChecks.discardChecks(savepoint.removalCount());
+        writeLog.truncate(savepoint.statementLogSize());
+        while (definitionChecks.size() > savepoint.verificationCount()) {
+            definitionChecks.removeLast();
         }
-        return index;
     }
 }

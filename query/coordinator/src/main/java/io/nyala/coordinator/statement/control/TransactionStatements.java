@@ -59,6 +59,7 @@ public final class TransactionStatements {
 
     public static CommandResult addSavepoint(String name, StatementContext context) {
         Transaction transaction = getBlock(context, "SAVEPOINT");
+        context.getSession().checkSavepointQuota();
         try {
             context.flushRows();
         } catch (NyalaException e) {

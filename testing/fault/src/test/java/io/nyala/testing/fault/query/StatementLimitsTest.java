@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.Futures;
 import io.nyala.testing.harness.Await;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -165,41 +164,91 @@ class StatementLimitsTest {
     }
 
     private static void waitUntilQuotaIsFree() {
-        Await.waitUntil("the quota is free", () -> cluster.readMetric("worker-2", TRANSACTION_BYTES_METRIC) == 0);
+        Await.waitUntil("the quota is free", () -> readTransactionBytes() == 0);
     }
 
-    @Test
-    @KnownBug(id = "runtime-31", failure = "the charge")
-    void skippedChangesAreCharged() throws SQLException {
+    static Stream<Named<String>> listStatementsThatRetainOneMegabyte() {
+        return Stream.of(
+                Named.of(
+                        "skipped changes",
+                        ("ALTER TABLE keyed DROP PARTITION (code = '" + "x".repeat(8000) + "');").repeat(150)),
+                Named.of("skipped objects", "DROP TABLE IF EXISTS absent;".repeat(2000)),
+                Named.of("savepoints", "SAVEPOINT s;".repeat(10_000)),
+                Named.of(
+                        "partition keys",
+                        "INSERT INTO keyed SELECT i, repeat(md5(i::text), 250) FROM generate_series(1, 150) i"),
+                Named.of("column sketches", "INSERT INTO wide SELECT * FROM wide LIMIT 1;".repeat(20)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listStatementsThatRetainOneMegabyte")
+    void transactionStateIsChargedUntilItsRollback(String sql) throws SQLException {
         waitUntilQuotaIsFree();
-        cluster.executeSql(0, "CREATE TABLE keyed (id int, code text) PARTITIONED BY (code)");
+        cluster.executeSql(0, "CREATE TABLE IF NOT EXISTS keyed (id int, code text) PARTITIONED BY (code)");
+        cluster.executeSql(
+                0,
+                IntStream.range(0, 300)
+                        .mapToObj(index -> "1 AS c" + index)
+                        .collect(Collectors.joining(", ", "CREATE TABLE IF NOT EXISTS wide AS SELECT ", "")));
         try (Connection connection = cluster.openConnection(1)) {
             connection.setAutoCommit(false);
-            LocalCluster.executeSql(
-                    connection, ("ALTER TABLE keyed DROP PARTITION (code = '" + "x".repeat(8000) + "');").repeat(100));
-            LocalCluster.executeSql(connection, "SELECT 1");
+            LocalCluster.executeSql(connection, "SAVEPOINT first; " + sql);
+            assertThat(readTransactionBytes()).as("the charge").isGreaterThanOrEqualTo(1 << 20);
 
-            assertThat(cluster.readMetric("worker-2", TRANSACTION_BYTES_METRIC))
-                    .as("the charge")
-                    .isGreaterThanOrEqualTo(800_000);
+            LocalCluster.executeSql(connection, "ROLLBACK TO first");
+            assertThat(readTransactionBytes()).as("the charge").isLessThan(1000);
         }
     }
 
-    @Test
-    @KnownBug(id = "runtime-31", failure = "the charge")
-    void abortedTransactionHoldsNoQuota() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void abortedTransactionHoldsNoQuota(boolean hasSavepoint) throws SQLException {
+        waitUntilQuotaIsFree();
         try (Connection connection = cluster.openConnection(1)) {
             connection.setAutoCommit(false);
+            LocalCluster.executeSql(connection, "CREATE ROLE pending SUPERUSER; SET ROLE pending; CREATE TABLE kept AS SELECT 1 AS id");
+            LocalCluster.executeSql(connection, hasSavepoint ? "SAVEPOINT s" : "SELECT 1");
             LocalCluster.executeSql(connection, ("COMMENT ON TABLE d IS '" + "x".repeat(1 << 16) + "';").repeat(16));
             assertThatThrownBy(() -> LocalCluster.executeSql(connection, "SELECT 1 / 0"))
                     .isInstanceOf(SQLException.class);
             assertThatThrownBy(() -> LocalCluster.executeSql(connection, "SELECT 1"))
-                    .isInstanceOf(SQLException.class);
+                    .hasFieldOrPropertyWithValue("SQLState", "25P02");
 
-            assertThat(cluster.readMetric("worker-2", TRANSACTION_BYTES_METRIC))
-                    .as("the charge")
-                    .isLessThan(1 << 20);
+            assertThat(readTransactionBytes()).as("the charge").isLessThan(1 << 16);
+            if (hasSavepoint) {
+                LocalCluster.executeSql(connection, "ROLLBACK TO s");
+                assertThat(LocalCluster.executeSql(connection, "TABLE kept")).containsExactly(List.of("1"));
+            }
+            connection.rollback();
+            assertThat(LocalCluster.executeSql(connection, "SELECT current_user")).containsExactly(List.of("admin"));
         }
+    }
+
+    /** A rollback to the previous savepoint would silently discard the statement before the refused one. */
+    @Test
+    void savepointBeyondTheQuotaAbortsTheWholeTransaction() throws SQLException {
+        String comments = ("SAVEPOINT s; COMMENT ON TABLE d IS '" + "x".repeat(1 << 16) + "';").repeat(64);
+        waitUntilQuotaIsFree();
+        try (Connection connection = cluster.openConnection(1)) {
+            connection.setAutoCommit(false);
+            assertThatThrownBy(() -> {
+                        for (int index = 0; index < 200; index++) {
+                            LocalCluster.executeSql(connection, comments);
+                        }
+                    })
+                    .hasFieldOrPropertyWithValue("SQLState", "53200");
+            LocalCluster.executeSql(connection, "ROLLBACK TO s; SAVEPOINT s");
+
+            assertThatThrownBy(() -> LocalCluster.executeSql(connection, "SAVEPOINT s;".repeat(10_000)))
+                    .hasFieldOrPropertyWithValue("SQLState", "53200");
+            assertThatThrownBy(() -> LocalCluster.executeSql(connection, "ROLLBACK TO s"))
+                    .hasFieldOrPropertyWithValue("SQLState", "3B001");
+            assertThat(readTransactionBytes()).isZero();
+        }
+    }
+
+    private static double readTransactionBytes() {
+        return cluster.readMetric("worker-2", TRANSACTION_BYTES_METRIC);
     }
 
     @Test

@@ -1,0 +1,63 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.runtime.setting.SessionSettings;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The savepoints of one transaction. Confined to the session's thread. */
+final class SavepointStack {
+    /** The sizes of the transaction's lists when the savepoint was set, and the state that a rollback to it restores. */
+    record Savepoint(
+            String name,
+            int changeCount,
+            int writeCount,
+            long portalSequence,
+            int statementLogSize,
+            int verificationCount,
+            int removalCount,
+            List<InsertBuffer> buffers,
+            SessionSettings.State settings) {}
+
+    private final List<Savepoint> savepoints = new ArrayList<>();
+
+    int getCount() {
+        return savepoints.size();
+    }
+
+    void addSavepoint(Savepoint savepoint) {
+        savepoints.add(savepoint);
+    }
+
+    /** Returns the latest savepoint, or else one for the start of the transaction, which had initialSettings. */
+    Savepoint getLatest(SessionSettings.State initialSettings) {
+        return savepoints.isEmpty()
+                ? new Savepoint("", 0, 0, 0, 0, 0, 0, List.of(), initialSettings)
+                : savepoints.getLast();
+    }
+
+    /** Removes the latest savepoint of that name, and all later ones. */
+    void releaseSavepoint(String name) {
+        savepoints.subList(findIndex(name), savepoints.size()).clear();
+    }
+
+    /** Returns the latest savepoint of that name, and removes all later ones. */
+    Savepoint releaseAfter(String name) {
+        savepoints.subList(findIndex(name) + 1, savepoints.size()).clear();
+        return savepoints.getLast();
+    }
+
+    void releaseAll() {
+        savepoints.clear();
+    }
+
+    private int findIndex(String name) {
+        int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
+        if (index < 0) {
+            throw new NyalaException(
+                    SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+        }
+        return index;
+    }
+}
