@@ -12,7 +12,8 @@ A model tester of that fix found that a skipped `DROP TABLE IF EXISTS` counted e
 schema only, and a further label omits it.
 
 A second tester found the reverse, a regression of that change: the first execution dropped a table of a later schema, which the repetition skipped. A third such label has the schemas of the statements without `IF EXISTS`, which both executions share.
-Its first form, all schemas that were searched, missed a path with one more schema, as that tester showed. It remains for a transaction whose statements all have `IF EXISTS`, which therefore still has that gap (commit-58).
+Its first form, all schemas that were searched, missed a path with one more schema, as that tester showed. A transaction whose statements all have `IF EXISTS` keeps that form.
+The markers of [commit-58](bug-commit-58-conditional-swap-under-longer-path.md) close its gap, and have replaced the third label of the others ([commit-61](bug-commit-61-shared-statement-refuses-other-schema.md)).
 
 **Tests.** Five tests of `LoadLabelTest`, whose twelve cases failed before the fixes. The tester's script passes.
 

@@ -30,6 +30,11 @@ public final class LoadLabels {
         return new Change.RecordLabel(tableId, label + SEPARATOR);
     }
 
+    /** Like createMarker, for a fact about a transaction that no table identifies. */
+    public static Change.RecordLabel createClusterMarker(String label, long factKey) {
+        return createMarker(CLUSTER_ID, createClusterLabel(label, factKey, 0).label());
+    }
+
     /**
      * Returns the entry that fails a commit if label was recorded with another sourceDigest, and makes none a repetition. It
      * must precede the labels of its commit. Needs FeatureLevel.PERMANENT_LABELS.
@@ -64,19 +69,25 @@ public final class LoadLabels {
         boolean isSourceCheck = change.label().endsWith(SOURCE_SUFFIX);
         OptionalLong value = findValue(state, change.tableId(), change.label());
         if (value.orElse(0) < 0 && change.contentDigest() != 0 && value.getAsLong() != encodeDigest(change)) {
-            throw new NyalaException(
-                            SqlState.DUPLICATE_OBJECT,
-                            "load label \"%s\" has already been committed%s with other %s"
-                                    .formatted(
-                                            change.label().split(String.valueOf(SEPARATOR), -1)[0],
-                                            state.findRelation(change.tableId())
-                                                    .map(table -> " to table \"" + table.getName() + "\"")
-                                                    .orElse(""),
-                                            isSourceCheck ? "source rows or statements" : "rows or statements"))
-                    .withHint("Nothing was changed. If this transaction repeats the earlier one, that has taken effect."
-                            + " Otherwise use a new load_label, or RESET load_label.");
+            throw createConflict(
+                    change.label().split(String.valueOf(SEPARATOR), -1)[0],
+                    "%s with other %s"
+                            .formatted(
+                                    state.findRelation(change.tableId())
+                                            .map(table -> " to table \"" + table.getName() + "\"")
+                                            .orElse(""),
+                                    isSourceCheck ? "source rows or statements" : "rows or statements"));
         }
         return value.isPresent() && !isSourceCheck;
+    }
+
+    /** @param detail the end of the message, which says how the earlier commit of label differs */
+    public static NyalaException createConflict(String label, String detail) {
+        return new NyalaException(
+                        SqlState.DUPLICATE_OBJECT,
+                        "load label \"%s\" has already been committed%s".formatted(label, detail))
+                .withHint("Nothing was changed. If this transaction repeats the earlier one, that has taken effect."
+                        + " Otherwise use a new load_label, or RESET load_label.");
     }
 
     static void recordLabel(MetadataState state, Change.RecordLabel change) {

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +48,9 @@ final class WriteLog {
 
     private @Nullable WriteStatement currentStatement;
 
+    /** The sum of skippedBytes over statements. */
+    private long skippedBytes;
+
     void beginStatement(WriteStatement statement) {
         finishStatement();
         currentStatement = statement;
@@ -68,8 +70,14 @@ final class WriteLog {
                         .anyMatch(earlier ->
                                 earlier.rowTableId == statement.rowTableId && earlier.label.equals(statement.label));
         if (!isRedundant) {
+            statement.skippedBytes += statement.changes.isEmpty() ? ChangeSizes.BYTES_PER_CHANGE : 0;
+            skippedBytes += statement.skippedBytes;
             statements.add(statement);
         }
+    }
+
+    long getSkippedBytes() {
+        return skippedBytes;
     }
 
     /** Returns the argument with which truncate discards all later statements. */
@@ -80,7 +88,9 @@ final class WriteLog {
 
     void truncate(int size) {
         currentStatement = null;
-        statements.subList(size, statements.size()).clear();
+        while (statements.size() > size) {
+            skippedBytes -= statements.removeLast().skippedBytes;
+        }
         pendingSources.keySet().removeIf(statement -> !statements.contains(statement));
     }
 
@@ -93,6 +103,15 @@ final class WriteLog {
                 .toList();
         if (currentStatement != null) {
             currentStatement.addSearchedSchemas(schemas);
+            currentStatement.skippedBytes += ChangeSizes.BYTES_PER_CHANGE;
+        }
+    }
+
+    /** Records a change that the current statement omits, because it would have no effect on snapshot. */
+    void recordSkippedChange(Change change, MetadataSnapshot snapshot, boolean isTemporary) {
+        recordChange(change, snapshot, snapshot, isTemporary);
+        if (currentStatement != null) {
+            currentStatement.skippedBytes += ChangeSizes.estimateBytes(change);
         }
     }
 
@@ -200,7 +219,8 @@ final class WriteLog {
                 comparedChanges,
                 tableId -> isTemporary(tableId) ? formatName(tableId) : Integer.toString(tableId));
         Set<Change.RecordLabel> labels = new LinkedHashSet<>();
-        addClusterLabels(labels, rewrittenIds, comparedChanges);
+        boolean hasEarlierNodes = snapshot.getFeatureLevel() < FeatureLevel.VERIFIED_COMMITS;
+        SchemaKeys schemaKeys = addClusterLabels(labels, rewrittenIds, comparedChanges, !hasEarlierNodes);
         List<Change> permanentChanges = changes.stream()
                 .filter(change -> !isTemporary(ChangeTargets.getObjectId(change)))
                 .toList();
@@ -208,7 +228,6 @@ final class WriteLog {
         long insertionDigest = computeInsertionDigest(permanentChanges);
         boolean isEmptyLoad = permanentChanges.isEmpty()
                 && statements.stream().allMatch(statement -> statement.kind == Kind.LOAD || statement.isTemporary());
-        boolean hasEarlierNodes = snapshot.getFeatureLevel() < FeatureLevel.VERIFIED_COMMITS;
         // A worker of an earlier release may coordinate the repetition, and computes only the digest of the rows.
         long newDigest = !hasEarlierNodes ? digest : hasPermanentTable(rewrittenIds) ? 0 : rowDigest;
         streamRowLabels().forEach(entry -> {
@@ -229,6 +248,7 @@ final class WriteLog {
                 : SourceChecks.createChecks(
                         statements, statement -> needsSourceDigests(statement, rewrittenIds), labels, snapshot);
         if (!hasEarlierNodes) {
+            schemaKeys.addMarkers(labels, snapshot);
             addMarkers(labels, snapshot);
         }
         return Stream.concat(sourceChecks.stream(), labels.stream()).toList();
@@ -241,8 +261,8 @@ final class WriteLog {
      * removal may be repeated with the same partitions and another text, or with the same text and other partitions. Further
      * ones have the schemas of the targets instead of the search path, which another session may spell differently.
      */
-    private void addClusterLabels(
-            Set<Change.RecordLabel> labels, Set<Integer> rewrittenIds, List<Change> comparedChanges) {
+    private SchemaKeys addClusterLabels(
+            Set<Change.RecordLabel> labels, Set<Integer> rewrittenIds, List<Change> comparedChanges, boolean hasMarkers) {
         // A repetition skips CREATE TABLE IF NOT EXISTS with its import.
         List<WriteStatement> rowWrites = statements.stream()
                 .filter(write -> isLabelled(write) && write.rowTableId != 0 && write.kind != Kind.TABLE_CREATION)
@@ -276,7 +296,8 @@ final class WriteLog {
                 .filter(WriteStatement::isIdentifiedByText)
                 .map(statement -> statement.tokenDigest)
                 .toList();
-        findSchemaGetters().forEach((schemaNames, schemaGetter) -> {
+        SchemaKeys schemaKeys = new SchemaKeys(statements, clusterLabels, ContentDigest.hashFields(tableNames, tokenDigests));
+        schemaKeys.findSchemaGetters(hasMarkers).forEach((schemaNames, schemaGetter) -> {
             long key = ContentDigest.hashFields(tableNames, tokenDigests, schemaNames);
             long digest = ContentDigest.computeDigest(
                     computeStatementDigest(
@@ -289,36 +310,7 @@ final class WriteLog {
                     this::formatName);
             clusterLabels.forEach(label -> labels.add(LoadLabels.createClusterLabel(label, key, digest)));
         });
-    }
-
-    /**
-     * Returns the schemas of each statement for a digest, by the schemas for its key. Of two executions, one may skip a
-     * relation that the other finds: in the first schema, beside the changed relations, or in any other.
-     */
-    private Map<Set<String>, Function<WriteStatement, Set<String>>> findSchemaGetters() {
-        Function<WriteStatement, Set<String>> targets = statement -> statement.targetSchemaNames;
-        Function<WriteStatement, Set<String>> changed = statement -> statement.changedSchemaNames;
-        Function<WriteStatement, Set<String>> searched = statement -> statement.searchedSchemaNames;
-        Set<String> changedNames = collectSchemaNames(changed);
-        Set<String> certainNames =
-                collectSchemaNames(statement -> statement.isConditional ? Set.of() : targets.apply(statement));
-        Map<Set<String>, Function<WriteStatement, Set<String>>> gettersByNames = new LinkedHashMap<>();
-        gettersByNames.put(collectSchemaNames(targets), targets);
-        if (!changedNames.isEmpty()) {
-            gettersByNames.putIfAbsent(changedNames, changed);
-        }
-        if (certainNames.isEmpty()) {
-            gettersByNames.putIfAbsent(collectSchemaNames(searched), searched);
-        } else {
-            gettersByNames.putIfAbsent(certainNames, targets);
-        }
-        return gettersByNames;
-    }
-
-    private Set<String> collectSchemaNames(Function<WriteStatement, Set<String>> schemaGetter) {
-        return statements.stream()
-                .flatMap(statement -> schemaGetter.apply(statement).stream())
-                .collect(Collectors.toCollection(TreeSet::new));
+        return schemaKeys;
     }
 
     /** Lets has_load_label see a removal of rows, a rename or CREATE TABLE AS, without reserving the table's label. */

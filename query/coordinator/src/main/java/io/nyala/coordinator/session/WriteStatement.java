@@ -84,10 +84,16 @@ final class WriteStatement {
     @Nullable
     Change emptyTableInsertion;
 
+    /** The heap that the statement retains for what it has skipped, which no change of the transaction accounts for. */
+    long skippedBytes;
+
     boolean hasTemporaryTarget;
     boolean hasPermanentTarget;
     /** Whether the statement has IF EXISTS, so that only one of two executions may find its target. */
     final boolean isConditional;
+
+    /** Empty unless the statement is conditional and has a label. */
+    final List<String> searchPath;
 
     private @Nullable Runnable digestComputation;
 
@@ -102,6 +108,7 @@ final class WriteStatement {
                 : null;
         isConditional = (statement instanceof Statement.Drop drop && drop.ifExists())
                 || (statement instanceof Statement.Alter change && change.ifExists());
+        searchPath = isConditional && !label.isEmpty() ? settings.getSearchPath(getRoleName(settings)) : List.of();
         importsNewFiles = statement instanceof Statement.Alter alter
                 && alter.actions().stream()
                         .allMatch(action -> action instanceof AlterAction.ImportFiles files && files.isNewOnly());

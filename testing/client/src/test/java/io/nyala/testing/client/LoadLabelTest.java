@@ -2,7 +2,6 @@ package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -331,10 +330,55 @@ class LoadLabelTest extends ClientTestBase {
         assertSwapIsNotRepeated("ALTER TABLE", searchPath);
     }
 
-    @Test
-    @KnownBug(id = "commit-58", failure = "the swapped table")
-    void repetitionOfOnlyConditionalStatementsUnderALongerSearchPathDoesNotSwapAgain() throws SQLException {
-        assertSwapIsNotRepeated("ALTER TABLE IF EXISTS", "%s, %s, public");
+    @ParameterizedTest
+    @ValueSource(strings = {"%s, %s, public", "%s, public, %s", "public, %s, %s", "public, %s"})
+    void repetitionOfOnlyConditionalStatementsUnderALongerSearchPathDoesNotSwapAgain(String searchPath)
+            throws SQLException {
+        assertSwapIsNotRepeated("ALTER TABLE IF EXISTS", searchPath);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE IF EXISTS | %s, %s, public
+            ALTER TABLE IF EXISTS | %s
+            ALTER TABLE | %s, %s, public
+            ALTER TABLE | %s
+            """)
+    void repetitionUnderAnotherSearchPathDoesNotSwapAgainIfItFindsWhatWasSkipped(String command, String firstPath) throws SQLException {
+        String otherSchema = schemaName + "_other";
+        String sql = "DROP TABLE IF EXISTS raw_rows; %1$s t RENAME TO x; %1$s u RENAME TO t; %1$s x RENAME TO u"
+                .formatted(command);
+        execute("CREATE SCHEMA " + otherSchema);
+        query(labelled, "SET search_path = " + firstPath.formatted(schemaName, otherSchema));
+        query(labelled, sql);
+        execute("CREATE TABLE " + otherSchema + ".raw_rows (n int)");
+        query(labelled, "SET search_path = %s, %s".formatted(schemaName, otherSchema));
+
+        assertFails(labelled, sql, "42710");
+        execute("DROP SCHEMA " + otherSchema + " CASCADE");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            @_a, @ | @_b, @ | DROP TABLE IF EXISTS t
+            @_a, @_b | @_b | DROP TABLE IF EXISTS absent
+            @_a | @_b | TRUNCATE @.t
+            @_a, @ | @_b, @ | COMMENT ON TABLE t IS 'migrated'
+            """)
+    void scriptWithConditionalStatementsIsAppliedOnceToEachSchema(
+            String firstPath, String secondPath, String sharedStatement) throws SQLException {
+        String sql = sharedStatement.replace("@", schemaName) + "; ALTER TABLE IF EXISTS live RENAME TO previous";
+        execute("CREATE SCHEMA @_a; CREATE SCHEMA @_b".replace("@", schemaName));
+        for (int executionCount = 1; executionCount <= 2; executionCount++) {
+            execute("CREATE TABLE @_a.live (n int); CREATE TABLE @_b.live (n int)".replace("@", schemaName));
+            for (String searchPath : List.of(firstPath, secondPath)) {
+                execute("CREATE TABLE IF NOT EXISTS t (n int)");
+                query(labelled, "SET search_path = " + searchPath.replace("@", schemaName));
+                query(labelled, sql);
+            }
+            execute("DROP TABLE @_a.%1$s, @_b.%1$s".formatted(executionCount == 1 ? "previous" : "live").replace("@", schemaName));
+        }
+        execute("DROP SCHEMA @_a, @_b".replace("@", schemaName));
     }
 
     private void assertSwapIsNotRepeated(String command, String searchPath) throws SQLException {
