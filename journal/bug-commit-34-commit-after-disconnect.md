@@ -9,7 +9,7 @@ worker takes up to 200 ms to notice a close behind it, which is longer than a co
 **Fix.** `PauseCounter` counts pauses of over 3 s. The first commit of a connection after one sends a probe, waits 0.5 s and sends another, which fails
 if the client has closed its socket. Refusing every such commit would fail clients that have only waited, and probing before every commit would cost a round trip.
 
-**What it does not cover.** A request that the network delays is [commit-52](bug-commit-52-close-hidden-by-partition.md). A pause can also begin between
+**What it does not cover.** A request that the network delays is [commit-52](bug-commit-52-close-hidden-by-partition.md). So is a pause that begins between
 the probe and the start of the deadline. The documents had advised waiting for the commit's timeout after a lost connection; they now advise a label.
 
 **Test.** `ModificationFaultTest.aPausedWorkerCommitsOnlyForClientsThatAreStillConnected` fails without the probe. The tester's script passes.

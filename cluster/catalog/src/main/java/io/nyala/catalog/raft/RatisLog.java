@@ -220,7 +220,13 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                         clusterMismatches.values().stream(),
                         Stream.ofNullable(failureAlert),
                         Stream.ofNullable(replica).flatMap(RaftReplica::streamAlerts),
-                        Stream.ofNullable(replica).flatMap(current -> current.getBarrier().listLevelAlerts(store.getState().getFeatureLevel()).stream()))
+                        Stream.ofNullable(replica)
+                                .flatMap(current ->
+                                        current
+                                                .getBarrier()
+                                                .listLevelAlerts(
+                                                        store.getState().getFeatureLevel())
+                                                .stream()))
                 .flatMap(Function.identity())
                 .toList();
     }

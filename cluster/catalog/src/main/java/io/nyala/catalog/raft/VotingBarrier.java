@@ -132,8 +132,9 @@ public final class VotingBarrier {
     synchronized List<String> listLevelAlerts(int clusterLevel) {
         return featureLevelsByPeerName.entrySet().stream()
                 .filter(peer -> peer.getValue() < clusterLevel)
-                .map(peer -> "the catalog replica %s last reported feature level %d, but the cluster has level %d; upgrade it"
-                        .formatted(peer.getKey(), peer.getValue(), clusterLevel))
+                .map(peer ->
+                        "the catalog replica %s last reported feature level %d, but the cluster has level %d; upgrade it"
+                                .formatted(peer.getKey(), peer.getValue(), clusterLevel))
                 .toList();
     }
 

@@ -154,7 +154,11 @@ class VotingBarrierTest {
         ReplicaStatus.Builder status = createStatus(2, OLD_ENTRY).toBuilder();
         barrier.recordStatuses(
                 OLD_ENTRY,
-                Map.of("b", status.setSupportedFeatureLevel(2).build(), "c", status.setSupportedFeatureLevel(5).build()),
+                Map.of(
+                        "b",
+                        status.setSupportedFeatureLevel(2).build(),
+                        "c",
+                        status.setSupportedFeatureLevel(5).build()),
                 false,
                 _ -> false,
                 UNUSED_TERM);
@@ -162,7 +166,8 @@ class VotingBarrierTest {
 
         assertThat(barrier.listLevelAlerts(2)).as("during an upgrade").isEmpty();
         assertThat(barrier.listLevelAlerts(5))
-                .containsExactly("the catalog replica b last reported feature level 2, but the cluster has level 5; upgrade it");
+                .containsExactly(
+                        "the catalog replica b last reported feature level 2, but the cluster has level 5; upgrade it");
 
         barrier.recordStatuses(OLD_ENTRY, Map.of("b", status.build()), false, _ -> false, UNUSED_TERM);
         assertThat(barrier.listLevelAlerts(5)).as("after its upgrade").isEmpty();

@@ -145,7 +145,8 @@ final class ColumnEditor {
         boolean isFirstChange = !state.undoLog.hasEntry(state.version, UndoLog.Kind.COLUMNS_CHANGED, table.getId());
         if (state.featureLevel < FeatureLevel.VERIFIED_COMMITS) {
             // An adoption by an earlier release omits this blob, since that release's undo log has it.
-            if (isFirstChange || state.undoLog.measureBlobs(state.version, UndoLog.Kind.COLUMNS_CHANGED) < MAX_WHOLE_UNDO_BYTES) {
+            if (isFirstChange
+                    || state.undoLog.measureBlobs(state.version, UndoLog.Kind.COLUMNS_CHANGED) < MAX_WHOLE_UNDO_BYTES) {
                 addUndoEntry(table.definitionBlob);
             }
         } else if (isFirstChange) {

@@ -82,7 +82,13 @@ record UndoLog(
             ByteString details = in.readBytes();
             boolean isRequired = kind != Kind.COLUMNS_CHANGED || alteredTableIds.add(tableId);
             if (isRequired || blobs.keySet().containsAll(blobIds)) {
-                entries.add(new Entry(kind, tableId, blobIds.stream().map(blobId -> Blob.requireBlob(blobs, blobId)).toList(), details));
+                entries.add(new Entry(
+                        kind,
+                        tableId,
+                        blobIds.stream()
+                                .map(blobId -> Blob.requireBlob(blobs, blobId))
+                                .toList(),
+                        details));
             }
         }
         return List.copyOf(entries);

@@ -66,7 +66,8 @@ final class ChangeSizes {
                 byteCount += BYTES_PER_ENCODED_BYTE * ValueLimits.estimateBytes(value);
             }
             if (countedMappings.add(file.columnMapping())) {
-                byteCount += (long) BYTES_PER_COLUMN_NAME * file.columnMapping().namesByColumnId().size();
+                byteCount += (long) BYTES_PER_COLUMN_NAME
+                        * file.columnMapping().namesByColumnId().size();
             }
         }
         return byteCount;

@@ -73,7 +73,8 @@ record SchemaKeys(List<WriteStatement> statements, List<String> clusterLabels, l
             Predicate<String> wasChanged = name -> isRecorded(snapshot, createMarker(label, key, CHANGED, name));
             Predicate<String> wasSearched = name -> isRecorded(snapshot, createMarker(label, key, SEARCHED, name));
             if (leadingName.filter(wasChanged).isPresent()
-                    || (changedNames.stream().anyMatch(wasChanged) && changedNames.stream().allMatch(wasSearched))) {
+                    || (changedNames.stream().anyMatch(wasChanged)
+                            && changedNames.stream().allMatch(wasSearched))) {
                 throw LoadLabels.createConflict(label, " with these statements under another search_path");
             }
             changedNames.forEach(name -> labels.add(createMarker(label, key, CHANGED, name)));

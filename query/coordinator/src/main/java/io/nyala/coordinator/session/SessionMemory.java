@@ -146,7 +146,8 @@ final class SessionMemory {
         chargeTransaction(transaction);
         if (transaction.getSavepoints().getCount() >= GUARANTEED_SAVEPOINT_COUNT && isTransactionQuotaExceeded()) {
             transaction.getSavepoints().releaseAll();
-            throw createTransactionError("Roll back the whole transaction. Release savepoints that are no longer needed.");
+            throw createTransactionError(
+                    "Roll back the whole transaction. Release savepoints that are no longer needed.");
         }
     }
 
@@ -165,7 +166,8 @@ final class SessionMemory {
     private void chargeTransaction(@Nullable Transaction transaction) {
         long byteCount = changeSizes.estimateTotalBytes(transaction == null ? List.of() : transaction.getChanges());
         if (transaction != null) {
-            byteCount += transaction.getSkippedBytes() + (long) BYTES_PER_SAVEPOINT * transaction.getSavepoints().getCount();
+            byteCount += transaction.getSkippedBytes()
+                    + (long) BYTES_PER_SAVEPOINT * transaction.getSavepoints().getCount();
         }
         if (byteCount != changeBytes) {
             quotas.transactions().addBytes(byteCount - changeBytes);

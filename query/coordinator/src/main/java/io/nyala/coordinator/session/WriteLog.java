@@ -262,7 +262,10 @@ final class WriteLog {
      * ones have the schemas of the targets instead of the search path, which another session may spell differently.
      */
     private SchemaKeys addClusterLabels(
-            Set<Change.RecordLabel> labels, Set<Integer> rewrittenIds, List<Change> comparedChanges, boolean hasMarkers) {
+            Set<Change.RecordLabel> labels,
+            Set<Integer> rewrittenIds,
+            List<Change> comparedChanges,
+            boolean hasMarkers) {
         // A repetition skips CREATE TABLE IF NOT EXISTS with its import.
         List<WriteStatement> rowWrites = statements.stream()
                 .filter(write -> isLabelled(write) && write.rowTableId != 0 && write.kind != Kind.TABLE_CREATION)
@@ -296,7 +299,8 @@ final class WriteLog {
                 .filter(WriteStatement::isIdentifiedByText)
                 .map(statement -> statement.tokenDigest)
                 .toList();
-        SchemaKeys schemaKeys = new SchemaKeys(statements, clusterLabels, ContentDigest.hashFields(tableNames, tokenDigests));
+        SchemaKeys schemaKeys =
+                new SchemaKeys(statements, clusterLabels, ContentDigest.hashFields(tableNames, tokenDigests));
         schemaKeys.findSchemaGetters(hasMarkers).forEach((schemaNames, schemaGetter) -> {
             long key = ContentDigest.hashFields(tableNames, tokenDigests, schemaNames);
             long digest = ContentDigest.computeDigest(

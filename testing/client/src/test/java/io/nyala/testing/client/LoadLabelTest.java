@@ -344,7 +344,8 @@ class LoadLabelTest extends ClientTestBase {
             ALTER TABLE | %s, %s, public
             ALTER TABLE | %s
             """)
-    void repetitionUnderAnotherSearchPathDoesNotSwapAgainIfItFindsWhatWasSkipped(String command, String firstPath) throws SQLException {
+    void repetitionUnderAnotherSearchPathDoesNotSwapAgainIfItFindsWhatWasSkipped(String command, String firstPath)
+            throws SQLException {
         String otherSchema = schemaName + "_other";
         String sql = "DROP TABLE IF EXISTS raw_rows; %1$s t RENAME TO x; %1$s u RENAME TO t; %1$s x RENAME TO u"
                 .formatted(command);
@@ -376,7 +377,9 @@ class LoadLabelTest extends ClientTestBase {
                 query(labelled, "SET search_path = " + searchPath.replace("@", schemaName));
                 query(labelled, sql);
             }
-            execute("DROP TABLE @_a.%1$s, @_b.%1$s".formatted(executionCount == 1 ? "previous" : "live").replace("@", schemaName));
+            execute("DROP TABLE @_a.%1$s, @_b.%1$s"
+                    .formatted(executionCount == 1 ? "previous" : "live")
+                    .replace("@", schemaName));
         }
         execute("DROP SCHEMA @_a, @_b".replace("@", schemaName));
     }

@@ -206,7 +206,8 @@ class StatementLimitsTest {
         waitUntilQuotaIsFree();
         try (Connection connection = cluster.openConnection(1)) {
             connection.setAutoCommit(false);
-            LocalCluster.executeSql(connection, "CREATE ROLE pending SUPERUSER; SET ROLE pending; CREATE TABLE kept AS SELECT 1 AS id");
+            LocalCluster.executeSql(
+                    connection, "CREATE ROLE pending SUPERUSER; SET ROLE pending; CREATE TABLE kept AS SELECT 1 AS id");
             LocalCluster.executeSql(connection, hasSavepoint ? "SAVEPOINT s" : "SELECT 1");
             LocalCluster.executeSql(connection, ("COMMENT ON TABLE d IS '" + "x".repeat(1 << 16) + "';").repeat(16));
             assertThatThrownBy(() -> LocalCluster.executeSql(connection, "SELECT 1 / 0"))
@@ -220,7 +221,8 @@ class StatementLimitsTest {
                 assertThat(LocalCluster.executeSql(connection, "TABLE kept")).containsExactly(List.of("1"));
             }
             connection.rollback();
-            assertThat(LocalCluster.executeSql(connection, "SELECT current_user")).containsExactly(List.of("admin"));
+            assertThat(LocalCluster.executeSql(connection, "SELECT current_user"))
+                    .containsExactly(List.of("admin"));
         }
     }
 
