@@ -65,11 +65,13 @@ public final class Placeholders {
         if (expression instanceof Expression.Call call
                 && call.name().equals("$field")
                 && call.arguments().getLast() instanceof Expression.Literal literal
-                && literal.value() instanceof Long index
-                && fieldValuesByRow.get(call.arguments().getFirst()) instanceof List<Expression> values
-                && values.get(index.intValue()) instanceof Column column
-                && column.type().equals(call.type())) {
-            return column;
+                && literal.value() instanceof Long index) {
+            List<Expression> values = fieldValuesByRow.get(call.arguments().getFirst());
+            if (values != null
+                    && values.get(index.intValue()) instanceof Column column
+                    && column.type().equals(call.type())) {
+                return column;
+            }
         }
         return expression;
     }
