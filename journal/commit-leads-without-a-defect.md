@@ -10,3 +10,4 @@ Model testers had listed these as leads. Each was tried once with real processes
 | Contended updates starve | See [commit-13](bug-commit-13-lock-queue.md) | They do not |
 
 After the fixes up to commit-51, a run of the small freight workload had 3,310 queries, 110 loads, 11 inserts and 11 `ALTER`s, and no failure. After those up to commit-57, one had 3,290 queries, 220 loads, 22 inserts and 22 `ALTER`s, and no failure either.
+After those up to commit-61, one had 10,691 queries, 360 loads, 36 inserts and 36 `ALTER`s, without a failure, and all 20 original scripts of this area passed.
