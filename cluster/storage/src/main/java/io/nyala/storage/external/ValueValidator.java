@@ -82,6 +82,7 @@ public final class ValueValidator {
         long maximum = switch (type.kind()) {
             case SMALLINT -> Short.MAX_VALUE;
             case NUMERIC -> Math.powExact(10L, type.precision()) - 1;
+            case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> Integer.toUnsignedLong(-1);
             case DATE -> MAX_DATE;
             case TIME -> Interval.MICROS_PER_DAY;
             case TIMESTAMP, TIMESTAMPTZ -> MAX_TIMESTAMP;
@@ -90,7 +91,7 @@ public final class ValueValidator {
         long minimum = switch (type.kind()) {
             case NUMERIC -> -maximum;
             case DATE -> MIN_DATE;
-            case TIME -> 0;
+            case TIME, OID, REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> 0;
             case TIMESTAMP, TIMESTAMPTZ -> MIN_DATE * Interval.MICROS_PER_DAY;
             default -> -maximum - 1;
         };
@@ -158,7 +159,10 @@ public final class ValueValidator {
     }
 
     private static NyalaException createRangeError(String name, DataType type) {
-        boolean isNumber = type.kind() == TypeKind.NUMERIC || type.kind().isInteger();
+        boolean isNumber = switch (type.kind()) {
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> false;
+            default -> true;
+        };
         return new NyalaException(
                 isNumber ? SqlState.NUMERIC_VALUE_OUT_OF_RANGE : SqlState.DATETIME_FIELD_OVERFLOW,
                 "a value of column \"" + name + "\" is out of range for type " + type);

@@ -187,6 +187,19 @@ class LoadExactnessTest extends LoadTestBase {
                 .containsExactly("t|t", "t|t");
     }
 
+    @ParameterizedTest
+    @CsvSource({"-5", "4294967296"})
+    void refusesAnOidOutOfRange(long value) throws Exception {
+        execute("CREATE TABLE t (id oid)");
+        Path file = writeFile(getImportPath("a"), "id", List.of(DataType.BIGINT), createRow(value));
+
+        assertLoadFails(file, "out of range for type oid");
+        assertFails("ALTER TABLE t IMPORT FILES FROM '" + schemaName + "/a'", "22003");
+
+        assertLoadSucceeds(writeFile(getImportPath("b"), "id", List.of(DataType.BIGINT), createRow(4294967295L)));
+        assertThat(query("TABLE t")).containsExactly("4294967295");
+    }
+
     @Test
     void refusesInvalidJson() throws Exception {
         execute("CREATE TABLE t (document json, documents json[])");
