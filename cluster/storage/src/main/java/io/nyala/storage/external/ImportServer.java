@@ -122,8 +122,11 @@ public final class ImportServer {
     }
 
     private ListImportResponse listSettledTree(ListImportRequest request, Connection client) {
+        List<String> knownNames = services.listWorkerNames();
         try {
-            return movedSources.listSettledTree(request.getPath(), () -> listFiles(request, client));
+            return movedSources.listSettledTree(request.getPath(), () -> listFiles(request, client)).toBuilder()
+                    .addAllKnownWorkerNames(knownNames)
+                    .build();
         } catch (NyalaException e) {
             throw StorageErrors.addFileName(request.getPath(), e);
         }

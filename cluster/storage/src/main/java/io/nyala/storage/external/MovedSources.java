@@ -6,6 +6,7 @@ import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ImportedFiles;
 import io.nyala.metadata.state.Lineage;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The sources of IMPORT FILES ... MOVE on one worker. They leave their paths before the commit, since all replicas may share
  * their inodes, and wait in a hidden directory of the import directory, one per write. If the write commits they are deleted;
- * otherwise they return to their paths. The directory alone records this, so a restart continues it. Thread-safe.
+ * otherwise they return to their paths. The directory alone records this, so a restart continues it, and so
+ * do the workers that share the import directory of a removed one. Thread-safe.
  */
 public final class MovedSources {
     private static final Logger LOG = LoggerFactory.getLogger(MovedSources.class);
@@ -59,21 +62,28 @@ public final class MovedSources {
         Path takeSource(int index) throws IOException;
     }
 
-    /** @param durability completes once no recovery can change isCommitted */
-    private record Outcome(boolean isCommitted, CompletableFuture<Void> durability) {}
+    /**
+     * @param isCommitted whether this cluster has committed a write with that id
+     * @param isForeign whether another cluster issued the id, so that the outcome of its write is unknown
+     * @param durability completes once no recovery can change isCommitted
+     */
+    private record Outcome(boolean isCommitted, boolean isForeign, CompletableFuture<Void> durability) {}
+
+    /** @param clusterId as in SourcePaths */
+    private record StagedWrite(Path root, long clusterId) {}
 
     private final Path importDirectory;
     private final ClusterServices services;
 
     @GuardedBy("this")
-    private final Map<Long, Path> rootsByWriteId = new HashMap<>();
+    private final Map<StagingDirectory, StagedWrite> writesByDirectory = new HashMap<>();
 
-    /** The keys of rootsByWriteId whose sources are still being taken. */
+    /** The writes whose sources are still being taken. */
     @GuardedBy("this")
     private final Set<Long> takingWriteIds = new HashSet<>();
 
     @GuardedBy("this")
-    private final Map<Long, Outcome> outcomesByWriteId = new HashMap<>();
+    private final Map<StagingDirectory, Outcome> outcomesByDirectory = new HashMap<>();
 
     /** The roots of the running listings, as long as no write has taken sources from them. */
     @GuardedBy("this")
@@ -100,13 +110,12 @@ public final class MovedSources {
 
     private synchronized void finishKnownWrites() {
         updateOutcomes();
-        Map.copyOf(outcomesByWriteId).forEach((writeId, outcome) -> {
+        Map.copyOf(outcomesByDirectory).forEach((directory, outcome) -> {
             if (outcome.durability.isCompletedExceptionally()) {
-                outcomesByWriteId.remove(writeId);
-            } else if (outcome.durability.state() == Future.State.SUCCESS
-                    && finishWrite(getDirectory(writeId), outcome.isCommitted)) {
-                outcomesByWriteId.remove(writeId);
-                rootsByWriteId.remove(writeId);
+                outcomesByDirectory.remove(directory);
+            } else if (outcome.durability.state() == Future.State.SUCCESS && finishWrite(directory, outcome)) {
+                outcomesByDirectory.remove(directory);
+                writesByDirectory.remove(directory);
             }
         });
     }
@@ -139,10 +148,11 @@ public final class MovedSources {
     void takeSources(long writeId, String rootPath, List<String> relativePaths, Consumer<SourceTaker> action)
             throws IOException {
         Path root = importDirectory.resolve(rootPath);
-        StagingDirectory directory = getDirectory(writeId);
-        awaitSettledTree(root, () -> startTaking(writeId, root));
+        StagingDirectory directory = new StagingDirectory(importDirectory, services.getLocalName(), writeId);
+        long clusterId = getLineage(services.metadata().getSnapshot()).getClusterId();
+        awaitSettledTree(root, () -> startTaking(directory, new StagedWrite(root, clusterId)));
         try {
-            directory.createDirectory(new StagingDirectory.SourcePaths(rootPath, relativePaths));
+            directory.createDirectory(new StagingDirectory.SourcePaths(clusterId, rootPath, relativePaths));
             Set<String> missingPaths = ConcurrentHashMap.newKeySet();
             action.accept(index -> {
                 try {
@@ -171,20 +181,29 @@ public final class MovedSources {
 
     /** Finds the writes of earlier processes. It is repeated, since the import directory may be mounted after the start. */
     private synchronized void loadWrites() {
-
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
         try {
-            for (StagingDirectory directory :
-                    StagingDirectory.listDirectories(importDirectory, services.getLocalName())) {
-                if (!rootsByWriteId.containsKey(directory.writeId())) {
-                    rootsByWriteId.put(
-                            directory.writeId(),
-                            importDirectory.resolve(directory.readPaths().rootPath()));
+            loadWritesOfWorker(services.getLocalName(), _ -> true);
+            for (String name : services.listWorkerNames()) {
+                if (snapshot.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED) {
+                    loadWritesOfWorker(name, id -> id == getLineage(snapshot).getClusterId());
                 }
             }
-
         } catch (IOException e) {
             throw new NyalaException(
                     SqlState.IO_ERROR, "could not look for the sources of an unfinished MOVE: " + e, e);
+        }
+    }
+
+    private synchronized void loadWritesOfWorker(String workerName, LongPredicate clusterIdFilter) throws IOException {
+        for (StagingDirectory directory : StagingDirectory.listDirectories(importDirectory, workerName)) {
+            if (!writesByDirectory.containsKey(directory)) {
+                StagingDirectory.SourcePaths paths = directory.readPaths();
+                if (clusterIdFilter.test(paths.clusterId())) {
+                    writesByDirectory.put(
+                            directory, new StagedWrite(importDirectory.resolve(paths.rootPath()), paths.clusterId()));
+                }
+            }
         }
     }
 
@@ -196,10 +215,13 @@ public final class MovedSources {
         return listedRoots.remove(Thread.currentThread()) != null;
     }
 
-    private synchronized void startTaking(long writeId, Path root) {
-        rootsByWriteId.put(writeId, root);
-        takingWriteIds.add(writeId);
-        listedRoots.values().removeIf(listedRoot -> isOverlapping(root, listedRoot));
+    private synchronized void startTaking(StagingDirectory directory, StagedWrite write) {
+        if (writesByDirectory.putIfAbsent(directory, write) != null) {
+            throw new NyalaException(
+                    SqlState.OBJECT_IN_USE, directory.getPath() + " still holds the sources of another cluster's MOVE");
+        }
+        takingWriteIds.add(directory.writeId());
+        listedRoots.values().removeIf(listedRoot -> isOverlapping(write.root, listedRoot));
     }
 
     /** Waits until no source under root can return any more, and runs action before another write can take one. */
@@ -216,9 +238,9 @@ public final class MovedSources {
     }
 
     private synchronized boolean runIfSettled(Path root, Runnable action) {
-        for (Map.Entry<Long, Path> write : rootsByWriteId.entrySet()) {
-            Outcome outcome = outcomesByWriteId.get(write.getKey());
-            if (isOverlapping(root, write.getValue()) && (outcome == null || !outcome.isCommitted)) {
+        for (Map.Entry<StagingDirectory, StagedWrite> write : writesByDirectory.entrySet()) {
+            Outcome outcome = outcomesByDirectory.get(write.getKey());
+            if (isOverlapping(root, write.getValue().root) && (outcome == null || !outcome.isCommitted)) {
                 return false;
             }
         }
@@ -233,32 +255,43 @@ public final class MovedSources {
     /** Also aborts the writes of dead coordinators, which would otherwise stay open until their timeout. */
     private synchronized void updateOutcomes() {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        Lineage lineage = ((MetadataState) snapshot).getLineage();
-        LongSet closedWriteIds = new LongOpenHashSet();
-        for (long writeId : rootsByWriteId.keySet()) {
-            NodeIdentity coordinator = snapshot.getOpenWrites().get(writeId);
+        Lineage lineage = getLineage(snapshot);
+        Map<StagingDirectory, Boolean> isForeignByClosedWrite = new HashMap<>();
+        writesByDirectory.forEach((directory, write) -> {
+            long writeId = directory.writeId();
+            boolean isForeign =
+                    write.clusterId != 0 && lineage.getClusterId() != 0 && write.clusterId != lineage.getClusterId();
+            NodeIdentity coordinator =
+                    isForeign ? null : snapshot.getOpenWrites().get(writeId);
             if (coordinator != null
                     && services.membership().getView().isDead(coordinator.name(), coordinator.incarnation())) {
                 services.metadata().abortWrite(writeId);
-            } else if ((snapshot.isWriteClosed(writeId) || lineage.isWriteUnknown(writeId))
+            } else if ((isForeign || snapshot.isWriteClosed(writeId) || lineage.isWriteUnknown(writeId))
                     && !takingWriteIds.contains(writeId)
-                    && !outcomesByWriteId.containsKey(writeId)) {
-                closedWriteIds.add(writeId);
+                    && !outcomesByDirectory.containsKey(directory)) {
+                isForeignByClosedWrite.put(directory, isForeign);
             }
-        }
-        if (!closedWriteIds.isEmpty()) {
+        });
+        if (!isForeignByClosedWrite.isEmpty()) {
+            LongSet closedWriteIds = LongOpenHashSet.toSet(
+                    isForeignByClosedWrite.keySet().stream().mapToLong(StagingDirectory::writeId));
             LongSet committedWriteIds = findCommittedWrites(snapshot, closedWriteIds);
             CompletableFuture<Void> durability = services.metadata().waitUntilDurable(snapshot);
-            for (long writeId : closedWriteIds) {
-                outcomesByWriteId.put(writeId, new Outcome(committedWriteIds.contains(writeId), durability));
-            }
+            isForeignByClosedWrite.forEach((directory, isForeign) -> outcomesByDirectory.put(
+                    directory, new Outcome(committedWriteIds.contains(directory.writeId()), isForeign, durability)));
         }
     }
 
     /** Returns false if it has to be called again. */
-    private static boolean finishWrite(StagingDirectory directory, boolean isCommitted) {
+    private static boolean finishWrite(StagingDirectory directory, Outcome outcome) {
         try {
-            if (isCommitted) {
+            if (outcome.isCommitted && outcome.isForeign) {
+                // The commit is either that write's, restored from a backup, or that of an unrelated write.
+                directory.keepSources();
+                LOG.error(
+                        "Sources of another cluster's import remain in {}, as this cluster may have their rows",
+                        directory.getKeptPath());
+            } else if (outcome.isCommitted) {
                 FileTrees.deleteTree(directory.getPath());
             } else if (!directory.returnSources()) {
                 LOG.error(
@@ -275,8 +308,8 @@ public final class MovedSources {
         }
     }
 
-    private StagingDirectory getDirectory(long writeId) {
-        return new StagingDirectory(importDirectory, services.getLocalName(), writeId);
+    private static Lineage getLineage(MetadataSnapshot snapshot) {
+        return ((MetadataState) snapshot).getLineage();
     }
 
     /** A write below FeatureLevel.VERIFIED_COMMITS is not recorded, and is known only by its files. */

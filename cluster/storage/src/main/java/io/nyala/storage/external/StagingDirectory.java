@@ -2,7 +2,6 @@ package io.nyala.storage.external;
 
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
-import io.nyala.common.FileTrees;
 import io.nyala.storage.local.BlockChecksums;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +9,7 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -29,14 +29,19 @@ import java.util.Set;
 record StagingDirectory(Path importDirectory, String workerName, long writeId) {
     private static final String NAME_PREFIX = ".moving-";
 
-    /** Holds the format version, a CRC32C of the rest, the imported path, and the path of each source, separated by NUL. */
+    /** Holds the format version, a CRC32C of the rest, the cluster id, the imported path, and the path of each source, separated by NUL. */
     private static final String PATHS_FILE_NAME = "paths";
 
-    private static final String FORMAT_VERSION = "2";
+    private static final String FORMAT_VERSION = "3";
+    private static final String VERSION_WITHOUT_CLUSTER_ID = "2";
     private static final String VERSION_WITHOUT_CHECKSUM = "1";
 
-    /** Both are relative to the import directory. */
-    record SourcePaths(String rootPath, List<String> sourcePaths) {}
+    /**
+     * The paths are relative to the import directory.
+     *
+     * @param clusterId of the cluster that issued the write id, or 0 if it is not recorded
+     */
+    record SourcePaths(long clusterId, String rootPath, List<String> sourcePaths) {}
 
     static List<StagingDirectory> listDirectories(Path importDirectory, String workerName) throws IOException {
         Path parent = importDirectory.resolve(NAME_PREFIX + workerName);
@@ -57,8 +62,10 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
 
     void createDirectory(SourcePaths paths) throws IOException {
         Files.createDirectories(getPath());
-        String body = paths.rootPath + '\0' + String.join("\0", paths.sourcePaths);
-        String content = String.join("\0", FORMAT_VERSION, formatChecksum(body), body);
+        List<String> fields = new ArrayList<>(List.of(Long.toString(paths.clusterId), paths.rootPath));
+        fields.addAll(paths.sourcePaths);
+        String content =
+                String.join("\0", FORMAT_VERSION, formatChecksum(FORMAT_VERSION, fields), String.join("\0", fields));
         DurableFiles.replaceFile(getPath().resolve(PATHS_FILE_NAME), content.getBytes(StandardCharsets.UTF_8));
         DurableFiles.syncPath(getPath().resolve(".."));
         DurableFiles.syncPath(importDirectory);
@@ -71,23 +78,30 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
     /** A crash may have left the directory without the file, in which case it has no source. */
     SourcePaths readPaths() throws IOException {
         Path file = getPath().resolve(PATHS_FILE_NAME);
-        if (!FileLookups.exists(file)) {
-            return new SourcePaths("", List.of());
+        List<String> fields;
+        try {
+            fields = List.of(Files.readString(file).split("\0", -1));
+        } catch (NoSuchFileException _) {
+            return new SourcePaths(0, "", List.of());
         }
-        List<String> fields = List.of(Files.readString(file).split("\0", -1));
         String version = fields.getFirst();
-        if (!version.equals(FORMAT_VERSION) && !version.equals(VERSION_WITHOUT_CHECKSUM)) {
-            throw new IOException("%s has format version %s, and this build reads versions up to %s"
-                    .formatted(file, version, FORMAT_VERSION));
-        }
-        int rootIndex = version.equals(FORMAT_VERSION) ? 2 : 1;
+        int rootIndex = switch (version) {
+            case VERSION_WITHOUT_CHECKSUM -> 1;
+            case VERSION_WITHOUT_CLUSTER_ID -> 2;
+            case FORMAT_VERSION -> 3;
+            default ->
+                throw new IOException("%s has format version %s, and this build reads versions up to %s"
+                        .formatted(file, version, FORMAT_VERSION));
+        };
         if (fields.size() <= rootIndex
-                || (version.equals(FORMAT_VERSION)
-                        && !fields.get(1)
-                                .equals(formatChecksum(String.join("\0", fields.subList(2, fields.size())))))) {
+                || (!version.equals(VERSION_WITHOUT_CHECKSUM)
+                        && !fields.get(1).equals(formatChecksum(version, fields.subList(2, fields.size()))))) {
             throw new IOException(file + " does not match its checksum");
         }
-        return new SourcePaths(fields.get(rootIndex), fields.subList(rootIndex + 1, fields.size()));
+        return new SourcePaths(
+                version.equals(FORMAT_VERSION) ? Long.parseLong(fields.get(2)) : 0,
+                fields.get(rootIndex),
+                fields.subList(rootIndex + 1, fields.size()));
     }
 
     /** Returns the sources that any worker with this import directory has taken for the write. */
@@ -128,15 +142,24 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
         }
         if (!isComplete) {
             // If each worker returned its replica at its next start, the rows would be imported once per worker.
-            Files.move(getPath(), getKeptPath(), StandardCopyOption.ATOMIC_MOVE);
-            DurableFiles.syncPath(getKeptPath().resolve(".."));
+            keepSources();
         } else if (FileLookups.exists(getPath())) {
             if (!listNames(getPath(), "[0-9]*").isEmpty()) {
                 throw new IOException(getPath() + " has sources that its file " + PATHS_FILE_NAME + " does not list");
             }
-            FileTrees.deleteTree(getPath());
+            // A removed worker may still be adding a source, which must fail the deletion and not be deleted.
+            for (String name : listNames(getPath(), "[!0-9]*")) {
+                Files.deleteIfExists(getPath().resolve(name));
+            }
+            Files.deleteIfExists(getPath());
         }
         return isComplete;
+    }
+
+    /** Renames the directory to getKeptPath, which is never read. */
+    void keepSources() throws IOException {
+        Files.move(getPath(), getKeptPath(), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncPath(getKeptPath().resolve(".."));
     }
 
     /** FileAlreadyExistsException would not tell: Files.createDirectories also throws it after an I/O error. */
@@ -177,7 +200,9 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
         return names;
     }
 
-    private static String formatChecksum(String text) {
+    /** From version 3 on it covers the version, since one flipped bit would otherwise shift the fields. */
+    private static String formatChecksum(String version, List<String> fields) {
+        String text = (version.equals(VERSION_WITHOUT_CLUSTER_ID) ? "" : version) + String.join("\0", fields);
         byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
         return HexFormat.of().toHexDigits(BlockChecksums.computeChecksum(bytes, 0, bytes.length));
     }

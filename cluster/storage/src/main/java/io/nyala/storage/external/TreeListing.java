@@ -14,12 +14,12 @@ import io.nyala.storage.proto.ListImportRequest;
 import io.nyala.storage.proto.ListImportResponse;
 import io.nyala.storage.transfer.ClusterServices;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -33,25 +33,37 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
     static TreeListing listTree(ClusterServices services, ImportOptions options, ListImportRequest.Builder request) {
         String path = normalizePath(options.path());
         boolean includesFooters = request.getIncludesFooters();
-        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        ListImportRequest firstRequest = request.setPath(path)
+                .setIncludesFooters(false)
+                .setSkipsHiddenFiles(options.skipsHiddenFiles())
+                .build();
         Map<String, ListImportRequest> requests = new TreeMap<>();
-        List<String> skippedNames = new ArrayList<>();
-        for (WorkerInfo worker : services.membership().getView().getWorkers()) {
-            if (snapshot.getWorkerLifecycle(worker.name()) == WorkerLifecycle.REMOVED) {
-                continue;
+        Map<String, ListImportResponse> responses = new TreeMap<>();
+        Set<String> skippedNames = new TreeSet<>();
+        // Without the health service, the local view may lack a worker that the peers know.
+        Set<String> pendingNames = new TreeSet<>(services.listWorkerNames());
+        while (!pendingNames.isEmpty()) {
+            MetadataSnapshot snapshot = services.metadata().getSnapshot();
+            Map<String, ListImportRequest> newRequests = new TreeMap<>();
+            for (String name : pendingNames) {
+                if (requests.containsKey(name) || snapshot.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED) {
+                    continue;
+                }
+                WorkerInfo worker = services.membership().getView().findWorker(name);
+                if (options.skipsStoppedWorkers() && (worker == null || worker.state() == WorkerState.DEAD)) {
+                    skippedNames.add(name);
+                } else if (!skippedNames.contains(name)) {
+                    newRequests.put(name, firstRequest);
+                }
             }
-            if (options.skipsStoppedWorkers() && worker.state() == WorkerState.DEAD) {
-                skippedNames.add(worker.name());
-            } else {
-                requests.put(
-                        worker.name(),
-                        request.setPath(path)
-                                .setIncludesFooters(false)
-                                .setSkipsHiddenFiles(options.skipsHiddenFiles())
-                                .build());
-            }
+            requests.putAll(newRequests);
+            pendingNames.clear();
+            requestListings(services, newRequests).forEach((name, response) -> {
+                responses.put(name, response);
+                pendingNames.addAll(response.getKnownWorkerNamesList());
+            });
         }
-        TreeListing listing = new TreeListing(path, requestListings(services, requests), !skippedNames.isEmpty());
+        TreeListing listing = new TreeListing(path, responses, !skippedNames.isEmpty());
         List<String> excludedPaths = listing.findExcludedPaths(options.skipsHiddenFiles());
         if (includesFooters) {
             // An excluded file may be unfinished, so footers are read only once those files are known.

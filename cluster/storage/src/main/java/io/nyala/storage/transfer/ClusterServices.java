@@ -46,6 +46,11 @@ public record ClusterServices(RpcTransport transport, MembershipService membersh
         return transport.getLocalIdentity().name();
     }
 
+    /** Returns the workers of the membership view, including dead and removed ones. */
+    public List<String> listWorkerNames() {
+        return membership.getView().getWorkers().stream().map(WorkerInfo::name).toList();
+    }
+
     /** Returns the tables whose background work is this worker's. Each belongs to one running worker, chosen by its id. */
     public List<TableMetadata> listMaintainedTables() {
         List<WorkerInfo> workers = membership.getView().getAvailableWorkers();
