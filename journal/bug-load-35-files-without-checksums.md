@@ -14,7 +14,7 @@ A damaged one is logged and ignored. A bare path, as 6b86ebf wrote it, is still 
 
 The same audit replaced `Files.isSymbolicLink` in the walk of a loaded tree, where an I/O error skipped the check for table formats.
 
-**Tests.** `ReplicaDirectoryOwnerTest`, which failed before the fix, and `WitnessFileTest` flip every bit. So does `PathFileTest`.
+**Tests.** `ReplicaDirectoryOwnerTest` and `WitnessFileTest` flip every bit. The first failed before the fix, and the second with the fix undone. So does `PathFileTest`.
 `RestorePinTest` and `FirstStartTokenTest.replicaWithADamagedTokenPathStartsWithBootstrap` failed before the fix.
 
 **A regression.** A model tester of upgrades read that a full disk would fail the rewrite of `files/owner`, and with it the reclaiming of files. That failure is now only logged;

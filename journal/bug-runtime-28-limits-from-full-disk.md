@@ -9,7 +9,7 @@
 **Fix.** `DiskLimit` measures the free space again whenever a default limit is reached, and takes the larger value. It never lowers a limit, which could
 refuse work that ran before.
 
-**Test.** `DiskLimitTest`. The class is new, so the test could not run before the fix.
+**Test.** `DiskLimitTest`, which fails if the limit is not measured again.
 
 **Original script.** It exits with 0.
 

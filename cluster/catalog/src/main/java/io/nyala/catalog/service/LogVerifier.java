@@ -212,13 +212,13 @@ final class LogVerifier {
 
     /**
      * A worker may have a commit that was never acknowledged and that an old catalog disk lacks. The rule allows losing
-     * it, but the worker would then halt as a fork, so a restarted leader briefly waits for its report. With one witness it
+     * it, but the worker would then halt as a fork, so a restarted leader briefly waits for its report. With one witness or none it
      * always waits, since one old machine is then a complete cluster, and only other workers can show that it has grown since.
      */
     private boolean expectsLateReports(MetadataState chosen, Map<String, WorkerReport> reports) {
         return !runtime.log().isCaughtUp()
                 && workers.getTicksSinceReset() < LATE_REPORT_TICK_COUNT
-                && !(chosen.getWitnessNames().size() != 1
+                && !(chosen.getWitnessNames().size() > 1
                         && reports.keySet().containsAll(chosen.getWitnessNames())
                         && reports.size() == workers.getConnectedWorkers().count());
     }

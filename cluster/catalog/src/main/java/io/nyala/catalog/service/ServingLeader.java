@@ -197,9 +197,7 @@ final class ServingLeader {
         pendingCommitBytes += sizeBytes;
         bulkQueue.startCommit(request.getCommitId());
         MetadataState base = runtime.store().getState();
-        return (request.getCommitId() == 0 || isUnsynchronizedLifecycleChange(request)
-                        ? CompletableFuture.<Void>completedFuture(null)
-                        : stability.waitUntilEpochIsConfirmed())
+        return waitUntilAppendable(request)
                 .thenCompose(_ -> preparer.prepareAndAppend(request, () -> appendBeforeDeadline(request)))
                 .whenCompleteAsync(
                         (_, _) -> {
@@ -209,6 +207,15 @@ final class ServingLeader {
                         controlLoop)
                 .thenComposeAsync(
                         response -> waitUntilFinal(request, base, response).thenApply(_ -> response), controlLoop);
+    }
+
+    private CompletableFuture<?> waitUntilAppendable(CommitRequest request) {
+        if (request.getCommitId() == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return isUnsynchronizedLifecycleChange(request)
+                ? stability.prepareLifecycleCommit(request.getCommitId(), () -> !stopped)
+                : stability.waitUntilEpochIsConfirmed();
     }
 
     /** The replica may lead a later term by the time of the append, whose log is not verified yet. */

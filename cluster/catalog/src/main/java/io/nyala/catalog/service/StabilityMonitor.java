@@ -1,11 +1,15 @@
 package io.nyala.catalog.service;
 
+import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.StablePositionResponse;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.ProvisionalCommits;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,8 @@ final class StabilityMonitor {
     private final SyncTracker syncTracker;
     private final StableStates states = new StableStates();
     private final CompletableFuture<Void> epochConfirmation;
+    private final long epochVersion;
+    private ProvisionalCommits provisionalCommits;
     private long announcedCommitVersion;
     private int contradictionTickCount;
     private int stalledTickCount;
@@ -38,9 +44,11 @@ final class StabilityMonitor {
         this.syncTracker = syncTracker;
         MetadataState state = runtime.store().getState();
         states.recordState(state);
+        epochVersion = state.getVersion();
+        provisionalCommits = ProvisionalCommits.readFrom(state);
         epochConfirmation = runtime.rules().contains(FenceRule.NEW_EPOCH_IS_PROVISIONAL)
                 ? syncTracker
-                        .waitUntilVisible(state.getVersion())
+                        .waitUntilVisible(epochVersion)
                         .thenCompose(_ -> runtime.firstStartPermit().revokePermit())
                 : CompletableFuture.completedFuture(null);
     }
@@ -53,6 +61,24 @@ final class StabilityMonitor {
     /** Completes once a majority of the witnesses has the leader's epoch and the FirstStartPermit is revoked. Fails if the leader stops before. */
     CompletableFuture<Void> waitUntilEpochIsConfirmed() {
         return epochConfirmation;
+    }
+
+    /**
+     * Completes on the control loop once the commit commitId may enter the log: a majority of the witnesses has the epoch, or is lost
+     * and the log names the commit as one of the ProvisionalCommits. The commit must change nothing but the lifecycle of workers.
+     *
+     * @param isServing tested atomically with the append
+     */
+    CompletableFuture<?> prepareLifecycleCommit(long commitId, BooleanSupplier isServing) {
+        return syncTracker.waitUntilVisibleOrBlocked(epochVersion).thenCompose(_ -> {
+            if (syncTracker.getVisibleVersion() >= epochVersion) {
+                return CompletableFuture.completedFuture(null);
+            }
+            provisionalCommits = provisionalCommits.withCommit(commitId);
+            return runtime.log()
+                    .appendEntry(CatalogStore.createEntry(List.of(provisionalCommits.createChange())), isServing)
+                    .thenRunAsync(() -> {}, runtime.transport().getControlLoop());
+        });
     }
 
     void handleVersion(MetadataState state) {
@@ -125,7 +151,6 @@ final class StabilityMonitor {
         return workers.getConnectedWorkers()
                 .filter(worker -> state.getWitnesses().includesWorker(worker.getName()))
                 .map(worker -> worker.report().getApplied())
-                .anyMatch(position -> !Histories.containsPosition(state, position)
-                        && state.getLineage().containsVersion(position.getEpochId(), 0));
+                .anyMatch(position -> !Histories.containsPosition(state, position));
     }
 }

@@ -17,6 +17,8 @@ public enum Extension {
     CLUSTER_STANDBYS(30),
     /** See EmptyDiskRecoveries. */
     CLUSTER_EMPTY_DISK_RECOVERIES(31),
+    /** See ProvisionalCommits. */
+    CLUSTER_PROVISIONAL_COMMITS(32),
     /** See ForkHolds. */
     CLUSTER_FORK_HOLDS(22),
     /** See RestoredState.isCopyWithSourceId. */

@@ -3,6 +3,8 @@ package io.nyala.metadata.state;
 import io.nyala.metadata.blob.CorruptBlobException;
 import io.nyala.metadata.proto.LogPosition;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Compares metadata histories. Only containment proves anything; a higher position may be of another history. */
@@ -55,16 +57,25 @@ public final class Histories {
     }
 
     /**
-     * As supersedesState, if that recovery needed neither an operator nor a backup, and knew the witnesses of other. Within
+     * As supersedesState, but other may have gone on through epochs that state lacks, if they have no commit. The lineages do not
+     * show which branch is the later one then, so state must be that of a serving leader.
+     */
+    public static boolean supersedesCommits(MetadataState state, MetadataState other) {
+        return state.lineage.findSuccessor(findLastCommitEpochId(other)).isPresent() && !containsCommits(state, other);
+    }
+
+    /**
+     * As supersedesCommits, if that recovery needed neither an operator nor a backup, and knew the witnesses of other. Within
      * the fault budget, the commits were then never acknowledged or read.
      */
     public static boolean supersedesWithEvidence(MetadataState state, MetadataState other) {
-        return supersedesState(state, other)
+        long epochId = findLastCommitEpochId(other);
+        return supersedesCommits(state, other)
                 && state.lineage
-                        .findSuccessor(other.lineage.getEpochId())
+                        .findSuccessor(epochId)
                         .filter(epoch -> (!epoch.isForced()
                                         || EmptyDiskRecoveries.readEpochIds(state)
-                                                .contains(other.lineage.getEpochId()))
+                                                .contains(epochId))
                                 && (other.witnesses.sinceVersion() < epoch.startVersion()
                                         || !other.witnesses.previousNames().isEmpty()))
                         .isPresent();
@@ -72,21 +83,39 @@ public final class Histories {
 
     /**
      * Whether state has every commit of other. other may still have later bookkeeping of its own, such as the start of
-     * an epoch in which nothing was committed.
+     * an epoch in which nothing was committed, or ProvisionalCommits.
      */
     public static boolean containsCommits(MetadataState state, MetadataState other) {
         long clusterId = other.lineage.getClusterId();
         if (clusterId != 0 && clusterId != state.lineage.getClusterId()) {
             return false;
         }
-        OptionalLong lastCommitId = other.commitIds.findLastKey();
-        if (lastCommitId.isEmpty()) {
+        KeyLog.Entry commit = findLastRequiredCommit(other).orElse(null);
+        if (commit == null) {
             return true;
         }
-        long previousVersion = getLastCommitVersion(other) - 1;
-        return state.remembersCommitsAfter(previousVersion)
-                ? state.findCommitVersion(lastCommitId.getAsLong(), previousVersion)
-                        .isPresent()
-                : containsPosition(state, other.getPosition());
+        long previousVersion = commit.version() - 1;
+        if (state.remembersCommitsAfter(previousVersion)) {
+            return state.findCommitVersion(commit.key(), previousVersion).isPresent();
+        }
+        long epochId = other.lineage.findEpochId(commit.version());
+        return epochId == 0
+                ? containsPosition(state, other.getPosition())
+                : state.lineage.containsVersion(epochId, commit.version());
+    }
+
+    private static long findLastCommitEpochId(MetadataState state) {
+        return findLastRequiredCommit(state)
+                .map(commit -> state.lineage.findEpochId(commit.version()))
+                .orElse(0L);
+    }
+
+    /** Skips the ProvisionalCommits, also rejected ones, whose ids are negated. */
+    private static Optional<KeyLog.Entry> findLastRequiredCommit(MetadataState state) {
+        List<Long> provisionalIds = ProvisionalCommits.readFrom(state).commitIds();
+        return state.commitIds
+                .streamNewestFirst()
+                .filter(commit -> !provisionalIds.contains(Math.abs(commit.key())))
+                .findFirst();
     }
 }

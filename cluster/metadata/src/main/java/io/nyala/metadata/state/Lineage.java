@@ -73,6 +73,15 @@ public record Lineage(List<Epoch> epochs) {
         return epochId == 0 && version < endVersion;
     }
 
+    /** Returns the id of the epoch that has written version, or 0 if version precedes the epoch ids. */
+    long findEpochId(long version) {
+        return epochs.reversed().stream()
+                .filter(epoch -> epoch.startVersion() <= version)
+                .mapToLong(Epoch::id)
+                .findFirst()
+                .orElse(0);
+    }
+
     /** Returns the epoch that has ended the epoch epochId. */
     Optional<Epoch> findSuccessor(long epochId) {
         return epochs.stream().dropWhile(epoch -> epoch.id() != epochId).skip(1).findFirst();

@@ -187,8 +187,7 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
                         == replica.getState().getLineage().getEpochId()
                 && isBehind(position)
                 && Histories.containsPosition(copy, position)
-                && !(read.isLeaderProvisional().getAsBoolean()
-                        && Histories.supersedesState(copy, replica.getState()))) {
+                && !(read.isLeaderProvisional().getAsBoolean() && canBeAdoptedBy(copy))) {
             replica.leaveFork(
                     copy,
                     read.wasStable()
@@ -196,6 +195,12 @@ final class ReplicaSynchronizer implements TopicSink, AutoCloseable {
                                     .equals(replica.getState().getPosition()));
             subscriber.resubscribe();
         }
+    }
+
+    /** Whether the leader of catalogState can still adopt this replica's superseded commits, because it would lose none of its own. */
+    private boolean canBeAdoptedBy(MetadataState catalogState) {
+        MetadataState state = replica.getState();
+        return Histories.supersedesCommits(catalogState, state) && Histories.containsCommits(state, catalogState);
     }
 
     private void checkReached(LogPosition position) {

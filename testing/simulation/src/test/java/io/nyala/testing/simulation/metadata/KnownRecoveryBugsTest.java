@@ -2,7 +2,10 @@ package io.nyala.testing.simulation.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Role;
 import io.nyala.testing.harness.KnownBug;
 import java.time.Duration;
 import java.util.List;
@@ -45,30 +48,42 @@ class KnownRecoveryBugsTest {
         });
     }
 
-    /** A change of a lifecycle is the only commit that a leader takes before a majority of the witnesses has its epoch. */
+    /** The catalog loses a commit, and gets it back from old disks just after a worker has applied one of the epoch in between. */
     @Test
     @KnownBug(id = "catalog-39", failure = "the halt of the worker")
-    void workerWithACommitOfALostEpochCatchesUp() {
+    void workerWithAnUnacknowledgedCommitOfALostEpochCatchesUp() {
         RecoveryRun.assertNoViolation(3, 6, run -> {
-            List<String> witnessNames = run.getWitnessNames();
-            String otherName = run.listOtherWorkers(witnessNames).getFirst();
-            run.isolateNodes(witnessNames);
-            run.pauseNodes(List.of(run.cluster.catalog.findLeaderName().orElseThrow()));
-            run.simulator.runFor(Duration.ofSeconds(15));
-            assertThat(run.waitFor(run.removeWorker("absent", otherName))).isTrue();
-            run.workload.removedNames.clear();
-            run.simulator.runFor(Duration.ofSeconds(1));
-            run.killNodes(run.cluster.catalog.names);
-            run.cluster.catalog.names.forEach(name -> run.replaceDisk(name, RecoveryRun.Disk.EMPTY));
-            run.simulator.runFor(Duration.ofSeconds(15));
-            run.regroupNodes(List.of(otherName));
-            run.startNodes(run.cluster.catalog.names);
-            run.runClients(Duration.ofSeconds(15));
+            String holderName = run.listOtherWorkers(run.getWitnessNames()).getFirst();
+            run.addPartition(
+                    "catalog to workers",
+                    (sender, receiver) -> sender.startsWith("catalog") && receiver.startsWith("worker"));
+            startSchemaCreation(run, holderName, "first");
+            run.saveDisks();
+            LostEpochSimulationTest.eraseCatalogDisks(run, holderName);
             run.healNetwork();
-            run.runClients(Duration.ofSeconds(15));
-            assertThat(run.cluster.getService(otherName).getHaltReason())
-                    .as("the halt of the worker")
-                    .isNotDone();
+            run.simulator.runFor(LostEpochSimulationTest.RECOVERY_TIME);
+            run.isolateNodes(run.getWitnessNames());
+            startSchemaCreation(run, holderName, "second");
+            run.killNodes(run.cluster.catalog.names);
+            run.simulator.runFor(LostEpochSimulationTest.RECOVERY_TIME);
+            run.regroupNodes(List.of(holderName));
+            LostEpochSimulationTest.restoreCatalogDisks(run);
+            run.runClients(LostEpochSimulationTest.RECOVERY_TIME);
+            run.simulator.runFor(Duration.ofSeconds(1));
+            LostEpochSimulationTest.assertWorkerCatchesUp(run, holderName);
+        });
+    }
+
+    @Test
+    @KnownBug(id = "catalog-39", failure = "a write after the return")
+    void catalogDisksWithAnUnacknowledgedCommitBeforeALostEpochCatchUp() {
+        RecoveryRun.assertNoViolation(3, 6, run -> {
+            String holderName = LostEpochSimulationTest.commitAndChangeLeaderWithoutWitnesses(run);
+            run.saveDisks();
+            LostEpochSimulationTest.loseCatalogDisks(run, holderName);
+            LostEpochSimulationTest.restoreCatalogDisks(run);
+            LostEpochSimulationTest.assertWorkerCatchesUp(
+                    run, run.listOtherWorkers(List.of(holderName)).getFirst());
         });
     }
 
@@ -83,5 +98,11 @@ class KnownRecoveryBugsTest {
                     .as("the rows on the catalog's side")
                     .hasSize(2);
         });
+    }
+
+    private static void startSchemaCreation(RecoveryRun run, String workerName, String schemaName) {
+        Change change = new Change.CreateSchema(RecoveryWorkload.TABLE_ID + 1, schemaName, Role.ADMINISTRATOR_ID);
+        run.cluster.getService(workerName).submitCommit(List.of(change), List.of(), true, MetadataService.TIMEOUT);
+        run.simulator.runFor(Duration.ofSeconds(1));
     }
 }
