@@ -8,6 +8,6 @@
 **Fix.** `PandasIndexes` adds a named range that is not empty to the file's schema as an unsupported column. The rules for such columns then apply to every kind of load: an error names it and
 `reset_index()`, unless it is excluded. Computing the values was rejected: every reader of imported files would need a column without a chunk, and the range is stale once another program has filtered or split the file.
 
-**Test.** `LoadInputTest.refusesANamedRangeIndexOfPandas`, which failed before the fix.
+**Test.** `LoadInputTest.refusesANamedRangeIndexOfPandas`, which failed before the fix. The tester's script passes.
 
 **Cost.** Such a file needs `--exclude-column` or must be written again. Reading the footer of a pandas file parses that JSON; not timed. Scans find columns by name, so imported files read as before.

@@ -9,6 +9,6 @@
 **Fix.** `SparkIntervals` reads that schema, at any depth. A day-time interval is a duration in microseconds, with the rules of an Arrow duration. A year-month interval is refused
 without `--allow-rounding`, like a pandas period. A scan still reads either as a number if the table says so.
 
-**Tests.** `LoadInputTest.keepsTheUnitOfSparkIntervals` and `keepsTheUnitOfANestedSparkInterval`, which failed before the fix.
+**Tests.** `LoadInputTest.keepsTheUnitOfSparkIntervals` and `keepsTheUnitOfANestedSparkInterval`, which failed before the fix. The tester's script passes.
 
 **Cost.** Such a column no longer loads into a column of numbers without `--allow-rounding`, and cannot be imported into one.

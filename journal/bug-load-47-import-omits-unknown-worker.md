@@ -10,7 +10,7 @@
 **Fix.** Each listing names the workers that its responder knows. The coordinator lists those too, and one that it cannot reach counts as stopped. The replica sets were
 rejected as the source of names: a worker without files is in none.
 
-**Test.** `ImportMembershipTest.importFailsForAStoppedWorkerThatOnlyThePeersKnow`, which failed before the fix.
+**Test.** `ImportMembershipTest.importFailsForAStoppedWorkerThatOnlyThePeersKnow`, which failed before the fix. The tester's script passes.
 
 **Cost.** A new field of the listing, which a worker of an earlier release leaves empty. An import can fail with 08006 in the moment in which a peer knows a new worker and the coordinator does not yet.
 A worker that no running worker has ever heard of cannot be told from one that does not exist.

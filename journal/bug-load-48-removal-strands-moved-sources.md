@@ -9,6 +9,6 @@
 **Fix.** A worker also finishes those of removed workers that it can see, if they record its cluster's id. Several may do so at once: a source is returned by a rename, and the directory is deleted only
 if it is empty. A directory of an earlier release is left alone, since its commit may no longer be recognizable (load-6). See [load-49](bug-load-49-removed-worker-keeps-sources.md) for a directory that is not shared.
 
-**Test.** `ImportMembershipTest.otherWorkersReturnTheSourcesThatARemovedWorkerHasTaken`, which failed before the fix.
+**Test.** `ImportMembershipTest.otherWorkersReturnTheSourcesThatARemovedWorkerHasTaken`, which failed before the fix. The tester's script passes.
 
 **Cost.** One file lookup per removed worker in each poll and each listing.

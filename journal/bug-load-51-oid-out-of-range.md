@@ -6,6 +6,6 @@
 
 **Cause and fix.** `ValueValidator` had no range for `oid` and the `reg` types. It refuses values outside 0 to 4294967295 with 22003.
 
-**Test.** `LoadExactnessTest.refusesAnOidOutOfRange`, which failed before the fix.
+**Test.** `LoadExactnessTest.refusesAnOidOutOfRange`, which failed before the fix. The tester's script passes.
 
 **Cost.** A negative `INT32` is refused too, although a cast would wrap it around.

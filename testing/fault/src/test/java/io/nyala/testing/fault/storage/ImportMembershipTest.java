@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -102,6 +103,22 @@ class ImportMembershipTest {
             }
 
             assertThat(source).as("the source on the removed worker").exists();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "load-52", failure = "the source is back")
+    void sourcesOfADeadCoordinatorReturnWithoutTheHealthService() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of())) {
+            cluster.query("CREATE TABLE t (id bigint)");
+            Path source = cluster.writeSource(1, 1);
+            try (Connection connection = cluster.nodes().openConnection(0)) {
+                LocalCluster.executeSql(connection, "BEGIN; " + MOVE);
+                cluster.nodes().killNodes(LocalCluster.HEALTH);
+                cluster.nodes().killNodes(cluster.getName(0));
+            }
+
+            waitUntil("the source is back", Duration.ofSeconds(15), () -> Files.exists(source));
         }
     }
 
