@@ -16,4 +16,4 @@ flips every bit. Both failed before the fix.
 **Original scripts.** `worker_does_not_recover_from_flipped_bit.py` and `damaged_membership_file_adds_worker.py` exit with 0.
 
 **Cost.** A new format version of `membership`: delete that file to run an earlier release on the directory. A flipped format version
-in a pack still stops the worker, with an error that names the file, because it may be a later release's.
+in a pack is [catalog-44](bug-catalog-44-flipped-format-version.md).

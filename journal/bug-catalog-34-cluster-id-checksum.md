@@ -6,8 +6,8 @@
 
 **Cause.** The file had no checksum, and a malformed one stopped the start, although the metadata has the same id.
 
-**Fix.** Version 2 ends with a CRC32C. A damaged file counts as missing, and is written again from the metadata. An intact file of version 1 stays as it is, so that the earlier release can still open the directory during an upgrade. A flipped digit in such a
-file is still reported as two different ids; delete the file then.
+**Fix.** Version 2 ends with a CRC32C. A damaged file counts as missing, and is written again from the metadata. An intact file of version 1 stays as it is, so that the earlier release can still open the directory during an upgrade. It gets its checksum
+afterwards, which is [catalog-44](bug-catalog-44-flipped-format-version.md).
 
 **Test.** `ClusterIdentityTest` flips a bit of every byte. It failed before the fix.
 

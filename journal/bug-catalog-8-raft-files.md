@@ -38,4 +38,4 @@ of `transient_read_error_deletes_raft_segment.py`, `snapshot_error_breaks_next_c
 `cluster-id` had no checksum, which is [catalog-34](bug-catalog-34-cluster-id-checksum.md).
 
 **Cost.** A start reads the snapshot two more times and the segments once more, and needs space for a copy of the open segment.
-A flipped bit in the format version of a snapshot still stops that replica with an error, since it may be a later release's file.
+A flipped bit in the format version of a snapshot is [catalog-44](bug-catalog-44-flipped-format-version.md).

@@ -33,6 +33,8 @@ public final class ClusterIdentity {
 
     private final CompletableFuture<Long> id = new CompletableFuture<>();
 
+    private final CompletableFuture<Void> upgradeRequest = new CompletableFuture<>();
+
     public static String formatId(long clusterId) {
         return HexFormat.of().toHexDigits(clusterId);
     }
@@ -49,6 +51,11 @@ public final class ClusterIdentity {
                     "the data directory belongs to cluster %s, but the metadata is of cluster %s"
                             .formatted(formatId(getId()), formatId(clusterId)));
         }
+    }
+
+    /** Adds the checksum to a file of version 1. Call once the metadata has confirmed the id, and no earlier release can open it. */
+    public void upgradeFile() {
+        upgradeRequest.complete(null);
     }
 
     /** Calls listener once, on the thread that makes the id known, or at once if it is known. */
@@ -70,16 +77,18 @@ public final class ClusterIdentity {
     /** Reads the id from the file FILE_NAME in directory. If that is missing or damaged, writes it as soon as the id is known. */
     public void bindDirectory(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
-        long storedId = FileLookups.exists(file) ? readFile(file) : UNKNOWN;
+        String content = FileLookups.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : null;
+        long storedId = content == null ? UNKNOWN : parseId(file, content);
         setId(storedId);
-        if (storedId == UNKNOWN) {
+        if (content == null || storedId == UNKNOWN) {
             addListener(() -> writeFile(file));
+        } else if (!content.startsWith(FILE_PREFIX)) {
+            upgradeRequest.thenRun(() -> writeFile(file));
         }
     }
 
     /** Returns UNKNOWN if file is damaged. */
-    private static long readFile(Path file) throws IOException {
-        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+    private static long parseId(Path file, String content) {
         String lines = ChecksummedText.findVerifiedLines(content).orElse(null);
         Matcher match = lines != null ? FILE_PATTERN.matcher(lines) : UNCHECKED_FILE_PATTERN.matcher(content);
         if (match.matches()) {

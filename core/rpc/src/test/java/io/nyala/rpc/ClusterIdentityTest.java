@@ -42,6 +42,22 @@ class ClusterIdentityTest {
     }
 
     @Test
+    void fileOfVersion1GetsItsChecksumOnlyOnRequest() throws IOException {
+        Path file = directory.resolve(ClusterIdentity.FILE_NAME);
+        String content = "format-version 1\ncluster-id 0123456789abcdef\n";
+        Files.writeString(file, content);
+        ClusterIdentity identity = bindIdentity();
+        identity.setId(CLUSTER_ID);
+        assertThat(file).hasContent(content);
+
+        identity.upgradeFile();
+
+        assertThat(bindIdentity().getId()).isEqualTo(CLUSTER_ID);
+        Files.writeString(file, Files.readString(file).replace("abcdef", "abcdee"));
+        assertThat(bindIdentity().getId()).isEqualTo(ClusterIdentity.UNKNOWN);
+    }
+
+    @Test
     void intactFileOfALaterVersionIsRefused() throws IOException {
         Files.writeString(
                 directory.resolve(ClusterIdentity.FILE_NAME),

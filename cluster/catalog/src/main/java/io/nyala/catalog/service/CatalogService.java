@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.fence.RecoveryState;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.proto.AdmissionRequest;
 import io.nyala.metadata.proto.AdmissionResponse;
 import io.nyala.metadata.proto.CommitRequest;
@@ -79,6 +80,9 @@ public final class CatalogService implements AutoCloseable {
             transport
                     .getClusterIdentity()
                     .setId(runtime.store().getState().getLineage().getClusterId());
+            if (state.getFeatureLevel() > FeatureLevel.MINIMUM) {
+                transport.getClusterIdentity().upgradeFile();
+            }
         });
         transport.registerHandler(MetadataMessages.REPORT_WORKER, this::handleReport);
         transport.registerHandler(MetadataMessages.READ_POSITION, this::handleRead);

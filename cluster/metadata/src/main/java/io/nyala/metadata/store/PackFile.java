@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PackFile {
     private static final int MAGIC = 0x4E59504B;
+
+    /** No checksum covers it, so a value that differs in one bit counts as corruption. Later versions must skip such values. */
     private static final int FORMAT_VERSION = 1;
+
     private static final int HEADER_BYTES = 12;
     private static final int INDEX_ENTRY_BYTES = 24;
 
@@ -53,10 +56,11 @@ public final class PackFile {
         PackFile pack = new PackFile(path);
         try {
             ByteBuffer header = ByteBuffer.wrap(pack.file.copyBytes(0, HEADER_BYTES));
-            if (header.getInt() != MAGIC) {
+            int magic = header.getInt();
+            int formatVersion = header.getInt();
+            if (magic != MAGIC || Integer.bitCount(formatVersion ^ FORMAT_VERSION) == 1) {
                 throw new CorruptPackException(path, null);
             }
-            int formatVersion = header.getInt();
             if (formatVersion != FORMAT_VERSION) {
                 throw new NyalaException(
                         SqlState.FEATURE_NOT_SUPPORTED,

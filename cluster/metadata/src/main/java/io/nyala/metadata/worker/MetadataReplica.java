@@ -11,6 +11,7 @@ import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.blob.CorruptBlobException;
 import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.state.ForkHolds;
 import io.nyala.metadata.state.Histories;
@@ -345,6 +346,9 @@ final class MetadataReplica implements TopicSource {
 
     private void publishState(MetadataState newState) {
         clusterIdentity.setId(newState.getLineage().getClusterId());
+        if (newState.getFeatureLevel() > FeatureLevel.MINIMUM) {
+            clusterIdentity.upgradeFile();
+        }
         state = newState;
         for (Consumer<MetadataSnapshot> listener : snapshotListeners) {
             try {

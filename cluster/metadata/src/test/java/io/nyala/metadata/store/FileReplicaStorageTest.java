@@ -91,15 +91,32 @@ class FileReplicaStorageTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"pack-", "checkpoint"})
+    void flippedBitInTheFormatVersionGivesAnEmptyReplica(String filePrefix) throws IOException {
+        for (int bitIndex = 0; bitIndex < Integer.SIZE; bitIndex++) {
+            try (FileReplicaStorage storage = new FileReplicaStorage(directory, Runnable::run)) {
+                storage.loadState(_ -> {});
+                storage.replaceState(copyToHeap(log.getState()));
+            }
+            Path file = listFiles(filePrefix).getFirst();
+            byte[] content = Files.readAllBytes(file);
+            content[Integer.BYTES + bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+            DurableFiles.replaceFile(file, content);
+
+            assertThat(loadState()).as("bit %d", bitIndex).isSameAs(MetadataState.INITIAL);
+        }
+    }
+
     @Test
     void laterFormatVersionIsRefusedByName() throws IOException {
         Path file = directory.resolve("backup");
         StateArchive.writeArchive(file, log.getState());
         byte[] content = Files.readAllBytes(file);
-        content[7] = 9;
+        content[7] = 2;
         DurableFiles.replaceFile(file, content);
 
-        assertThatThrownBy(() -> StateArchive.readArchive(file)).hasMessageContaining("format version 9");
+        assertThatThrownBy(() -> StateArchive.readArchive(file)).hasMessageContaining("format version 2");
     }
 
     private static MetadataState copyToHeap(MetadataState state) {
