@@ -9,6 +9,6 @@
 **Fix.** Its file `paths` records the cluster id. The sources of another cluster return to their paths at once. If this cluster has committed a write with that id, it may be that
 `MOVE`, restored from a backup, or another write. The sources then go to `kept-WRITE`, so they are neither deleted nor imported twice.
 
-**Test.** `ImportMembershipTest.newClusterReturnsTheSourcesOfAnotherClustersMove`. Before the fix the source did not return. The tester's script passes in both variants. No test covers `kept-WRITE` for another cluster.
+**Test.** `ImportMembershipTest.newClusterReturnsTheSourcesOfAnotherClustersMove`. Before the fix the source did not return. The tester's script passes in both variants. `kept-WRITE` for another cluster was checked once on real processes, and has no test.
 
 **Cost.** `paths` has version 3. Versions 1 and 2 are still read, and count as this cluster's.
