@@ -12,6 +12,7 @@ import io.nyala.metadata.state.EmptyDiskRecoveries;
 import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.RestoredState;
+import io.nyala.metadata.state.WitnessSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -102,9 +103,8 @@ final class LogVerifier {
                 runtime.rules());
         MetadataState chosen = choice.chooseState().orElse(null);
         status = chosen == null ? choice.describeWait() : RecoveryStatus.getDefaultInstance();
-        Optional<RestoreRecovery> restore = chosen == null || choice.mayLackCommits(chosen)
-                ? findRestore(chosen == null ? state : chosen, reports)
-                : Optional.empty();
+        Optional<RestoreRecovery> restore = findRestore(chosen == null ? state : chosen, reports)
+                .filter(recovery -> chosen == null || choice.mayLackCommits(chosen) || hasOlderDisks(recovery));
         List<String> awaitedNames =
                 restore.map(RestoreRecovery::findAwaitedWorkers).orElse(List.of());
         if (!awaitedNames.isEmpty()
@@ -136,7 +136,7 @@ final class LogVerifier {
         if (listedWorkerWait.isPresent()) {
             status = listedWorkerWait.get();
         } else if (chosen == state) {
-            startEpoch(state, choice.mayLackCommits(chosen), restore);
+            startEpoch(state, restore.isPresent() || choice.mayLackCommits(chosen), restore);
         } else if (restore.isPresent() && !checkLaterFiles(state, restore.get(), reports)) {
             return;
         } else if (!Histories.containsCommits(chosen, state)) {
@@ -183,6 +183,18 @@ final class LogVerifier {
                                 .filter(worker -> reports.containsKey(worker.getName()))
                                 .toList(),
                         workers.getAbandonedNames()));
+    }
+
+    /**
+     * Whether a read quorum of workers lacks a commit of the backup. Old disks can satisfy the RecoveryRule among themselves,
+     * but a majority of the witnesses had that commit, and its files may now be only in the backup.
+     */
+    private static boolean hasOlderDisks(RestoreRecovery restore) {
+        long commitVersion = Histories.getLastCommitVersion(restore.backup());
+        return restore.workers().stream()
+                        .filter(worker -> worker.report().getApplied().getVersion() < commitVersion)
+                        .count()
+                >= WitnessSet.getReadQuorum(restore.chosen().getWitnessNames());
     }
 
     /** Returns whether it has started to fetch the most advanced state that none of knownStates contains. */
