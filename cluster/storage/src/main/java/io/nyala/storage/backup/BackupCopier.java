@@ -213,11 +213,10 @@ public final class BackupCopier {
 
     private void recordFailure(Outcome outcome) {
         for (FileIdentity file : outcome.failedFiles) {
-            if (failureCounts.merge(file, 1, Integer::sum) < MAX_FAILURE_COUNT) {
-                continue;
-            } else if (outcome.areFilesLost) {
+            boolean isLastAttempt = failureCounts.merge(file, 1, Integer::sum) >= MAX_FAILURE_COUNT;
+            if (isLastAttempt && outcome.areFilesLost) {
                 lostFiles.add(file);
-            } else {
+            } else if (isLastAttempt) {
                 throw new NyalaException(
                                 SqlState.IO_ERROR,
                                 "cannot back up data file %s (%s)"
