@@ -8,4 +8,4 @@
 
 **Test.** `CommitGuardTest.commitHasTheTimeAtWhichItsChecksHaveEnded` failed before the fix. The tester's script passes, with a removal of 98 s.
 
-**Cost.** None. By reading, a wait of over a minute in the queue of bulk commits still gives that error for the times within it; it was not reproduced.
+**Cost.** None. The queue of bulk commits had the same defect ([runtime-32](bug-runtime-32-bulk-queue-breaks-system-time.md)).

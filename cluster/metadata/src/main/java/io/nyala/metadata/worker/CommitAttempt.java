@@ -1,5 +1,10 @@
 package io.nyala.metadata.worker;
 
+import io.nyala.metadata.state.ChangeWriter;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
+import io.nyala.metadata.Change;
+import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
@@ -37,14 +42,19 @@ final class CommitAttempt {
     /** The time before the deadline in which a refused commit is not sent again, since a late answer would mean 40003. */
     private static final long LAST_ANSWER_NANOS = Duration.ofMillis(500).toNanos();
 
+    /** After a longer wait in the queue of bulk commits, the time of the commit is advanced by that wait. */
+    private static final long MAX_UNRECORDED_QUEUE_NANOS = Duration.ofSeconds(10).toNanos();
+
     private final RpcTransport transport;
     private final ControlLoop controlLoop;
     private final CatalogLink link;
-    private final CommitRequest request;
+    private final List<? extends Change> changes;
+    private final Executor encodingExecutor;
     private final Duration timeout;
     private final Set<FenceRule> rules;
     private final long startNanos;
     private final CompletableFuture<CommitResponse> result = new CompletableFuture<>();
+    private CommitRequest request;
     private CatalogLink.@Nullable Leader addressedLeader;
     /** The copies that have been sent and not refused, and so may be applied. */
     private int undecidedCount;
@@ -55,15 +65,24 @@ final class CommitAttempt {
     private boolean wasRefused;
     private String lastObstacle;
     private long deadlineNanos;
+    private long queuedNanos;
+
+    /** The part of queuedNanos by which the time in request has been advanced. */
+    private long recordedQueueNanos;
+
     private volatile Registration deadlineTimer = () -> {};
 
+    /** @param changes those that request holds encoded */
     CommitAttempt(
             RpcTransport transport,
             CatalogLink link,
             CommitRequest request,
+            List<? extends Change> changes,
             Duration baseTimeout,
-            Set<FenceRule> rules) {
-        this.rules = rules;
+            ReplicaRuntime runtime) {
+        this.rules = runtime.rules();
+        this.changes = changes;
+        this.encodingExecutor = runtime.backgroundExecutor();
         this.baseVersion = request.getSenderVersion();
         this.transport = transport;
         this.controlLoop = transport.getControlLoop();
@@ -134,6 +153,8 @@ final class CommitAttempt {
                             } else if (response.getQueued()) {
                                 extendDeadline(controlLoop.getNanos() - requestNanos);
                                 requestAdmission(leader);
+                            } else if (undecidedCount == 0 && queuedNanos - recordedQueueNanos > MAX_UNRECORDED_QUEUE_NANOS) {
+                                advanceTime(leader);
                             } else {
                                 sendCommit(
                                         leader,
@@ -145,7 +166,33 @@ final class CommitAttempt {
                         controlLoop);
     }
 
+    /** A commit that enters the log long after its time looks like one from a wrong clock. The admission is kept. */
+    private void advanceTime(CatalogLink.Leader leader) {
+        recordedQueueNanos = queuedNanos;
+        long delayMicros = TimeUnit.NANOSECONDS.toMicros(queuedNanos);
+        CompletableFuture.supplyAsync(() -> encodeDelayedChanges(delayMicros), encodingExecutor)
+                .whenCompleteAsync(
+                        (encodedChanges, error) -> {
+                            if (error == null && undecidedCount == 0) {
+                                request = request.toBuilder().setChanges(encodedChanges).build();
+                            }
+                            if (!result.isDone() && addressedLeader == leader) {
+                                requestAdmission(leader);
+                            }
+                        },
+                        controlLoop);
+    }
+
+    private ByteString encodeDelayedChanges(long delayMicros) {
+        return ChangeWriter.encodeChanges(changes.stream()
+                .map(change -> change instanceof Change.RecordTime(long timeMicros)
+                        ? new Change.RecordTime(timeMicros + delayMicros)
+                        : change)
+                .toList());
+    }
+
     private void extendDeadline(long extensionNanos) {
+        queuedNanos += extensionNanos;
         deadlineNanos += extensionNanos;
         deadlineTimer.close();
         deadlineTimer = controlLoop.schedule(Duration.ofNanos(deadlineNanos - controlLoop.getNanos()), this::giveUp);

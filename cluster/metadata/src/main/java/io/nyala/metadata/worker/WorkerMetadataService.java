@@ -233,7 +233,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                 .addAllWriteIds(writeIds)
                 .build();
         CompletableFuture<CommitResponse> response = encodedChanges.size() <= MAX_COMMIT_BYTES
-                ? new CommitAttempt(transport, link, request, timeout, runtime.rules()).start()
+                ? new CommitAttempt(transport, link, request, changes, timeout, runtime).start()
                 : CompletableFuture.failedFuture(new NyalaException(
                                 SqlState.PROGRAM_LIMIT_EXCEEDED,
                                 "the commit has %d bytes of metadata, but the limit is %d"
@@ -418,8 +418,9 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                         link,
                         request.setChanges(ChangeWriter.encodeChanges(operations))
                                 .build(),
+                        operations,
                         timeout,
-                        runtime.rules())
+                        runtime)
                 .start();
     }
 
