@@ -32,4 +32,4 @@ processor time for 25 s (`IdleWatchTest`, for a new class). The tester's stateme
 In the other, those three workers were a majority of the witnesses, so every commit failed with 57P03.
 
 **Cost.** A write now fails if too few disks complete an fsync in 30 s, where it used to wait. A long write adds one small fsync every 3 s.
-The coordinator's own disk is not watched, because no other worker can take its part. In a cluster of three, files get two replicas while one worker is stalled, and repair adds the third. A late copy on a replaced target stays until reclamation.
+The coordinator's own disk is [runtime-29](bug-runtime-29-own-blocked-disk.md). In a cluster of three, files get two replicas while one worker is stalled, and repair adds the third. A late copy on a replaced target stays until reclamation.

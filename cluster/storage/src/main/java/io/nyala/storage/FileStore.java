@@ -54,6 +54,11 @@ public interface FileStore {
         return () -> {};
     }
 
+    /** Returns future, which waits for temporary files to be written, and fails if such writes block before it completes. */
+    default <T> CompletableFuture<T> watchBufferedWrites(CompletableFuture<T> future) {
+        return future;
+    }
+
     /** Returns an unused path for a new file. The caller deletes the file unless it passes it to storeFile. */
     Path createTemporaryPath();
 

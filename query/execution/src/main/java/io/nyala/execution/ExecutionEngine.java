@@ -1,5 +1,6 @@
 package io.nyala.execution;
 
+import io.nyala.storage.transfer.DiskWatchdog;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.compile.FragmentAssignment;
@@ -82,6 +83,11 @@ public final class ExecutionEngine implements AutoCloseable {
     /** Returns the size of the open spill files. */
     public long getSpillFileBytes() {
         return spillManager.getUsedBytes();
+    }
+
+    /** Its owner runs its checks. Without them, queries wait for a blocked spill disk. */
+    public DiskWatchdog getSpillWatchdog() {
+        return spillManager.getWatchdog();
     }
 
     /** Returns the number of tasks that wait for a thread. */

@@ -125,6 +125,8 @@ final class WorkerNode implements Node {
                 settings.findValue(DaemonSetting.SPOOL_LIMIT)
                         .map(DiskLimit::ofBytes)
                         .orElse(DiskLimit.ofFreeSpace(dataDirectory, 4)));
+        storage.startWatchdog(engine.getSpillWatchdog());
+        storage.startWatchdog(coordinator.getQueryRunner().getSpools().getWatchdog());
         QuotaCharge cacheCharge = new QuotaCharge(coordinator.getMemory().caches());
         context.addResource(transport
                 .getControlLoop()

@@ -196,6 +196,11 @@ public final class ReplicaDirectory {
         Files.delete(path);
     }
 
+    /** Returns once a small file has been written and deleted, without an fsync. */
+    public void probeBufferedWrite() throws IOException {
+        Files.delete(Files.writeString(createTemporaryPath(), LATENCY_PROBE_NAME));
+    }
+
     public void syncDirectory() throws IOException {
         DurableFiles.syncPath(fileDirectory);
     }

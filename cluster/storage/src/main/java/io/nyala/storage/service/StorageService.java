@@ -1,5 +1,7 @@
 package io.nyala.storage.service;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import io.nyala.common.SqlState;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.ThreadPools;
@@ -73,10 +75,15 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     private final SuspectReplicas suspects = new SuspectReplicas();
     private final List<Registration> registrations = new ArrayList<>();
+    private final List<DiskWatchdog> watchdogs = new CopyOnWriteArrayList<>();
     private final ReplicaReports reports;
     private final GuardedMetadataService guardedMetadata;
     private final ReplicaCopier copier;
     private final FileReplicator replicator;
+
+    /** Its probe omits the fsync, since other workers can hold the replicas of a write while only fsyncs block here. */
+    private final DiskWatchdog bufferedWatchdog;
+
     private final RemoteFileCache cache;
     private final Maintenance maintenance;
     private final MovedSources movedSources;
@@ -94,9 +101,12 @@ public final class StorageService implements FileStore, AutoCloseable {
         guardedMetadata = new GuardedMetadataService(services, copier);
         replicator = new FileReplicator(services, directory, copier);
         maintenance = new Maintenance(config, services, directory, copier, suspects, reports, pins, blockingExecutor);
+        bufferedWatchdog = new DiskWatchdog(
+                services.getLocalName(), SqlState.IO_ERROR, directory::probeBufferedWrite, ThreadPools.createOnDemandPool("storage-probe", 1));
         cache = new RemoteFileCache(
                 new FileDownloader(services, directory),
                 opener,
+                bufferedWatchdog,
                 blockingExecutor,
                 services.getLocalName(),
                 config.cacheBytes());
@@ -130,13 +140,18 @@ public final class StorageService implements FileStore, AutoCloseable {
                 .registerHandlers(transport, service.blockingExecutor);
         new BackupServer(service.directory, service.suspects).registerHandler(transport);
         service.registrations.addAll(service.reports.start());
-        service.registrations.add(transport
-                .getControlLoop()
-                .scheduleRepeating(DiskWatchdog.CHECK_INTERVAL, service.copier.getWatchdog()::checkDisk));
+        service.startWatchdog(service.copier.getWatchdog());
+        service.startWatchdog(service.bufferedWatchdog);
         service.maintenance.start(service.guardedMetadata);
         service.maintenance.startPolling("cleanup of moved sources", service.movedSources::finishClosedWrites);
         service.importServer.registerHandlers(service.blockingExecutor);
         return service;
+    }
+
+    /** Runs the checks of watchdog until close, and includes its state in findDiskFailure. Call it during the start. */
+    public void startWatchdog(DiskWatchdog watchdog) {
+        watchdogs.add(watchdog);
+        registrations.add(services.transport().getControlLoop().scheduleRepeating(DiskWatchdog.CHECK_INTERVAL, watchdog::checkDisk));
     }
 
     /** Returns the heap bytes of the cached footers and checksums. */
@@ -200,6 +215,11 @@ public final class StorageService implements FileStore, AutoCloseable {
     }
 
     @Override
+    public <T> CompletableFuture<T> watchBufferedWrites(CompletableFuture<T> future) {
+        return bufferedWatchdog.watchFuture(future);
+    }
+
+    @Override
     public Path createTemporaryPath() {
         return directory.createTemporaryPath();
     }
@@ -239,9 +259,9 @@ public final class StorageService implements FileStore, AutoCloseable {
         return shortWriteExecutor;
     }
 
-    /** Returns the cause while the disk of the data files has failed or is blocked. */
+    /** Returns the cause while the disk of the data files has failed, or a watched disk is blocked. */
     public Optional<String> findDiskFailure() {
-        return maintenance.findDiskFailure().or(copier.getWatchdog()::findFailure);
+        return maintenance.findDiskFailure().or(() -> watchdogs.stream().flatMap(watchdog -> watchdog.findFailure().stream()).findFirst());
     }
 
     public StorageStatistics getStatistics() {

@@ -4,22 +4,26 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.rpc.Registration;
-import io.nyala.storage.local.ReplicaDirectory;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fails the writes that this worker does for other workers while its disk is blocked. The worker still answers pings then,
- * so nothing else would end their wait. A disk that is only slow or busy completes a probe or a copy. Time is counted in
- * calls of checkDisk, so a pause of the process does not count. Thread-safe; no method blocks.
+ * Fails the work that waits for a blocked disk. The worker still answers pings then, so nothing else would end the wait.
+ * A disk is blocked while a file call is in progress and none completes; one that is only slow or busy completes some.
+ * The calls are those of beginCall, or probes. Time is counted in calls of checkDisk, so a pause of the process does not
+ * count. Thread-safe; no method blocks.
  */
 public final class DiskWatchdog {
     private static final Logger LOG = LoggerFactory.getLogger(DiskWatchdog.class);
@@ -28,12 +32,17 @@ public final class DiskWatchdog {
     /** A probe starts once a write has run for this many checks, and as many have passed since the last progress. */
     static final int PROBE_CHECK_COUNT = 3;
 
-    /** The disk is blocked once a probe has run for this many checks, in which no copy was completed either. */
+    /** The disk is blocked once calls have run for this many checks without progress. */
     static final int BLOCKED_CHECK_COUNT = 30;
 
-    private final String workerName;
-    private final ReplicaDirectory directory;
-    private final Executor executor;
+    /** A file call that returns as soon as the disk works. */
+    public interface Probe {
+        void runProbe() throws IOException;
+    }
+
+    private final SqlState sqlState;
+    private final String message;
+    private final @Nullable Runnable probeStarter;
 
     /** The value of checkCount at the start of each watched write. */
     @GuardedBy("this")
@@ -42,18 +51,34 @@ public final class DiskWatchdog {
     @GuardedBy("this")
     private long checkCount;
 
-    /** The value of checkCount at the start or end of the last probe, or at the end of the last copy. */
+    /** The value of checkCount at the last progress, or at the start of a call while no other was running. */
     @GuardedBy("this")
     private long progressCount;
 
     @GuardedBy("this")
-    private boolean isProbing;
+    private int runningCallCount;
 
-    /** @param executor runs tasks that block */
-    DiskWatchdog(String workerName, ReplicaDirectory directory, Executor executor) {
-        this.workerName = workerName;
-        this.directory = directory;
-        this.executor = executor;
+    /** For a directory whose users enclose each file call in beginCall. */
+    public DiskWatchdog(Path directory) {
+        sqlState = SqlState.IO_ERROR;
+        message = createMessage("the disk of %s has completed no read or write".formatted(directory));
+        probeStarter = null;
+    }
+
+    /** @param executor runs probe, which blocks */
+    public DiskWatchdog(String workerName, SqlState sqlState, Probe probe, Executor executor) {
+        this.sqlState = sqlState;
+        message = createMessage("the disk of worker %s has completed no write".formatted(workerName));
+        probeStarter = () -> {
+            Registration call = beginCall();
+            executor.execute(() -> {
+                try (call) {
+                    probe.runProbe();
+                } catch (IOException e) {
+                    LOG.debug("The disk has answered a probe with an error, so it is not blocked", e);
+                }
+            });
+        };
     }
 
     /** Calls failureListener once if the disk is blocked now, or becomes so before the result is closed. */
@@ -68,9 +93,30 @@ public final class DiskWatchdog {
         return () -> {};
     }
 
+    /** Returns future, which fails if the disk is blocked now, or becomes so before future completes. */
+    public <T> CompletableFuture<T> watchFuture(CompletableFuture<T> future) {
+        Registration watch = watchWrite(future::completeExceptionally);
+        future.whenComplete((_, _) -> watch.close());
+        return future;
+    }
+
+    /** Runs job on executor, unless the disk is blocked first. The result fails as for watchFuture. */
+    public <T> CompletableFuture<T> submitJob(Supplier<T> job, Executor executor) {
+        CompletableFuture<T> result = watchFuture(new CompletableFuture<>());
+        return result.isDone() ? result : result.completeAsync(job, executor);
+    }
+
+    /** Counts a file call as running until the result is closed, which must happen once. */
+    public synchronized Registration beginCall() {
+        if (runningCallCount++ == 0) {
+            recordProgress();
+        }
+        return this::endCall;
+    }
+
     /** Returns the cause while the disk is blocked. */
     public synchronized Optional<String> findFailure() {
-        return isBlocked() ? Optional.of(createError().getMessage()) : Optional.empty();
+        return isBlocked() ? Optional.of(message) : Optional.empty();
     }
 
     /** Call every CHECK_INTERVAL. */
@@ -81,18 +127,16 @@ public final class DiskWatchdog {
             if (isBlocked()) {
                 failedListeners = List.copyOf(startCountsByListener.keySet());
                 startCountsByListener.clear();
-            } else if (!isProbing
+            } else if (probeStarter != null
+                    && runningCallCount == 0
                     && progressCount <= probeCount
                     && startCountsByListener.values().stream().anyMatch(startCount -> startCount <= probeCount)) {
-                isProbing = true;
-                progressCount = checkCount;
-                executor.execute(this::runProbe);
+                probeStarter.run();
             }
         }
         if (!failedListeners.isEmpty()) {
-            NyalaException error = createError();
-            LOG.warn("Failing {} writes of other workers, since {}", failedListeners.size(), error.getMessage());
-            failedListeners.forEach(listener -> listener.accept(error));
+            failedListeners.forEach(listener -> listener.accept(createError()));
+            LOG.warn("Failed {} operations, since {}", failedListeners.size(), message);
         }
     }
 
@@ -101,17 +145,9 @@ public final class DiskWatchdog {
         progressCount = checkCount;
     }
 
-    private void runProbe() {
-        try {
-            directory.probeLatency();
-        } catch (IOException e) {
-            LOG.debug("The disk has answered a probe with an error, so it is not blocked", e);
-        } finally {
-            synchronized (this) {
-                isProbing = false;
-                recordProgress();
-            }
-        }
+    private synchronized void endCall() {
+        runningCallCount--;
+        recordProgress();
     }
 
     private synchronized void removeListener(Consumer<NyalaException> listener) {
@@ -120,13 +156,14 @@ public final class DiskWatchdog {
 
     @GuardedBy("this")
     private boolean isBlocked() {
-        return isProbing && checkCount - progressCount >= BLOCKED_CHECK_COUNT;
+        return runningCallCount > 0 && checkCount - progressCount >= BLOCKED_CHECK_COUNT;
     }
 
     private NyalaException createError() {
-        return new NyalaException(
-                SqlState.CANNOT_CONNECT_NOW,
-                "the disk of worker %s has completed no write for %d s"
-                        .formatted(workerName, BLOCKED_CHECK_COUNT * CHECK_INTERVAL.toSeconds()));
+        return new NyalaException(sqlState, message);
+    }
+
+    private static String createMessage(String symptom) {
+        return "%s for %d s".formatted(symptom, BLOCKED_CHECK_COUNT * CHECK_INTERVAL.toSeconds());
     }
 }

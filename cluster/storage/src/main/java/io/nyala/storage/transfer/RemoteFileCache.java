@@ -73,6 +73,7 @@ public final class RemoteFileCache {
 
     private final FileDownloader downloader;
     private final FileOpener opener;
+    private final DiskWatchdog watchdog;
     private final Executor executor;
     private final String localName;
     private final long capacityBytes;
@@ -86,9 +87,10 @@ public final class RemoteFileCache {
     private long usedBytes;
 
     public RemoteFileCache(
-            FileDownloader downloader, FileOpener opener, Executor executor, String localName, long capacityBytes) {
+            FileDownloader downloader, FileOpener opener, DiskWatchdog watchdog, Executor executor, String localName, long capacityBytes) {
         this.downloader = downloader;
         this.opener = opener;
+        this.watchdog = watchdog;
         this.executor = executor;
         this.localName = localName;
         this.capacityBytes = capacityBytes;
@@ -114,12 +116,28 @@ public final class RemoteFileCache {
     private synchronized Entry pinEntry(FileIdentity file, List<String> sourceNames) {
         Entry entry = entries.get(file);
         if (entry == null) {
-            entry = new Entry(CompletableFuture.supplyAsync(() -> downloadFile(file, sourceNames), executor));
+            entry = new Entry(startDownload(file, sourceNames));
             entries.put(file, entry);
             usedBytes += getCost(file);
         }
         entry.pinCount++;
         return entry;
+    }
+
+    /** The result fails while the disk is blocked. A copy that is completed after that is deleted. */
+    private CompletableFuture<Path> startDownload(FileIdentity file, List<String> sourceNames) {
+        CompletableFuture<Path> result = watchdog.watchFuture(new CompletableFuture<>());
+        if (!result.isDone()) {
+            CompletableFuture.supplyAsync(() -> downloadFile(file, sourceNames), executor)
+                    .whenComplete((path, error) -> {
+                        if (error != null) {
+                            result.completeExceptionally(error);
+                        } else if (!result.complete(path)) {
+                            deleteCopy(path);
+                        }
+                    });
+        }
+        return result;
     }
 
     private Path downloadFile(FileIdentity file, List<String> sourceNames) {

@@ -86,13 +86,17 @@ public final class ReplicaCopier {
         this.executor = executor;
         downloader = new FileDownloader(services, directory);
         watchdog = new DiskWatchdog(
-                services.getLocalName(), directory, ThreadPools.createOnDemandPool("storage-probe", 1));
+                services.getLocalName(), SqlState.CANNOT_CONNECT_NOW, directory::probeLatency, ThreadPools.createOnDemandPool("storage-probe", 1));
         reservedBytes = config.reservedBytes();
         repairThrottle = new Throttle(config.repairBytesPerSecond(), MIN_REPAIR_COST_BYTES);
     }
 
     public DiskWatchdog getWatchdog() {
         return watchdog;
+    }
+
+    public RestoreSource getRestoreSource() {
+        return restoreSource;
     }
 
     public void registerHandler() {
@@ -177,7 +181,7 @@ public final class ReplicaCopier {
             byteCount += file.sizeBytes() + Throttle.FILE_OVERHEAD_BYTES;
         }
         if (targetName.equals(services.getLocalName())) {
-            return startCopy(request.build());
+            return serveCopy(request.build());
         }
         Duration timeout = (request.getIsRepair() ? BASE_REPAIR_TIMEOUT : BASE_COPY_TIMEOUT)
                 .plusSeconds(byteCount / MIN_BYTES_PER_SECOND);
@@ -354,6 +358,7 @@ public final class ReplicaCopier {
         try {
             if (!directory.isHardLinked(file.fileId())) {
                 directory.syncFile(path);
+                watchdog.recordProgress();
                 return true;
             }
         } catch (IOException e) {

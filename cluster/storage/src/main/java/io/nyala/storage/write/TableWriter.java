@@ -152,7 +152,7 @@ public final class TableWriter implements AutoCloseable {
                 flushLargestBuffers();
             }
             if (encodingBytes > memoryLimitBytes / 2 && writable.isDone()) {
-                writable = new CompletableFuture<>();
+                writable = store.watchBufferedWrites(new CompletableFuture<>());
             }
         }
     }
@@ -183,7 +183,7 @@ public final class TableWriter implements AutoCloseable {
             }
         }
         finishTask(0);
-        return result;
+        return store.watchBufferedWrites(result.copy());
     }
 
     /** Abandons an unfinished write. Aborting its write id deletes the files that are already stored. */
@@ -417,6 +417,7 @@ public final class TableWriter implements AutoCloseable {
             blocked = writable;
         }
         blocked.completeExceptionally(NyalaException.from(error));
-        files.forEach(PendingFile::discardFile);
+        // The caller may be a query thread, which must not wait for the disk.
+        files.forEach(file -> store.getFileExecutor().execute(file::discardFile));
     }
 }

@@ -1,5 +1,7 @@
 package io.nyala.storage.transfer;
 
+import java.util.concurrent.CompletableFuture;
+import io.nyala.common.SqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.NyalaException;
@@ -19,11 +21,7 @@ class DiskWatchdogTest {
 
     private final Queue<Runnable> probes = new ArrayDeque<>();
     private final List<NyalaException> errors = new ArrayList<>();
-    private final DiskWatchdog watchdog;
-
-    DiskWatchdogTest(@TempDir Path root) throws IOException {
-        watchdog = new DiskWatchdog("a", new ReplicaDirectory(root), probes::add);
-    }
+    private DiskWatchdog watchdog = new DiskWatchdog("a", SqlState.IO_ERROR, () -> {}, probes::add);
 
     @Test
     void aBlockedDiskFailsRunningAndNewWritesUntilItAnswers() {
@@ -64,6 +62,29 @@ class DiskWatchdogTest {
             }
         }
         assertThat(probes).isEmpty();
+    }
+
+    @Test
+    void jobsFailOnlyWhileACallRunsAndNoneCompletes() {
+        watchdog = new DiskWatchdog(Path.of("spill"));
+        Queue<Runnable> tasks = new ArrayDeque<>();
+        CompletableFuture<Integer> queuedJob = watchdog.submitJob(() -> 1, tasks::add);
+        runChecks(2 * FAILURE_CHECK_COUNT);
+
+        try (var _ = watchdog.beginCall()) {
+            for (int round = 0; round < 5; round++) {
+                runChecks(DiskWatchdog.BLOCKED_CHECK_COUNT - 1);
+                watchdog.beginCall().close();
+            }
+            assertThat(queuedJob).isNotDone();
+
+            runChecks(DiskWatchdog.BLOCKED_CHECK_COUNT);
+            assertThat(queuedJob).isCompletedExceptionally();
+            assertThat(watchdog.submitJob(() -> 2, tasks::add)).isCompletedExceptionally();
+            assertThat(tasks).hasSize(1);
+        }
+
+        assertThat(watchdog.submitJob(() -> 3, Runnable::run)).isCompletedWithValue(3);
     }
 
     private void runChecks(int checkCount) {

@@ -1,5 +1,8 @@
 package io.nyala.storage.transfer;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
 import static io.nyala.common.Futures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,8 +23,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RemoteFileCacheTest {
-    @Test
-    void readsAnIntactReplicaFromMemoryIfTheDiskTakesNoCopy(@TempDir Path root) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsAnIntactReplicaFromMemoryIfTheDiskTakesNoCopy(boolean isBlocked, @TempDir Path root) throws IOException {
         try (TestWorkers workers = new TestWorkers(root, "reader", "corrupt", "intact")) {
             Path path = workers.getWorker("intact").directory().getPath(1);
             List<DataType> types = List.of(DataType.BIGINT);
@@ -35,10 +39,17 @@ class RemoteFileCacheTest {
             checksum.update(content);
             FileIdentity file = new FileIdentity(1, content.length, (int) checksum.getValue());
             TestWorkers.Worker reader = workers.getWorker("reader");
-            FileTrees.deleteTree(root.resolve("reader"));
+            DiskWatchdog watchdog = new DiskWatchdog(root);
+            if (isBlocked) {
+                watchdog.beginCall();
+                IntStream.range(0, DiskWatchdog.BLOCKED_CHECK_COUNT).forEach(_ -> watchdog.checkDisk());
+            } else {
+                FileTrees.deleteTree(root.resolve("reader"));
+            }
             RemoteFileCache cache = new RemoteFileCache(
                     new FileDownloader(reader.services(), reader.directory()),
                     new FileOpener(),
+                    watchdog,
                     Thread::startVirtualThread,
                     "reader",
                     1 << 20);
@@ -49,6 +60,9 @@ class RemoteFileCacheTest {
                     assertThat(opened.footer().rowGroups()).hasSize(1);
                     assertThat(opened.input().getSizeBytes()).isEqualTo(content.length);
                 }
+            }
+            if (isBlocked) {
+                assertThat(reader.directory().createTemporaryPath().getParent()).isEmptyDirectory();
             }
         }
     }

@@ -71,7 +71,7 @@ public final class ParquetUploadReader implements CopyInput {
                 throw StorageErrors.addFileName(fileName, e);
             }
             openingFuture = nextBatch == null
-                    ? CompletableFuture.supplyAsync(this::tryOpenNextFile, Thread::startVirtualThread)
+                    ? openNextFileAsync()
                     : null;
         }
         return openingFuture == null ? CompletableFuture.completedFuture(null) : openingFuture.copy();
@@ -99,6 +99,11 @@ public final class ParquetUploadReader implements CopyInput {
     public void close() {
         isClosed = true;
         closeFile();
+    }
+
+    private CompletableFuture<Boolean> openNextFileAsync() {
+        CompletableFuture<Boolean> result = resources.store().watchBufferedWrites(new CompletableFuture<>());
+        return result.isDone() ? result : result.completeAsync(this::tryOpenNextFile, Thread::startVirtualThread);
     }
 
     private boolean tryOpenNextFile() {

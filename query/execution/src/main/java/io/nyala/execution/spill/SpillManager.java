@@ -1,5 +1,6 @@
 package io.nyala.execution.spill;
 
+import io.nyala.storage.transfer.DiskWatchdog;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -16,6 +17,7 @@ public final class SpillManager implements AutoCloseable {
     private static final long STACK_BYTES = 8 << 20;
 
     final SpillConfig config;
+    final DiskWatchdog watchdog;
 
     /** Runs single reads and writes, which wait for nothing but the disk. */
     final ExecutorService ioExecutor;
@@ -34,6 +36,7 @@ public final class SpillManager implements AutoCloseable {
 
     public SpillManager(SpillConfig config, int queryThreadCount) {
         this.config = config;
+        watchdog = new DiskWatchdog(config.directory());
         ioExecutor = Executors.newFixedThreadPool(
                 Math.max(MIN_IO_THREAD_COUNT, queryThreadCount), createThreadFactory("spill-io-"));
     }
@@ -48,6 +51,10 @@ public final class SpillManager implements AutoCloseable {
         SpillSpace space = new SpillSpace(this, errorHandler, true);
         backgroundErrorHandlers.put(space, errorHandler);
         return space;
+    }
+
+    public DiskWatchdog getWatchdog() {
+        return watchdog;
     }
 
     /** Returns the size of the open spill files. */

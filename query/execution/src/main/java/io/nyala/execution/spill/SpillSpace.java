@@ -1,5 +1,6 @@
 package io.nyala.execution.spill;
 
+import io.nyala.rpc.Registration;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The spill files of one query on one worker. Blocks are appended to the newest file, and a file is deleted once all its
  * blocks have been released. Thread-safe. writeBlock and readBlock wait for the disk: call them in a submitted job.
+ * The future of a job fails while the disk is blocked.
  */
 public final class SpillSpace implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SpillSpace.class);
@@ -115,7 +117,7 @@ public final class SpillSpace implements AutoCloseable {
                             ByteBuffer.allocate(Integer.BYTES).putInt(0, encoding.size())))
                     .concat(encoding);
         }
-        try {
+        try (Registration _ = manager.watchdog.beginCall()) {
             SpillBlock block = allocateBlock(bytes.size(), computeChecksum(bytes.asReadOnlyByteBufferList()));
             block.file.writeBytes(bytes, block.position);
             return block;
@@ -127,7 +129,7 @@ public final class SpillSpace implements AutoCloseable {
     /** Returns the batches of block. Each is decoded by the thread that takes it from the iterator. */
     public Iterator<Batch> readBlock(SpillBlock block) {
         ByteBuffer bytes;
-        try {
+        try (Registration _ = manager.watchdog.beginCall()) {
             bytes = block.file.readBytes(block.position, block.byteCount);
         } catch (IOException e) {
             throw createIoError("read", e);
@@ -163,7 +165,7 @@ public final class SpillSpace implements AutoCloseable {
 
     private <T> CompletableFuture<T> submitJob(Supplier<T> job, ExecutorService executor) {
         try {
-            return CompletableFuture.supplyAsync(
+            return manager.watchdog.submitJob(
                     () -> {
                         checkOpen();
                         return job.get();

@@ -1,5 +1,6 @@
 package io.nyala.runtime.spool;
 
+import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.io.IOException;
@@ -28,6 +29,7 @@ public final class InputSpool implements AutoCloseable {
     private record StoredChunk(long fileOffset, int checksum) {}
 
     private final InputStream source;
+    private final SpoolDirectory directory;
     private final SpoolFile file;
     private final List<Waiter> waiters = new ArrayList<>();
     /** The whole input if it is shorter than a chunk, in which case no file is created. */
@@ -45,6 +47,7 @@ public final class InputSpool implements AutoCloseable {
     /** Takes over source, whose close must end a read that is in progress. */
     public InputSpool(InputStream source, SpoolDirectory directory, long capacityBytes) {
         this.source = source;
+        this.directory = directory;
         this.file = directory.createFile();
         ensureCapacity(capacityBytes);
         Thread.ofVirtual().name("copy-receiver").start(this::receiveInput);
@@ -175,7 +178,6 @@ public final class InputSpool implements AutoCloseable {
     }
 
     /** Every chunk but the last is full. */
-    @SuppressWarnings("ThreadPriorityCheck")
     private void receiveInput() {
         try {
             byte[] chunk = new byte[CHUNK_BYTES];
@@ -184,9 +186,6 @@ public final class InputSpool implements AutoCloseable {
                 long endPosition = position + length;
                 boolean isShortInput = endPosition < CHUNK_BYTES;
                 if (!isShortInput && length > 0) {
-                    // A fast client never blocks this virtual thread, whose carrier also wakes the sessions of short
-                    // queries.
-                    Thread.yield();
                     waitUntil(() -> endPosition - consumedBytes <= capacityBytes);
                     storeChunk(position, chunk, length);
                 }
@@ -202,9 +201,13 @@ public final class InputSpool implements AutoCloseable {
         }
     }
 
+    /** Another thread writes, because the carrier of this virtual thread also serves client connections. */
     private void storeChunk(long position, byte[] bytes, int length) {
         StoredChunk chunk = new StoredChunk(allocateFileOffset(), SpoolFile.computeChecksum(bytes, length));
-        file.writeBytes(chunk.fileOffset(), bytes, 0, length);
+        Futures.awaitResult(directory.getWatchdog().submitJob(() -> {
+            file.writeBytes(chunk.fileOffset(), bytes, 0, length);
+            return true;
+        }, directory.writeExecutor));
         synchronized (this) {
             chunksByPosition.put(position, chunk);
         }

@@ -182,7 +182,7 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
         fileBytes += bytes.size();
         rowCount += batchRowCount;
         if (writableFuture.state() == Future.State.SUCCESS && getUnwrittenBytes() > MAX_UNWRITTEN_BYTES) {
-            writableFuture = new CompletableFuture<>();
+            writableFuture = directory.getWatchdog().watchFuture(new CompletableFuture<>());
         }
         if (extents.size() == writtenExtentCount + 1) {
             writeExecutor.execute(this::writeExtent);

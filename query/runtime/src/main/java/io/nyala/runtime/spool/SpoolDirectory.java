@@ -1,5 +1,6 @@
 package io.nyala.runtime.spool;
 
+import io.nyala.storage.transfer.DiskWatchdog;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.common.ThreadPools;
@@ -21,7 +22,8 @@ public final class SpoolDirectory {
     final MemoryQuota memory;
     private final DiskLimit diskLimit;
     private final AtomicLong diskBytes = new AtomicLong();
-    private final Executor writeExecutor;
+    final Executor writeExecutor;
+    private final DiskWatchdog watchdog;
 
     public SpoolDirectory(Path directory, MemoryQuota memory, DiskLimit diskLimit) {
         this(directory, memory, diskLimit, ThreadPools.createOnDemandPool("spool", WRITER_THREAD_COUNT));
@@ -33,6 +35,7 @@ public final class SpoolDirectory {
         this.memory = memory;
         this.diskLimit = diskLimit;
         this.writeExecutor = writeExecutor;
+        watchdog = new DiskWatchdog(directory);
     }
 
     public ResultSpool createSpool() {
@@ -42,6 +45,11 @@ public final class SpoolDirectory {
     /** Does no I/O. */
     public SpoolFile createFile() {
         return new SpoolFile(this);
+    }
+
+    /** Its owner runs its checks. Without them, statements wait for a blocked disk. */
+    public DiskWatchdog getWatchdog() {
+        return watchdog;
     }
 
     public long getDiskBytes() {

@@ -1,11 +1,13 @@
 package io.nyala.runtime.spool;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.nyala.rpc.Registration;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * open when one of its users is interrupted. Thread-safe.
  */
 public final class SpoolFile implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SpoolFile.class);
+
     private final SpoolDirectory directory;
     /** Held during I/O. The monitor of this object is not, so that reserveLength never waits for the disk. */
     private final Object fileLock = new Object();
@@ -23,6 +27,10 @@ public final class SpoolFile implements AutoCloseable {
     @GuardedBy("this")
     private long reservedLength;
 
+    /** Whether a write may have created the file. */
+    @GuardedBy("this")
+    private boolean isUsed;
+
     private volatile boolean isClosed;
 
     SpoolFile(SpoolDirectory directory) {
@@ -31,6 +39,7 @@ public final class SpoolFile implements AutoCloseable {
 
     /** Throws if the file cannot grow to length within the directory's limit. Does no I/O. */
     synchronized void reserveLength(long length) {
+        isUsed = true;
         if (length > reservedLength && !isClosed) {
             directory.reserveDisk(length - reservedLength);
             reservedLength = length;
@@ -40,7 +49,7 @@ public final class SpoolFile implements AutoCloseable {
     public void writeBytes(long position, byte[] bytes, int offset, int length) {
         reserveLength(position + length);
         synchronized (fileLock) {
-            try {
+            try (Registration _ = directory.getWatchdog().beginCall()) {
                 seekFile(position).write(bytes, offset, length);
             } catch (IOException e) {
                 throw new NyalaException(
@@ -58,7 +67,7 @@ public final class SpoolFile implements AutoCloseable {
     /** @param expectedChecksum the result of computeChecksum for the range before it was written */
     public void readBytes(long position, byte[] bytes, int length, int expectedChecksum) {
         synchronized (fileLock) {
-            try {
+            try (Registration _ = directory.getWatchdog().beginCall()) {
                 seekFile(position).readFully(bytes, 0, length);
                 if (computeChecksum(bytes, length) != expectedChecksum) {
                     throw new IOException("the data at byte " + position + " does not match its checksum");
@@ -70,20 +79,25 @@ public final class SpoolFile implements AutoCloseable {
         }
     }
 
+    /** Does not wait for a read or write that is in progress. */
     @Override
-    public void close() {
-        synchronized (this) {
-            isClosed = true;
-            directory.releaseDisk(reservedLength);
-            reservedLength = 0;
+    public synchronized void close() {
+        isClosed = true;
+        directory.releaseDisk(reservedLength);
+        reservedLength = 0;
+        if (isUsed) {
+            directory.writeExecutor.execute(this::closeFile);
         }
+    }
+
+    private void closeFile() {
         synchronized (fileLock) {
             try {
                 if (file != null) {
                     file.close();
                 }
             } catch (IOException e) {
-                throw new UncheckedIOException(e);
+                LOG.warn("Cannot close a spool file", e);
             }
         }
     }

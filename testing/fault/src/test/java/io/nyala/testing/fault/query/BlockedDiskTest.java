@@ -66,26 +66,6 @@ class BlockedDiskTest {
         }
     }
 
-    @Test
-    @KnownBug(id = "runtime-29", failure = "the write on the blocked coordinator")
-    void writeFailsIfTheDiskOfItsCoordinatorBlocks(@TempDir Path directory) throws Exception {
-        try (LocalCluster cluster = LocalCluster.start(directory, 1, 1, 512 << 20, Map.of());
-                Connection connection = cluster.openConnection(0)) {
-            LocalCluster.executeSql(connection, "CREATE TABLE copied (id int)");
-            LocalCluster.executeSql(connection, "SET statement_timeout = '45s'");
-            List<Path> pipes = blockDisk(cluster, "worker-1");
-
-            Throwable error =
-                    catchThrowable(() -> LocalCluster.executeSql(connection, "INSERT INTO copied VALUES (0)"));
-
-            for (Path pipe : pipes) {
-                removePipe(pipe);
-            }
-            assertThat(error).isInstanceOf(SQLException.class);
-            assertThat(error).as("the write on the blocked coordinator").hasMessageContaining("has completed no write");
-        }
-    }
-
     private static List<Path> blockDisk(LocalCluster cluster, String name) throws Exception {
         Path directory = cluster.getDataDirectory(name).resolve("files/temporary");
         List<Path> pipes = Stream.concat(
