@@ -21,7 +21,7 @@ for 30 s, the queued and running spill jobs fail with 58030, and new ones are re
 **Tests.** `BlockedFileCallTest.statementsAvoidAnotherWorkersBlockedSpillDisk` ended with its statement timeout of 110 s before the fix. It replaces
 `BlockedSpillTest`, and repeats its query until a spill write has blocked. `DiskWatchdogTest` covers a slow disk, and `RemoteFileCacheTest` the cache; both use the new methods.
 
-**Original scripts.** SCRIPTS
+**Original scripts.** Both exit with 0. The `SELECT` succeeded after 33 s in its second attempt, the `INSERT` after 34 s, and a further `SELECT` after 3.4 s.
 
 **Cost.** A query that spills fails, or is retried, if the disk completes nothing for 30 s, as in a long freeze for a snapshot. Each statement that
 spills on the blocked worker loses one attempt, without a wait. No format or protocol changed.

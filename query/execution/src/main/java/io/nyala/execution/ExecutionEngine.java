@@ -1,6 +1,5 @@
 package io.nyala.execution;
 
-import io.nyala.storage.transfer.DiskWatchdog;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.compile.FragmentAssignment;
@@ -10,6 +9,7 @@ import io.nyala.execution.spill.SpillManager;
 import io.nyala.execution.spill.SpillSpace;
 import io.nyala.execution.task.TaskScheduler;
 import io.nyala.function.EvaluationContext;
+import io.nyala.storage.transfer.DiskWatchdog;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,18 +1,16 @@
 package io.nyala.metadata.worker;
 
-import io.nyala.metadata.state.ChangeWriter;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executor;
-import io.nyala.metadata.Change;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.AdmissionRequest;
 import io.nyala.metadata.proto.AdmissionResponse;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.metadata.state.ChangeWriter;
 import io.nyala.metadata.state.Delta;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.ControlLoop;
@@ -23,6 +21,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,8 @@ final class CommitAttempt {
     private static final long LAST_ANSWER_NANOS = Duration.ofMillis(500).toNanos();
 
     /** After a longer wait in the queue of bulk commits, the time of the commit is advanced by that wait. */
-    private static final long MAX_UNRECORDED_QUEUE_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long MAX_UNRECORDED_QUEUE_NANOS =
+            Duration.ofSeconds(10).toNanos();
 
     private final RpcTransport transport;
     private final ControlLoop controlLoop;
@@ -153,7 +154,8 @@ final class CommitAttempt {
                             } else if (response.getQueued()) {
                                 extendDeadline(controlLoop.getNanos() - requestNanos);
                                 requestAdmission(leader);
-                            } else if (undecidedCount == 0 && queuedNanos - recordedQueueNanos > MAX_UNRECORDED_QUEUE_NANOS) {
+                            } else if (undecidedCount == 0
+                                    && queuedNanos - recordedQueueNanos > MAX_UNRECORDED_QUEUE_NANOS) {
                                 advanceTime(leader);
                             } else {
                                 sendCommit(
@@ -174,7 +176,9 @@ final class CommitAttempt {
                 .whenCompleteAsync(
                         (encodedChanges, error) -> {
                             if (error == null && undecidedCount == 0) {
-                                request = request.toBuilder().setChanges(encodedChanges).build();
+                                request = request.toBuilder()
+                                        .setChanges(encodedChanges)
+                                        .build();
                             }
                             if (!result.isDone() && addressedLeader == leader) {
                                 requestAdmission(leader);

@@ -1,9 +1,8 @@
 package io.nyala.storage.service;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.nyala.common.SqlState;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.common.ThreadPools;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
@@ -53,6 +52,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -102,7 +102,10 @@ public final class StorageService implements FileStore, AutoCloseable {
         replicator = new FileReplicator(services, directory, copier);
         maintenance = new Maintenance(config, services, directory, copier, suspects, reports, pins, blockingExecutor);
         bufferedWatchdog = new DiskWatchdog(
-                services.getLocalName(), SqlState.IO_ERROR, directory::probeBufferedWrite, ThreadPools.createOnDemandPool("storage-probe", 1));
+                services.getLocalName(),
+                SqlState.IO_ERROR,
+                directory::probeBufferedWrite,
+                ThreadPools.createOnDemandPool("storage-probe", 1));
         cache = new RemoteFileCache(
                 new FileDownloader(services, directory),
                 opener,
@@ -151,7 +154,9 @@ public final class StorageService implements FileStore, AutoCloseable {
     /** Runs the checks of watchdog until close, and includes its state in findDiskFailure. Call it during the start. */
     public void startWatchdog(DiskWatchdog watchdog) {
         watchdogs.add(watchdog);
-        registrations.add(services.transport().getControlLoop().scheduleRepeating(DiskWatchdog.CHECK_INTERVAL, watchdog::checkDisk));
+        registrations.add(services.transport()
+                .getControlLoop()
+                .scheduleRepeating(DiskWatchdog.CHECK_INTERVAL, watchdog::checkDisk));
     }
 
     /** Returns the heap bytes of the cached footers and checksums. */
@@ -261,7 +266,11 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     /** Returns the cause while the disk of the data files has failed, or a watched disk is blocked. */
     public Optional<String> findDiskFailure() {
-        return maintenance.findDiskFailure().or(() -> watchdogs.stream().flatMap(watchdog -> watchdog.findFailure().stream()).findFirst());
+        return maintenance
+                .findDiskFailure()
+                .or(() -> watchdogs.stream()
+                        .flatMap(watchdog -> watchdog.findFailure().stream())
+                        .findFirst());
     }
 
     public StorageStatistics getStatistics() {

@@ -87,7 +87,12 @@ public final class RemoteFileCache {
     private long usedBytes;
 
     public RemoteFileCache(
-            FileDownloader downloader, FileOpener opener, DiskWatchdog watchdog, Executor executor, String localName, long capacityBytes) {
+            FileDownloader downloader,
+            FileOpener opener,
+            DiskWatchdog watchdog,
+            Executor executor,
+            String localName,
+            long capacityBytes) {
         this.downloader = downloader;
         this.opener = opener;
         this.watchdog = watchdog;

@@ -86,7 +86,10 @@ public final class ReplicaCopier {
         this.executor = executor;
         downloader = new FileDownloader(services, directory);
         watchdog = new DiskWatchdog(
-                services.getLocalName(), SqlState.CANNOT_CONNECT_NOW, directory::probeLatency, ThreadPools.createOnDemandPool("storage-probe", 1));
+                services.getLocalName(),
+                SqlState.CANNOT_CONNECT_NOW,
+                directory::probeLatency,
+                ThreadPools.createOnDemandPool("storage-probe", 1));
         reservedBytes = config.reservedBytes();
         repairThrottle = new Throttle(config.repairBytesPerSecond(), MIN_REPAIR_COST_BYTES);
     }

@@ -1,19 +1,16 @@
 package io.nyala.storage.transfer;
 
-import java.util.concurrent.CompletableFuture;
-import io.nyala.common.SqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.NyalaException;
-import io.nyala.storage.local.ReplicaDirectory;
-import java.io.IOException;
+import io.nyala.common.SqlState;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A probe is blocked until the test runs it. */
 class DiskWatchdogTest {

@@ -70,9 +70,7 @@ public final class ParquetUploadReader implements CopyInput {
             } catch (NyalaException e) {
                 throw StorageErrors.addFileName(fileName, e);
             }
-            openingFuture = nextBatch == null
-                    ? openNextFileAsync()
-                    : null;
+            openingFuture = nextBatch == null ? openNextFileAsync() : null;
         }
         return openingFuture == null ? CompletableFuture.completedFuture(null) : openingFuture.copy();
     }

@@ -1,9 +1,9 @@
 package io.nyala.execution.spill;
 
-import io.nyala.storage.transfer.DiskWatchdog;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.storage.transfer.DiskWatchdog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;

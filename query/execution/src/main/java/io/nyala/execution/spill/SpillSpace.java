@@ -1,10 +1,10 @@
 package io.nyala.execution.spill;
 
-import io.nyala.rpc.Registration;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.rpc.Registration;
 import io.nyala.storage.local.StorageErrors;
 import io.nyala.vector.Batch;
 import io.nyala.vector.codec.BatchCodec;

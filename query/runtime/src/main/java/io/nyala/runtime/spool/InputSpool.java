@@ -204,10 +204,14 @@ public final class InputSpool implements AutoCloseable {
     /** Another thread writes, because the carrier of this virtual thread also serves client connections. */
     private void storeChunk(long position, byte[] bytes, int length) {
         StoredChunk chunk = new StoredChunk(allocateFileOffset(), SpoolFile.computeChecksum(bytes, length));
-        Futures.awaitResult(directory.getWatchdog().submitJob(() -> {
-            file.writeBytes(chunk.fileOffset(), bytes, 0, length);
-            return true;
-        }, directory.writeExecutor));
+        Futures.awaitResult(directory
+                .getWatchdog()
+                .submitJob(
+                        () -> {
+                            file.writeBytes(chunk.fileOffset(), bytes, 0, length);
+                            return true;
+                        },
+                        directory.writeExecutor));
         synchronized (this) {
             chunksByPosition.put(position, chunk);
         }

@@ -1,11 +1,11 @@
 package io.nyala.runtime.spool;
 
-import io.nyala.storage.transfer.DiskWatchdog;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.common.ThreadPools;
 import io.nyala.execution.memory.MemoryQuota;
 import io.nyala.execution.spill.DiskLimit;
+import io.nyala.storage.transfer.DiskWatchdog;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

@@ -1,15 +1,15 @@
 package io.nyala.runtime.spool;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.nyala.rpc.Registration;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.rpc.Registration;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A temporary file within the disk limit of a SpoolDirectory, created at the first write. Unlike a FileChannel, it stays

@@ -1,11 +1,5 @@
 package io.nyala.testing.simulation.metadata;
 
-import java.util.concurrent.TimeUnit;
-import io.nyala.rpc.Lane;
-import io.nyala.metadata.proto.AdmissionResponse;
-import io.nyala.metadata.proto.AdmissionRequest;
-import io.nyala.metadata.worker.WorkerMetadataService;
-import io.nyala.metadata.relation.TableHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.Change;
@@ -15,12 +9,18 @@ import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.proto.AdmissionRequest;
+import io.nyala.metadata.proto.AdmissionResponse;
 import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.metadata.relation.TableHistory;
 import io.nyala.metadata.statistics.WriteStatistics;
+import io.nyala.metadata.worker.WorkerMetadataService;
+import io.nyala.rpc.Lane;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -39,10 +39,7 @@ class BulkCommitSimulationTest {
             CompletableFuture<CommitResult> commit = run.cluster
                     .getService(witnessNames.getFirst())
                     .submitCommit(
-                            List.of(createBulkChange(run, writeId)),
-                            List.of(writeId),
-                            true,
-                            MetadataService.TIMEOUT);
+                            List.of(createBulkChange(run, writeId)), List.of(writeId), true, MetadataService.TIMEOUT);
             run.simulator.runFor(Duration.ofMillis(500));
 
             assertThat(commit).as("the commit after 500 ms of virtual time").isCompleted();
@@ -94,7 +91,12 @@ class BulkCommitSimulationTest {
         run.waitFor(run.cluster
                 .network
                 .getProcess("worker-1")
-                .getConnection(run.cluster.network.getProcess(run.cluster.catalog.names.getFirst()).getLocalAddress(), Lane.CONTROL)
+                .getConnection(
+                        run.cluster
+                                .network
+                                .getProcess(run.cluster.catalog.names.getFirst())
+                                .getLocalAddress(),
+                        Lane.CONTROL)
                 .request(MetadataMessages.ADMIT_COMMIT, request, AdmissionResponse.parser(), MetadataService.TIMEOUT));
     }
 
