@@ -37,7 +37,7 @@ needed 296 of them, to a scripted schedule.
 Four scenarios and `WitnessRemovalTest` replaced three of five witnesses with two workers; they now have six workers and the same assertions.
 
 **Original script.** `known_l1_powered_off_witnesses_hide_write.py` exited with 0 with the first version. Its set-up is an override on two of seven workers, so it now stops at the refusal.
-A copy with eight workers exits with 0, and so does one that starts an empty worker after the refusal.
+A copy that prints the command's output shows that refusal, which asks for three running workers. A copy with eight workers exits with 0, and so does one that starts an empty third worker first.
 
 **Cost.** Some overrides are refused, among them every one in a cluster of four or five workers, and the operator must start lost nodes instead. After a restart of all nodes, absent standbys can keep the cluster
 waiting; `docs/recovery.md` has the numbers. The standbys are an optional field of the cluster, which earlier releases retain.

@@ -40,4 +40,4 @@ format version 3, which 6b86ebf8 refuses; they occur only in an adoption of cont
 heap, and so does not lower the limit.
 
 **Not covered.** Drops and loads always pass; [commit-38](bug-commit-38-undo-log-size.md) bounds the undo log.
-`nyala backup create` holds the metadata on its own heap.
+`nyala backup create` holds the metadata on its own heap. That is a limit of the command, which then fails and leaves the earlier backups intact.

@@ -28,7 +28,7 @@ of an `INSERT ... SELECT` that stored its file elsewhere. The start message now 
 that such a fragment never started, since blocked copies held the carriers of the virtual thread that decodes it. Both now run on platform threads.
 
 That change let a fragment that spills on a blocked disk hold its write again, as the same tester showed. Such fragments are now watched once they have used no
-processor time for 25 s (`IdleWatchTest`, for a new class). The tester's statement then succeeded after 64 s. Its script with three blocked disks passed in one of two runs.
+processor time for 25 s (`IdleWatchTest`, which fails if the watch never starts, but does not cover its use by `FragmentHost`). The tester's statement then succeeded after 64 s. Its script with three blocked disks passed in one of two runs.
 In the other, those three workers were a majority of the witnesses, so every commit failed with 57P03.
 
 **Cost.** A write now fails if too few disks complete an fsync in 30 s, where it used to wait. A long write adds one small fsync every 3 s.

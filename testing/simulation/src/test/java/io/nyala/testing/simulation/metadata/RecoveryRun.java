@@ -346,11 +346,19 @@ final class RecoveryRun implements AutoCloseable {
         }
     }
 
-    /** An empty replica that has copied a foreign log takes its cluster id only later, when it applies that log. */
+    /** An empty replica that has copied a foreign log takes its cluster id only later, when it applies that log, so it is erased too. */
     private void eraseForeignReplicas() {
         if (cluster.catalog.names.stream().anyMatch(this::isForeign)) {
             simulator.runFor(OPERATOR_DELAY);
-            cluster.catalog.names.stream().filter(this::isForeign).toList().forEach(this::restartWithEmptyDisk);
+            cluster.catalog.names.stream()
+                    .filter(name -> isForeign(name)
+                            || cluster.network
+                                            .getProcess(name)
+                                            .getClusterIdentity()
+                                            .getId()
+                                    == 0)
+                    .toList()
+                    .forEach(this::restartWithEmptyDisk);
         }
     }
 
