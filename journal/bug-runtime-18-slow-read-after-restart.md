@@ -31,7 +31,9 @@ No fix was made, and no promise is broken. P4 bounds a query during which a work
 So that release spent up to minutes in collections under this workload, and two silences of 7 s in a row give 08006, as documented. The heaps are no longer exhausted.
 No run without a stop gave 08006 itself, and the original run left no trace, so the link between the two is an inference.
 
-**The failed query among 66,074** cannot be explained: its error was not recorded. It ran on a cold cluster that was overloaded to a p99 of 17 s, where an error is within the promises. The benchmark's report prints each kind of error.
+**The failed query among 66,074** cannot be explained: its error was not recorded. It ran on a cold cluster that was overloaded to a p99 of 17 s, where a refusal with 53000 is within the promises. The benchmark's report prints each kind of error.
+This part stays open, since another error cannot be ruled out. `KnownOverloadBugsTest.overloadedColdClusterFailsQueriesOnlyByAdmission` has 100 sessions query and load a new cluster.
+It is marked as an intermittent known bug, and has not been seen to fail.
 
 **Test.** `RestartWaitSimulationTest` bounds both waits in virtual time, and passed without a change. `RestartLatencyTest` had been marked as an intermittent known bug, for an assertion of 15 s
 that included execution and was never seen to fail. That assertion now blocks CI, for a scan and for a read without one; the only accepted error is 57P03. The history checker keeps its limit.

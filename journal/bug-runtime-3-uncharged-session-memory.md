@@ -18,7 +18,7 @@ A cursor no longer keeps a batch that it has returned. The first attempt missed 
 element too, and the script still failed with 4 of 427 statements.
 
 The temporary copies that functions and operators make of single values remain uncharged, as `docs/memory.md` says. In seven runs of
-a test written for them, and in the three runs below, they failed no statement with "Java heap space". That test was not kept.
+a test written for them, and in the three runs below, they failed no statement with "Java heap space". That test was not kept. They are [runtime-33](bug-runtime-33-uncharged-copies.md).
 
 **Tests.** `StatementLimitsTest.openCursorsRetainOnlyTheirRows` and `sessionsThatFetchLongValuesAtOnceTakeTurns` failed on 6b86ebf8
 with "Java heap space". `aSecondCursorBeyondTheQuotaOfTheSessionsIsRefused` covers the refusal of portals, and fails with that check taken out.

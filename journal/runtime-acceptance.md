@@ -10,5 +10,4 @@ The 22 scripts of the runtime's bugs ran once each at 1db25b18, two at a time, a
 | 1,000 sessions on three heap sizes | See [runtime-1](bug-runtime-1-burst-of-scans.md) |
 | `bin/benchmark freight local --configuration small` with heaps of 1 GiB, at e01ec727 and a load average of 40 to 80 | 10,846 queries at 60 a second: none refused, failed or wrong, and a p99 of 25 ms. The larger configurations were not run |
 
-**Still outside the memory budget** are the temporary copies of single values, as `docs/memory.md` says. A worker's own blocked disk still holds the writes
-that it coordinates ([runtime-6](bug-runtime-6-write-waits-per-file.md)).
+**Still outside the memory budget** are some temporary copies of single values ([runtime-33](bug-runtime-33-uncharged-copies.md)).
