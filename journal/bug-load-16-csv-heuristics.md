@@ -33,3 +33,6 @@ table with 42804. Hence the feature level, which `FileInspectorTest` checks.
 **Another.** A model tester of values found that `integer`, `numeric(p,s)` and `double precision` columns refused durations even with
 `--allow-rounding`, since the column was read as `interval` first. For any number type it is now read as `bigint`.
 `refusesADurationThatWouldLoseItsUnitOrItsNanoseconds` failed for `integer` before that.
+
+**Not a defect.** A model tester saw Spark's `"c:\\tmp, x"` load with two backslashes. A writer of RFC 4180 gives the same bytes for a value that has two, so no reader can tell.
+Each of four files with Spark's `\"` was refused. `docs/loading.md` names both remedies.
