@@ -8,6 +8,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.StorageErrors;
@@ -27,20 +28,44 @@ import org.slf4j.LoggerFactory;
  * An import by an earlier release may have linked a replica to a source that the user can overwrite. This replaces such
  * links with copies, until it finds none.
  */
-record LinkedReplicaCopier(ClusterServices services, ReplicaDirectory directory, ReplicaCopier copier) {
+final class LinkedReplicaCopier {
     private static final Logger LOG = LoggerFactory.getLogger(LinkedReplicaCopier.class);
     private static final int BATCH_FILE_COUNT = 16;
 
+    private final ClusterServices services;
+    private final ReplicaDirectory directory;
+    private final ReplicaCopier copier;
+
+    /** Whether no link is left, and the marker has yet to be written. */
+    private volatile boolean isMarkerPending;
+
+    LinkedReplicaCopier(ClusterServices services, ReplicaDirectory directory, ReplicaCopier copier) {
+        this.services = services;
+        this.directory = directory;
+        this.copier = copier;
+    }
+
     void copyLinkedReplicas() {
         try {
-            if (!FileLookups.exists(directory.getLinksCopiedMarker())) {
+            if (!isMarkerPending && !FileLookups.exists(directory.getLinksCopiedMarker())) {
                 copyCommittedFiles();
-                if (directory.copyFileIds().longStream().noneMatch(this::mayBeHardLinked)) {
-                    DurableFiles.replaceFile(directory.getLinksCopiedMarker(), new byte[0]);
-                }
+                isMarkerPending = directory.copyFileIds().longStream().noneMatch(this::mayBeHardLinked);
             }
         } catch (IOException e) {
             throw StorageErrors.createWriteError(e);
+        }
+    }
+
+    /** Writes the marker once the feature level rules out a rollback, after which the earlier release could make new links. */
+    void recordCompletion() {
+        if (isMarkerPending && services.metadata().getSnapshot().getFeatureLevel() > FeatureLevel.EXTENSIBLE_FORMATS) {
+            // After an error, the next call of copyLinkedReplicas starts over.
+            isMarkerPending = false;
+            try {
+                DurableFiles.replaceFile(directory.getLinksCopiedMarker(), new byte[0]);
+            } catch (IOException e) {
+                throw StorageErrors.createWriteError(e);
+            }
         }
     }
 

@@ -97,6 +97,7 @@ public final class Maintenance {
         });
         startLoop("inventory", Duration.ZERO, INVENTORY_INTERVAL, auditor::takeInventory);
         startLoop("copying of linked replicas", Duration.ZERO, INVENTORY_INTERVAL, linkCopier::copyLinkedReplicas);
+        startPolling("recording of copied links", linkCopier::recordCompletion);
         startLoop("reclamation", Duration.ZERO, INVENTORY_INTERVAL, deleter::reclaimFiles);
         startLoop("scrub", firstScrubDelay, config.scrubInterval(), auditor::scrubReplicas);
         startPolling("check of the disk", () -> {

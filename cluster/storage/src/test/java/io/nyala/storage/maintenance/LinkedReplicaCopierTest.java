@@ -3,6 +3,8 @@ package io.nyala.storage.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.Change;
+import io.nyala.metadata.Operation;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.storage.TestWorkers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,10 +23,19 @@ class LinkedReplicaCopierTest {
                     root.resolve("source.parquet"), worker.directory().getPath(fileId));
             workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
 
-            new LinkedReplicaCopier(worker.services(), worker.directory(), worker.copier()).copyLinkedReplicas();
+            LinkedReplicaCopier copier =
+                    new LinkedReplicaCopier(worker.services(), worker.directory(), worker.copier());
+            copier.copyLinkedReplicas();
+            copier.recordCompletion();
 
             assertThat(worker.directory().isHardLinked(fileId)).isFalse();
             assertThat(worker.directory().getPath(fileId)).hasSameBinaryContentAs(source);
+            assertThat(worker.directory().getLinksCopiedMarker())
+                    .as("while a rollback is possible")
+                    .doesNotExist();
+
+            workers.commit(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED));
+            copier.recordCompletion();
             assertThat(worker.directory().getLinksCopiedMarker()).exists();
         }
     }
