@@ -167,7 +167,16 @@ final class ReplicaSetMover {
             boolean releasesWorker = set.workerNames().stream()
                     .anyMatch(name -> !move.workerNames().contains(name)
                             && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED);
-            throwFirst(copyFiles(retiredFiles, targetNames, set, CopyMode.REPAIR).stream()
+            List<NyalaException> retiredErrors = copyFiles(retiredFiles, targetNames, set, CopyMode.REPAIR);
+            if (!retiredErrors.isEmpty()
+                    && RestoredState.needsBackup(set)
+                    && copier.getRestoreSource().isInaccessible()) {
+                addMembersBesideBackup(set, move.getAddedNames());
+                throw new NyalaException(
+                        SqlState.IO_ERROR,
+                        "the backup directory is not accessible, and may have a file that an undo needs");
+            }
+            throwFirst(retiredErrors.stream()
                     .filter(error -> releasesWorker && !ReplicaCopier.isLostFileError(error))
                     .toList());
             throwFirst(copyFiles(files, targetNames, set, CopyMode.CONFIRMATION));

@@ -65,6 +65,21 @@ public final class RestoreSource {
         transport.registerHandler(ClusterServices.RESTORE_SOURCE_MESSAGE, message -> message.respond(response));
     }
 
+    /** Blocks. Returns whether a replica names a backup directory that this worker cannot open, as without its mount. */
+    public boolean isInaccessible() {
+        BackupDirectory backup = findDirectory().orElse(null);
+        return backup != null && Futures.awaitResult(CompletableFuture.supplyAsync(() -> !canOpen(backup), executor));
+    }
+
+    private static boolean canOpen(BackupDirectory backup) {
+        try {
+            BackupDirectory.openDirectory(backup.root());
+            return true;
+        } catch (IOException | NyalaException _) {
+            return false;
+        }
+    }
+
     /** Blocks. Returns whether the backup had an intact copy of file, which is then in target. */
     boolean copyFile(FileIdentity file, ReplicaDirectory target) {
         BackupDirectory backup = findDirectory().orElse(null);

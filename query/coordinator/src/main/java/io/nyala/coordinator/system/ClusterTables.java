@@ -12,13 +12,16 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.ForkHolds;
+import io.nyala.metadata.state.RestoredState;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.runtime.proto.QueryInfo;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The tables of the system schema. Those about data list only the tables that the role may select from. */
 final class ClusterTables {
@@ -26,7 +29,8 @@ final class ClusterTables {
 
     private record TablePartition(TableMetadata table, Partition partition) {}
 
-    private record TableFile(TableMetadata table, DataFile file) {}
+    /** @param table null for a file that only an undo needs */
+    private record TableFile(@Nullable TableMetadata table, DataFile file) {}
 
     private ClusterTables() {}
 
@@ -118,15 +122,19 @@ final class ClusterTables {
         SystemTable<TableFile> files = SystemTable.ofRelations(
                 "files",
                 100,
-                (catalog, restrictions) -> streamTables(catalog, restrictions)
-                        .flatMap(table -> table.getManifests().stream()
-                                .flatMap(manifest -> manifest.getFiles().stream())
-                                .map(file -> new TableFile(table, file))));
+                (catalog, restrictions) -> Stream.concat(
+                        streamTables(catalog, restrictions)
+                                .flatMap(table -> table.getManifests().stream()
+                                        .flatMap(manifest -> manifest.getFiles().stream())
+                                        .map(file -> new TableFile(table, file))),
+                        streamRetiredFilesOfBackup(catalog)));
         return addTableName(files, TableFile::table)
                 .addLookups(
                         "partition text",
-                        (catalog, row) ->
-                                formatPartition(catalog, row.table(), row.file().partitionValues()))
+                        (catalog, row) -> row.table() == null
+                                ? null
+                                : formatPartition(
+                                        catalog, row.table(), row.file().partitionValues()))
                 .addColumns("file_id int8", row -> row.file().fileId())
                 .addColumns("row_count int8", row -> row.file().rowCount())
                 .addColumns("size_bytes int8", row -> row.file().sizeBytes())
@@ -139,6 +147,19 @@ final class ClusterTables {
                                 .filter(name -> isReplicaLive(catalog.getEnvironment(), name, row.file()))
                                 .count())
                 .addLookups("replicas text[]", ClusterTables::getReplicaNames);
+    }
+
+    /** A restore needs its backup until these files are fetched too. They have no table, so only a superuser sees them. */
+    private static Stream<TableFile> streamRetiredFilesOfBackup(CatalogView catalog) {
+        MetadataSnapshot snapshot = catalog.getSnapshot();
+        if (!catalog.getRole().superuser()
+                || snapshot.getReplicaSets().stream().noneMatch(RestoredState::needsBackup)) {
+            return Stream.empty();
+        }
+        return snapshot.getRetiredManifests().stream()
+                .flatMap(manifest -> manifest.getFiles().stream())
+                .filter(file -> RestoredState.needsBackup(snapshot.getReplicaSet(file.replicaSetId())))
+                .map(file -> new TableFile(null, file));
     }
 
     /** Has one column per field of QueryInfo, with durations in milliseconds. */
@@ -164,11 +185,18 @@ final class ClusterTables {
         return table;
     }
 
-    private static <T> SystemTable<T> addTableName(SystemTable<T> table, Function<T, TableMetadata> getTable) {
+    private static <T> SystemTable<T> addTableName(
+            SystemTable<T> table, Function<T, @Nullable TableMetadata> getTable) {
         return table.addLookups(
                         "schema_name text",
-                        (catalog, row) -> catalog.getSnapshot().getSchemaName(getTable.apply(row)))
-                .addColumns("table_name text", row -> getTable.apply(row).getName());
+                        (catalog, row) -> Optional.ofNullable(getTable.apply(row))
+                                .map(catalog.getSnapshot()::getSchemaName)
+                                .orElse(null))
+                .addColumns(
+                        "table_name text",
+                        row -> Optional.ofNullable(getTable.apply(row))
+                                .map(TableMetadata::getName)
+                                .orElse(null));
     }
 
     private static Stream<TableMetadata> streamTables(CatalogView catalog, ScanRestrictions restrictions) {

@@ -29,7 +29,8 @@ record SqlPages(LocalSession session) {
     private static final String LIST_TABLES_AT_RISK = """
             SELECT schema_name, table_name, min(live_replica_count) AS live_replica_count, count(*) AS file_count,
             sum(size_bytes)::bigint AS size_bytes, count(*) OVER () AS total_count
-            FROM system.files WHERE live_replica_count < 3 GROUP BY 1, 2 ORDER BY 3, 4 DESC, 1, 2 LIMIT 100""";
+            FROM system.files WHERE live_replica_count < 3 AND table_name IS NOT NULL
+            GROUP BY 1, 2 ORDER BY 3, 4 DESC, 1, 2 LIMIT 100""";
     private static final String TABLE_FILTER = " WHERE schema_name = $1 AND table_name = $2";
     private static final String LIST_PARTITIONS = "SELECT *, count(*) OVER () AS total_count FROM system.partitions"
             + TABLE_FILTER + " ORDER BY size_bytes DESC, partition LIMIT 100";
@@ -45,7 +46,7 @@ record SqlPages(LocalSession session) {
     }
 
     private Map<String, Object> describeReplication() {
-        List<Map<String, Object>> groups = session.queryRows(COUNT_REPLICAS.formatted(""));
+        List<Map<String, Object>> groups = session.queryRows(COUNT_REPLICAS.formatted("WHERE table_name IS NOT NULL"));
         boolean isAtRisk = groups.stream()
                 .anyMatch(group -> group.get("live_replica_count") instanceof Number count && count.intValue() < 3);
         return Map.of("groups", groups, "tables", isAtRisk ? session.queryRows(LIST_TABLES_AT_RISK) : List.of());

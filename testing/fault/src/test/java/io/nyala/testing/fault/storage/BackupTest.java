@@ -142,6 +142,39 @@ class BackupTest {
     }
 
     @Test
+    void aRestoreListsAndFetchesTheFilesOfATableThatIsDroppedMeanwhile() throws Exception {
+        Backups backups = new Backups(root.resolve("backup"));
+        try (StorageCluster cluster = StorageCluster.start(root.resolve("original"), 1, Map.of())) {
+            cluster.query("CREATE TABLE depots AS SELECT 7 AS id");
+            backups.createBackup(cluster).checkSuccess();
+            backups.seedNewCluster(cluster, root.resolve("copy")).checkSuccess();
+        }
+        // As on a worker whose mount is absent.
+        Path files = Files.move(backups.directory().resolve("files"), root.resolve("files"));
+        Path versionFile = Files.move(backups.directory().resolve("format-version"), root.resolve("format-version"));
+        try (StorageCluster copy =
+                StorageCluster.start(root.resolve("copy"), 1, Map.of("deletion-grace-period", "1h"))) {
+            String pendingQuery = "SELECT table_name IS NULL FROM system.files WHERE '(backup)' = ANY (replicas)";
+            copy.query("DROP TABLE depots");
+            assertThat(copy.query(pendingQuery))
+                    .as("the files that only the backup has")
+                    .containsExactly("t");
+            Path log = copy.nodes().getDirectory().getRoot().resolve("logs/worker-1.log");
+            waitUntil(
+                    "a move has failed for the dropped file",
+                    () -> Files.readString(log).contains("the backup directory is not accessible"));
+
+            Files.move(files, backups.directory().resolve("files"));
+            Files.move(versionFile, backups.directory().resolve("format-version"));
+            waitUntil("the restore is complete", () -> copy.query(pendingQuery).isEmpty());
+            FileTrees.deleteTree(backups.directory().resolve("files"));
+
+            copy.query("UNDROP TABLE depots");
+            assertThat(copy.query("TABLE depots")).containsExactly("7");
+        }
+    }
+
+    @Test
     void aRestoreThatFailedBeforeItsNodesStartedCanOnlyBeRepeated() throws Exception {
         Backups backups = new Backups(root.resolve("backup"));
         try (StorageCluster cluster = StorageCluster.start(root.resolve("original"), 1, Map.of())) {

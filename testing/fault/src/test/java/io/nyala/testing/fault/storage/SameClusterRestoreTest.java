@@ -64,6 +64,47 @@ class SameClusterRestoreTest {
         }
     }
 
+    /** Three witnesses with older disks satisfy the recovery rule, as if nothing had been lost. */
+    @Test
+    void fetchesTheFilesThatOlderWorkerDisksLackAndStartsANewUndoHistory() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(clusterRoot, 4, Map.of("deletion-grace-period", "1h"))) {
+            List<String> workerNames = cluster.nodes().getWorkerNames();
+            waitUntil(
+                    "all workers are witnesses",
+                    () -> cluster.query("SELECT count(*) FROM system.nodes WHERE is_witness")
+                            .equals(List.of("4")));
+            cluster.query("CREATE TABLE orders (id integer)");
+            cluster.nodes().freezeNodes(workerNames.toArray(String[]::new));
+            List<Path> images =
+                    workerNames.stream().map(cluster.nodes()::copyDisk).toList();
+            cluster.nodes().resumeNodes(workerNames.toArray(String[]::new));
+            cluster.query("INSERT INTO orders VALUES (7); CREATE TABLE dropped AS SELECT 1 AS id");
+            cluster.query("DROP TABLE dropped");
+            backups.createBackup(cluster).checkSuccess();
+
+            backups.restoreSameCluster(cluster, List.of());
+            for (int index = 0; index < images.size(); index++) {
+                cluster.nodes().replaceDisk(workerNames.get(index), images.get(index));
+            }
+            Path files = backups.directory().resolve("files");
+            Path hiddenFiles = Files.move(files, backups.directory().resolveSibling("hidden"));
+            cluster.nodes().startAllNodes();
+
+            assertThat(cluster.query("SELECT table_name FROM system.files WHERE '(backup)' = ANY (replicas)"))
+                    .as("the files that only the backup has")
+                    .containsExactly("orders");
+            assertThat(backups.listFiles("restores")).hasSize(1);
+            Files.move(hiddenFiles, files);
+            waitUntil(
+                    "the restore has released its pin",
+                    () -> backups.listFiles("restores").isEmpty());
+            FileTrees.deleteTree(files);
+            assertThat(cluster.query("SELECT id FROM orders")).containsExactly("7");
+            assertThatThrownBy(() -> cluster.query("UNDROP TABLE dropped"))
+                    .hasFieldOrPropertyWithValue("SQLState", "42P01");
+        }
+    }
+
     @Test
     void twoRestoresOfOneBackupShareNoFileId() throws Exception {
         try (StorageCluster cluster = StorageCluster.start(clusterRoot, 1, Map.of())) {
