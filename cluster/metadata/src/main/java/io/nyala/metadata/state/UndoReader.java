@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,7 +34,37 @@ record UndoReader(MetadataState state) implements TableHistory {
         if (times.chunks().isEmpty() || version < Math.max(times.getFirstVersion(), state.undoLog.oldestVersion())) {
             throw createExpiredError("that time is before the retained history");
         }
+        if (mayLackCommits(version)) {
+            throw new NyalaException(
+                            SqlState.SNAPSHOT_TOO_OLD,
+                            "snapshot too old: commits before that time may have been lost in a restore or a forced recovery")
+                    .withHint("Read a time after the first commit that followed it.");
+        }
         return version;
+    }
+
+    /**
+     * Whether a restore or an operator has started an epoch between version and the last commit with a time before it. A
+     * recovery that relied only on empty disks loses no acknowledged commit.
+     */
+    private boolean mayLackCommits(long version) {
+        long commitVersion = state.undoLog
+                .commitTimes()
+                .streamNewestFirst()
+                .mapToLong(KeyLog.Entry::version)
+                .filter(candidate -> candidate <= version)
+                .findFirst()
+                .orElse(version);
+        Set<Long> losslessVersions = EmptyDiskRecoveries.readEpochIds(state).stream()
+                .flatMap(epochId -> state.lineage.findSuccessor(epochId).stream())
+                .map(Lineage.Epoch::startVersion)
+                .collect(Collectors.toSet());
+        return state.lineage.epochs().stream()
+                .filter(Lineage.Epoch::isForced)
+                .map(Lineage.Epoch::startVersion)
+                .anyMatch(startVersion -> startVersion > commitVersion
+                        && startVersion <= version
+                        && !losslessVersions.contains(startVersion));
     }
 
     @Override

@@ -81,6 +81,33 @@ class CommitTimesTest {
         assertThat(earlierLog.getState().undoLog.commitTimes().findLastKey()).hasValue(20);
     }
 
+    @Test
+    void timeAtWhichARestoreMayHaveLostCommitsIsRefused() {
+        log.commit(new Operation.StartEpoch(7, false));
+        commitAt(100, 200);
+        log.commit(new Operation.StartEpoch(8, true));
+        assertLost(NOW);
+        commitAt(300);
+
+        assertThat(countCommits(150)).isEqualTo(2);
+        assertLost(250);
+        assertThat(countCommits(NOW)).isEqualTo(5);
+    }
+
+    @Test
+    void timeOfAFailoverOrOfARecoveryFromEmptyDisksIsKnown() {
+        log.commit(new Operation.StartEpoch(7, true));
+        commitAt(100);
+        log.commit(new Operation.StartEpoch(8, false));
+        log.commit(new Operation.StartEpoch(9, true), EmptyDiskRecoveries.createChange(log.getState()));
+
+        assertThat(countCommits(NOW)).isEqualTo(4);
+    }
+
+    private void assertLost(long time) {
+        assertThatThrownBy(() -> countCommits(time)).hasFieldOrPropertyWithValue("sqlState", SqlState.SNAPSHOT_TOO_OLD);
+    }
+
     private void commitAt(long... times) {
         for (long time : times) {
             log.commit(new Change.RecordTime(TimeUnit.SECONDS.toMicros(time)));
