@@ -17,7 +17,7 @@ Waiting for the dead coordinator was rejected: nobody can tell its temporary tab
 
 **Tests.** `TemporaryTableFaultTest.aRemovalKeepsATemporaryTableAndAnOpenSnapshotReadable` and `CommitGuardTest.aRemovalWaitsForTheFilesOfATemporaryTableUntilItsWriteExpires`
 cover the first three rows, and fail with each of those fixes reverted. `TemporaryTableFaultTest.aRemovalKeepsTheTemporaryTableOfAPausedWorker`, which was marked as expected to fail, and
-`CommitGuardTest.aRemovalCopiesTheOpenWritesOfADeadCoordinatorAndReplacesNoCopy` cover the last. The former now waits for the search, and requires that the removal succeeds.
+`CommitGuardTest.aRemovalCopiesTheOpenWritesOfADeadCoordinatorAndReplacesNoCopy` cover the last, and both fail without the handover. The former waits for the search, and requires that the removal succeeds.
 
 **Original scripts.** `temporary_table_lost_by_node_remove.py --variant open_transaction` and `expired_temporary_table_blocks_removal.py` pass.
 

@@ -11,6 +11,7 @@ ran out of spill space. No row changed.
 Halving within the round was rejected: the same error means a full disk, or a query that needs the spill space, and each would have been tried down to single files at once.
 
 **Tests.** `SortedTableTest.partitionLargerThanTheSpillLimitIsSortedInSeveralMerges`, which was marked as expected to fail, and
-`AlterTrafficTest.partitionThatExceedsTheSpillLimitIsSortedInSmallerGroups`, which checks that each file is rewritten once and that small results are merged later.
+`AlterTrafficTest.partitionThatExceedsTheSpillLimitIsSortedInSmallerGroups`, which checks that each file is rewritten once and that small results are merged later. Both failed without the fix.
+The former now has the default timeout of a wait, instead of the 15 s that kept an expected failure short.
 
 **Cost.** Each halving takes one `compaction-delay`, and the ranges of different groups overlap. One file is never split, so `spill-limit` and memory together must hold its rows.

@@ -9,6 +9,6 @@ and the table failed with XX001 after the loss of one disk (2 of 2 runs).
 
 **Fix.** It is written only after the feature level has risen. A further file to delete in the steps of a rollback was rejected: forgetting it would give no error.
 
-**Test.** `LinkedReplicaCopierTest` requires that the marker is absent before that, and present afterwards. It asserted the marker's presence at the earlier level before, and passed.
+**Test.** `LinkedReplicaCopierTest` requires that the marker is absent before that, and present afterwards. It fails without the check of the level.
 
 **Cost.** The marker appears only when the upgrade is complete. Until then each start looks for links again.
