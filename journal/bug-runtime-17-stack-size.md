@@ -16,4 +16,4 @@ succeeded: 998 left joins exceeded a timeout of 60 s, and 990 operators in a fil
 **Original script.** `stack_overflow_within_limits.py` exits with 0, with all five answers.
 
 **Cost.** Address space. The pages that a deep statement has touched stay resident until its thread ends, which a query thread never
-does. The SQL page of the web interface still plans on a small stack.
+does. The web interface plans on a small stack, but runs only its own fixed statements.

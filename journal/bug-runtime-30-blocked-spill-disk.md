@@ -22,6 +22,7 @@ for 30 s, the queued and running spill jobs fail with 58030, and new ones are re
 `BlockedSpillTest`, and repeats its query until a spill write has blocked. `DiskWatchdogTest` covers a slow disk, and `RemoteFileCacheTest` the cache; both use the new methods.
 
 **Original scripts.** Both exit with 0. The `SELECT` succeeded after 33 s in its second attempt, the `INSERT` after 34 s, and a further `SELECT` after 3.4 s.
+A single worker that was stopped for 40 s during a spilling query finished it in one attempt.
 
 **Cost.** A query that spills fails, or is retried, if the disk completes nothing for 30 s, as in a long freeze for a snapshot. Each statement that
 spills on the blocked worker loses one attempt, without a wait. No format or protocol changed.

@@ -31,5 +31,8 @@ That change let a fragment that spills on a blocked disk hold its write again, a
 processor time for 25 s (`IdleWatchTest`, which fails if the watch never starts, but does not cover its use by `FragmentHost`). The tester's statement then succeeded after 64 s. Its script with three blocked disks passed in one of two runs.
 In the other, those three workers were a majority of the witnesses, so every commit failed with 57P03.
 
+A slow client cannot make a fragment idle, since results are spooled and only writes are watched. In one run, a cursor, an unread result and an unread `COPY TO` waited 70 s
+beside a worker with blocked fsyncs, and each returned all its rows from one attempt.
+
 **Cost.** A write now fails if too few disks complete an fsync in 30 s, where it used to wait. A long write adds one small fsync every 3 s.
 The coordinator's own disk is [runtime-29](bug-runtime-29-own-blocked-disk.md). In a cluster of three, files get two replicas while one worker is stalled, and repair adds the third. A late copy on a replaced target stays until reclamation.
