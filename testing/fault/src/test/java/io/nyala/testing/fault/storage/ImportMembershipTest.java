@@ -50,16 +50,7 @@ class ImportMembershipTest {
 
     @Test
     void newClusterReturnsTheSourcesOfAnotherClustersMove() throws Exception {
-        Path source;
-        try (StorageCluster cluster = startWithSharedDirectory("first", 1)) {
-            source = writeSharedSource(cluster, 1);
-            try (Connection connection = cluster.nodes().openConnection(0)) {
-                LocalCluster.executeSql(connection, "CREATE TABLE t (id bigint)");
-                LocalCluster.executeSql(connection, "BEGIN; " + MOVE);
-                cluster.nodes().killAllNodes();
-            }
-        }
-        assertThat(source).doesNotExist();
+        Path source = killClusterDuringMove();
 
         try (StorageCluster cluster = startWithSharedDirectory("second", 1)) {
             waitUntil("the source is back", () -> Files.exists(source));
@@ -120,6 +111,34 @@ class ImportMembershipTest {
 
             waitUntil("the source is back", Duration.ofSeconds(15), () -> Files.exists(source));
         }
+    }
+
+    @Test
+    @KnownBug(id = "load-53", failure = "the imported rows")
+    void newClusterReturnsTheSourcesThatAWorkerOfAnotherNameHasTaken() throws Exception {
+        killClusterDuringMove();
+        Files.move(root.resolve("import/.moving-worker-1"), root.resolve("import/.moving-worker-2"));
+
+        try (StorageCluster cluster = startWithSharedDirectory("second", 1)) {
+            cluster.query("CREATE TABLE t (id bigint)");
+            cluster.query(MOVE.replace("FILES", "NEW FILES"));
+            assertThat(cluster.query("TABLE t")).as("the imported rows").containsExactly("1");
+        }
+    }
+
+    /** Returns the original path of the source that the MOVE has taken. */
+    private Path killClusterDuringMove() throws Exception {
+        Path source;
+        try (StorageCluster cluster = startWithSharedDirectory("first", 1)) {
+            source = writeSharedSource(cluster, 1);
+            try (Connection connection = cluster.nodes().openConnection(0)) {
+                LocalCluster.executeSql(connection, "CREATE TABLE t (id bigint)");
+                LocalCluster.executeSql(connection, "BEGIN; " + MOVE);
+                cluster.nodes().killAllNodes();
+            }
+        }
+        assertThat(source).doesNotExist();
+        return source;
     }
 
     private StorageCluster startWithSharedDirectory(String name, int workerCount) {
