@@ -14,7 +14,8 @@
 
 **Fix.** A labelled transaction with `IF EXISTS` also records those markers (`SchemaKeys`). Their key has the statements, and the schemas of those without `IF EXISTS`. A transaction that finds none of its labels fails with 42710 if
 
-- an earlier execution has changed the first schema of the search path among those that this one changes, or
+- an earlier execution has changed the first schema of the search path among those that this one changes,
+- an earlier execution has renamed a relation or a column in a schema in which this one does ([commit-63](bug-commit-63-leading-schema-repeats-swap.md)), or
 - earlier executions have changed one of the schemas that this one changes, and have searched all of them.
 
 It is never skipped, since markers do not prove that it is the same. The worker decides on its own snapshot: a repetition that has seen

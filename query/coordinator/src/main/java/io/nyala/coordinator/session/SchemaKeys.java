@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
 record SchemaKeys(List<WriteStatement> statements, List<String> clusterLabels, long scriptDigest) {
     private static final String CHANGED = "changed";
     private static final String SEARCHED = "searched";
+    private static final String RENAMED = "renamed";
 
     /**
      * Returns the schemas of each statement for a digest, by the schemas for its key. Of two executions, one may skip a
@@ -63,6 +64,9 @@ record SchemaKeys(List<WriteStatement> statements, List<String> clusterLabels, l
             return;
         }
         Set<String> searchedNames = collectSchemaNames(statement -> statement.searchedSchemaNames);
+        // No job renames the same shared relation or column once per schema, and a second swap would undo the first.
+        Set<String> renamedNames =
+                collectSchemaNames(statement -> hasRename(statement) ? statement.changedSchemaNames : Set.of());
         // A job that runs one script on several schemas puts the current one first, before those that it shares.
         Optional<String> leadingName = statements.stream()
                 .flatMap(statement -> statement.searchPath.stream())
@@ -73,13 +77,21 @@ record SchemaKeys(List<WriteStatement> statements, List<String> clusterLabels, l
             Predicate<String> wasChanged = name -> isRecorded(snapshot, createMarker(label, key, CHANGED, name));
             Predicate<String> wasSearched = name -> isRecorded(snapshot, createMarker(label, key, SEARCHED, name));
             if (leadingName.filter(wasChanged).isPresent()
+                    || renamedNames.stream()
+                            .anyMatch(name -> isRecorded(snapshot, createMarker(label, key, RENAMED, name)))
                     || (changedNames.stream().anyMatch(wasChanged)
                             && changedNames.stream().allMatch(wasSearched))) {
                 throw LoadLabels.createConflict(label, " with these statements under another search_path");
             }
             changedNames.forEach(name -> labels.add(createMarker(label, key, CHANGED, name)));
             searchedNames.forEach(name -> labels.add(createMarker(label, key, SEARCHED, name)));
+            renamedNames.forEach(name -> labels.add(createMarker(label, key, RENAMED, name)));
         }
+    }
+
+    private static boolean hasRename(WriteStatement statement) {
+        return statement.changes.stream()
+                .anyMatch(change -> change instanceof Change.RenameRelation || change instanceof Change.RenameColumn);
     }
 
     private static Change.RecordLabel createMarker(String label, long key, String usage, String schemaName) {

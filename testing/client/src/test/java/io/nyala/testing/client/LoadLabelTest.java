@@ -384,6 +384,24 @@ class LoadLabelTest extends ClientTestBase {
         execute("DROP SCHEMA @_a, @_b".replace("@", schemaName));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE @.t RENAME TO x; ALTER TABLE @.u RENAME TO t; ALTER TABLE @.x RENAME TO u",
+                "ALTER TABLE IF EXISTS t RENAME TO x; ALTER TABLE IF EXISTS u RENAME TO t; ALTER TABLE IF EXISTS x RENAME TO u",
+                "ALTER TABLE t RENAME n TO x; ALTER TABLE t RENAME part TO n; ALTER TABLE t RENAME x TO part"
+            })
+    void swapIsNotRepeatedBesideADropFromANewLeadingSchema(String swap) throws SQLException {
+        String otherSchema = schemaName + "_other";
+        String sql = "DROP TABLE IF EXISTS scratch; " + swap.replace("@", schemaName);
+        execute("CREATE SCHEMA " + otherSchema, "CREATE TABLE " + otherSchema + ".scratch (n int)");
+        query(labelled, sql);
+        query(labelled, "SET search_path = %s, %s".formatted(otherSchema, schemaName));
+
+        assertFails(labelled, sql, "42710");
+        execute("DROP SCHEMA " + otherSchema + " CASCADE");
+    }
+
     private void assertSwapIsNotRepeated(String command, String searchPath) throws SQLException {
         String otherSchema = schemaName + "_other";
         String sql = "DROP TABLE IF EXISTS raw_rows; %1$s t RENAME TO x; %1$s u RENAME TO t; %1$s x RENAME TO u"
