@@ -14,4 +14,8 @@ that run took is not known.
 
 **Test.** The one above. It cannot force either schedule.
 
+**A defect of the test.** It failed once more after the fix, again with 225,000, in a run of CI at a load average above 100. A loop that printed the figures of 40 such queries showed that count once,
+with two attempts and six cached files of 12,500 rows: the second attempt had taken their aggregates from the query cache, where the first had stored them. The count was true, and this
+probably explains the first failure too. The test now expects exactly the rows of the files that were not cached.
+
 **Cost.** The warning also shows if the worker's own scan won, and its figures are complete.

@@ -106,10 +106,13 @@ class WebOutageTest {
                         .readTree(fetchPage("query&argument=" + findQueryId(cluster, prefix)))
                         .path("content");
                 if (content.path("unreported_node_count").asInt() == 0) {
+                    // A second attempt does not scan the files whose aggregates the first has cached.
+                    long cachedRowCount = content.path("cached_file_count").asLong() * 300_000 / 24;
                     assertThat(content.path("plan").values())
+                            .as(content.toString())
                             .filteredOn(step -> step.path("text").asString().contains("Scan"))
                             .extracting(step -> step.path("row_count").asLong())
-                            .containsExactly(300_000L);
+                            .containsExactly(300_000 - cachedRowCount);
                 }
             }
         }
