@@ -34,6 +34,39 @@ The same command and method, with the same counts, and again no failed or wrong 
 
 `ALTER` is now 8 ms slower. A writing transaction has gained a round trip to the leader, whose share was not isolated.
 
+## After the remaining fixes
+
+The same command and method, with the same counts, and no failed or wrong query. The host took processor time from the first three of the six runs.
+
+| Median of the runs, and their range | 6b86ebf8 | 05a1a8b8 |
+|---|---|---|
+| Query p50, ms | 5.6 (5.3 to 7.7) | 5.7 (4.9 to 6.4) |
+| Query p99, ms | 16.8 (12.5 to 34.5) | 13.9 (12.6 to 22.5) |
+| `ALTER` p50, ms | 14.6 (13.9 to 18.5) | 40.0 (39.7 to 46.5) |
+| Insert or overwrite p50, ms | 43.9 (35.6 to 61.8) | 61.4 (56.2 to 67.4) |
+| Load of a partition p50, ms | 32.4 (32.0 to 46.3) | 34.4 (29.9 to 38.0) |
+| Import of 7 tables, s | 2.5 (2.4 to 2.9) | 2.5 (2.4 to 2.5) |
+
+Queries, loads and the import are within the range. `ALTER` takes 25 ms longer, and an insert 18 ms. Both come once in 5 s, and the first commit of a connection
+that has been silent for 1 s waits 20 ms for the probe of [commit-52](bug-commit-52-close-hidden-by-partition.md).
+
+An earlier series against bbdd4c15 had a p99 of 27.2, 13.6 and 13.1 ms for 6b86ebf8, and 24.7, 13.7 and 33.9 ms for that commit. Its three high runs were those
+from which the host took the most time.
+
+## Availability
+
+Not measured; these follow from the fixes, whose journal files give the reasons.
+
+- Writes with `sync_mode = off`, and writes that change nothing, need a majority of the witnesses.
+- If the catalog leader and that majority fail during a commit, reads fail until enough witnesses return.
+- A restart of all nodes may wait for absent standbys, a first start for the health service, and a restore of the same cluster for every worker that the backup names.
+- More transactions fail with 40001, namely those whose names, columns, roles or privileges another one has changed.
+- Work that waits 30 s for a disk fails, and a node exits after a Java `Error` that leaves it unable to work.
+
+## Formats
+
+[formats.md](../docs/formats.md) lists the current versions. The cluster rises to feature level 5 once every node is upgraded, and cannot go back from there.
+
 ## What the runs omit
 
 The data is small, and the benchmark's import keeps hard links. So these runs do not show the copies of an ordinary import, the
