@@ -8,9 +8,11 @@ as the manual allows then, `UNDROP` gave a table that failed with XX001 for good
 **Cause.** `system.files` omitted the files that only an undo needs. Repair also ignored every error of such a file, since `(backup)` counts as removed.
 
 **Fix.** While such a file's set names `(backup)`, a superuser sees it in `system.files`, with NULL as its schema, table and partition. The command and the manual's check so cover it unchanged.
-The set keeps `(backup)` if such a file cannot be copied while the directory is inaccessible. If the directory is accessible, the file is damaged and is given up, so dropping its partition still completes a restore.
+Such a file is given up only if the worker that leads the move reads the directory, and finds it missing or corrupt. So dropping its partition still completes a restore.
 
-**Limit.** The worker that leads the move checks the directory, after the copies. A mount that is absent only during them, or only on all the new members, counts as damage.
+**A gap,** found by a model tester of the first fix, which asked only whether the directory was accessible after the copies. During a pause of the catalog no replica named the directory,
+which counted as no backup, and the files were given up (2 of 2 runs). Now silence keeps `(backup)`, and each file that the backup has intact must be copied.
+`ReplicaSetMoverTest.aRetiredFileOfARestoreIsGivenUpOnlyIfTheBackupIsSeenToLackIt` failed without that.
 
 **Test.** `BackupTest.aRestoreListsAndFetchesTheFilesOfATableThatIsDroppedMeanwhile` failed without the fix, at its first assertion.
 

@@ -21,6 +21,7 @@ import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.statistics.WriteStatistics;
+import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
@@ -47,6 +48,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -76,6 +78,7 @@ public final class TestWorkers implements AutoCloseable {
     private final AtomicLong nowNanos = new AtomicLong();
     private final Queue<Runnable> commitHooks = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> copyHooks = new ConcurrentLinkedQueue<>();
+    private final List<NodeAddress> catalogAddresses = new CopyOnWriteArrayList<>();
     private final List<FileDeletion> deletions = new ArrayList<>();
     private volatile MetadataState state = MetadataState.INITIAL;
     private long lastIncarnation = Long.MAX_VALUE / 2;
@@ -124,7 +127,7 @@ public final class TestWorkers implements AutoCloseable {
                 directory,
                 suspects,
                 pins,
-                new RestoreSource(transport, List.of()),
+                new RestoreSource(transport, catalogAddresses),
                 task -> executor.execute(() -> {
                     Optional.ofNullable(copyHooks.poll()).ifPresent(Runnable::run);
                     task.run();
@@ -133,6 +136,11 @@ public final class TestWorkers implements AutoCloseable {
         FileSearch.registerHandler(transport, directory::containsFile);
         new ReplicaServer(directory, suspects::addFile).registerHandlers(transport, executor);
         workersByName.put(name, new Worker(transport, services, directory, suspects, pins, copier));
+    }
+
+    /** Makes all workers ask address for the backup directory of a restore. */
+    public void addCatalogAddress(NodeAddress address) {
+        catalogAddresses.add(address);
     }
 
     /** Changes the record of a worker in the membership view. */

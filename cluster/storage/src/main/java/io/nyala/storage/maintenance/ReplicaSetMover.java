@@ -168,13 +168,8 @@ final class ReplicaSetMover {
                     .anyMatch(name -> !move.workerNames().contains(name)
                             && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED);
             List<NyalaException> retiredErrors = copyFiles(retiredFiles, targetNames, set, CopyMode.REPAIR);
-            if (!retiredErrors.isEmpty()
-                    && RestoredState.needsBackup(set)
-                    && copier.getRestoreSource().isInaccessible()) {
-                addMembersBesideBackup(set, move.getAddedNames());
-                throw new NyalaException(
-                        SqlState.IO_ERROR,
-                        "the backup directory is not accessible, and may have a file that an undo needs");
+            if (!retiredErrors.isEmpty() && RestoredState.needsBackup(set)) {
+                copyIntactBackupFiles(retiredFiles, targetNames, set, move);
             }
             throwFirst(retiredErrors.stream()
                     .filter(error -> releasesWorker && !ReplicaCopier.isLostFileError(error))
@@ -201,6 +196,16 @@ final class ReplicaSetMover {
                     throw e;
                 }
             }
+        }
+    }
+
+    /** A failed copy does not show that the backup lacks a file, so each of files that it may have must reach targetNames. */
+    private void copyIntactBackupFiles(List<FileIdentity> files, List<String> targetNames, ReplicaSet set, Move move) {
+        try {
+            throwFirst(copyFiles(copier.getRestoreSource().omitDamagedFiles(files), targetNames, set, CopyMode.REPAIR));
+        } catch (NyalaException e) {
+            addMembersBesideBackup(set, move.getAddedNames());
+            throw e;
         }
     }
 

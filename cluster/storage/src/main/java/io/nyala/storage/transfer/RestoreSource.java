@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.PathFile;
+import io.nyala.common.SqlState;
 import io.nyala.common.ThreadPools;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
@@ -16,10 +17,11 @@ import io.nyala.storage.proto.RestoreSourceResponse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +47,10 @@ public final class RestoreSource {
     private long expiryNanos = System.nanoTime();
 
     @GuardedBy("this")
-    private Optional<BackupDirectory> directory = Optional.empty();
+    private Lookup lookup = new Lookup(null, false);
+
+    /** @param haveAllAnswered if directory is null, whether every catalog replica has answered that it knows none */
+    private record Lookup(@Nullable BackupDirectory directory, boolean haveAllAnswered) {}
 
     public RestoreSource(RpcTransport transport, List<NodeAddress> catalogAddresses) {
         this.transport = transport;
@@ -65,24 +70,41 @@ public final class RestoreSource {
         transport.registerHandler(ClusterServices.RESTORE_SOURCE_MESSAGE, message -> message.respond(response));
     }
 
-    /** Blocks. Returns whether a replica names a backup directory that this worker cannot open, as without its mount. */
-    public boolean isInaccessible() {
-        BackupDirectory backup = findDirectory().orElse(null);
-        return backup != null && Futures.awaitResult(CompletableFuture.supplyAsync(() -> !canOpen(backup), executor));
+    /**
+     * Blocks. Returns files without those that the backup is seen to lack or to have corrupt. Throws if that is unknown,
+     * because the catalog does not answer or the directory is not accessible.
+     */
+    public List<FileIdentity> omitDamagedFiles(List<FileIdentity> files) {
+        Lookup current = findDirectory();
+        BackupDirectory backup = current.directory;
+        if (backup != null) {
+            return Futures.awaitResult(CompletableFuture.supplyAsync(() -> omitDamagedFiles(files, backup), executor));
+        } else if (!current.haveAllAnswered) {
+            throw new NyalaException(SqlState.CONNECTION_FAILURE, "no catalog replica has named the backup directory");
+        }
+        return List.of();
     }
 
-    private static boolean canOpen(BackupDirectory backup) {
+    private static List<FileIdentity> omitDamagedFiles(List<FileIdentity> files, BackupDirectory backup) {
+        List<FileIdentity> intactFiles = new ArrayList<>();
         try {
-            BackupDirectory.openDirectory(backup.root());
-            return true;
-        } catch (IOException | NyalaException _) {
-            return false;
+            for (FileIdentity file : files) {
+                if (backup.hasIntactCopy(file)) {
+                    intactFiles.add(file);
+                } else {
+                    // Without its mount, the directory seems to lack every file.
+                    BackupDirectory.openDirectory(backup.root());
+                }
+            }
+        } catch (IOException | NyalaException e) {
+            throw new NyalaException(SqlState.IO_ERROR, "the backup directory is not accessible: " + e.getMessage(), e);
         }
+        return intactFiles;
     }
 
     /** Blocks. Returns whether the backup had an intact copy of file, which is then in target. */
     boolean copyFile(FileIdentity file, ReplicaDirectory target) {
-        BackupDirectory backup = findDirectory().orElse(null);
+        BackupDirectory backup = findDirectory().directory;
         return backup != null
                 && Futures.awaitResult(CompletableFuture.supplyAsync(() -> copyFile(file, backup, target), executor));
     }
@@ -102,31 +124,38 @@ public final class RestoreSource {
         }
     }
 
-    private synchronized Optional<BackupDirectory> findDirectory() {
+    private synchronized Lookup findDirectory() {
         if (System.nanoTime() - expiryNanos >= 0) {
-            directory = catalogAddresses.stream()
-                    .map(this::requestPath)
-                    .filter(path -> !path.isEmpty())
-                    .findFirst()
-                    .map(path -> new BackupDirectory(Path.of(path)));
+            lookup = requestDirectory();
             expiryNanos = System.nanoTime() + CACHE_DURATION.toNanos();
         }
-        return directory;
+        return lookup;
+    }
+
+    private Lookup requestDirectory() {
+        boolean haveAllAnswered = true;
+        for (NodeAddress address : catalogAddresses) {
+            try {
+                String path = requestPath(address);
+                if (!path.isEmpty()) {
+                    return new Lookup(new BackupDirectory(Path.of(path)), haveAllAnswered);
+                }
+            } catch (NyalaException e) {
+                LOG.debug("Catalog replica {} did not name a backup directory: {}", address, e.getMessage());
+                haveAllAnswered = false;
+            }
+        }
+        return new Lookup(null, haveAllAnswered);
     }
 
     private String requestPath(NodeAddress address) {
-        try {
-            return Futures.awaitResult(transport
-                            .getConnection(address, Lane.CONTROL)
-                            .request(
-                                    ClusterServices.RESTORE_SOURCE_MESSAGE,
-                                    Acknowledgement.getDefaultInstance(),
-                                    RestoreSourceResponse.parser(),
-                                    REQUEST_TIMEOUT))
-                    .getDirectory();
-        } catch (NyalaException e) {
-            LOG.debug("Catalog replica {} did not name a backup directory: {}", address, e.getMessage());
-            return "";
-        }
+        return Futures.awaitResult(transport
+                        .getConnection(address, Lane.CONTROL)
+                        .request(
+                                ClusterServices.RESTORE_SOURCE_MESSAGE,
+                                Acknowledgement.getDefaultInstance(),
+                                RestoreSourceResponse.parser(),
+                                REQUEST_TIMEOUT))
+                .getDirectory();
     }
 }

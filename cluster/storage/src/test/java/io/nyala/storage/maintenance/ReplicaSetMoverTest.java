@@ -11,9 +11,13 @@ import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.state.RestoredState;
+import io.nyala.rpc.config.TransportConfig;
+import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.TestWorkers;
+import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.transfer.ReplicaPlacement;
+import io.nyala.storage.transfer.RestoreSource;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,7 +31,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Worker a leads the moves of the replica set a, b, c. */
 class ReplicaSetMoverTest {
@@ -356,6 +363,33 @@ class ReplicaSetMoverTest {
                 .getFirst();
         assertThat(workers.getState().getReplicaSet(file.replicaSetId()).workerNames())
                 .contains("e");
+    }
+
+    @ParameterizedTest
+    @Timeout(60)
+    @ValueSource(booleans = {false, true})
+    void aRetiredFileOfARestoreIsGivenUpOnlyIfTheBackupIsSeenToLackIt(boolean doesCatalogAnswer, @TempDir Path root)
+            throws IOException {
+        workers.corruptFile(workers.addFile("a"), "a");
+        workers.commit(new Change.SetWorkerLifecycle(RestoredState.BACKUP_MEMBER_NAME, WorkerLifecycle.REMOVED));
+        workers.moveSet(0, RestoredState.BACKUP_MEMBER_NAME, "a");
+        workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
+        try (NettyTransport catalog = NettyTransport.start(TransportConfig.forLoopback("catalog"))) {
+            workers.addCatalogAddress(catalog.getLocalAddress());
+            if (doesCatalogAnswer) {
+                RestoreSource.saveSource(root, BackupDirectory.createDirectory(root.resolve("backup")));
+                RestoreSource.serveSource(root, catalog);
+            }
+
+            // A lookup that times out on a loaded machine keeps the backup, so the move is repeated.
+            do {
+                createMover(Duration.ZERO).moveReplicaSets();
+            } while (doesCatalogAnswer && getMembers().contains(RestoredState.BACKUP_MEMBER_NAME));
+
+            assertThat(getMembers().contains(RestoredState.BACKUP_MEMBER_NAME))
+                    .as("whether the set keeps the backup")
+                    .isEqualTo(!doesCatalogAnswer);
+        }
     }
 
     private void runBalancingRounds() {
