@@ -12,7 +12,7 @@ recovers from them, under the rule for empty disks. Without that majority, as wi
 **Test.** `ForeignCatalogDiskTest`. Its first case was an expected failure before. Four more restart replicas between the copy and the archive. They needed no change, since a replica counts as empty until it has caught up, and they fail without the fix.
 
 One of 2,500 random schedules later did not serve again after a majority of foreign replicas. The simulated operator erased only the replicas that showed the foreign id, and not the one that had copied that log
-without applying it yet, so they kept copying it from each other. The manual says to erase all of them. That operator now also erases a replica without an id; the checks are unchanged.
+without applying it yet, so they kept copying it from each other. The manual says to erase all of them. That operator now also erases a replica whose log begins with the foreign entry; the checks are unchanged.
 
 **Original script.** There is none, and the fix was not tried on real processes.
 

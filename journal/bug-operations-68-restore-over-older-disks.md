@@ -10,6 +10,9 @@ Once the directory was deleted, as the manual allows then, the table failed with
 **Fix.** It also applies it, and forces the epoch, if a read quorum of the reporting workers lacks the backup's last commit. A backup holds only stable commits, so those disks have gone back in time.
 A single lagging worker of a larger cluster does not count, so a restore beside intact workers goes on as before.
 
+**Not covered.** Only the workers that have reported before the leader serves are counted. By the code, if fewer than a read quorum of those is older than the backup and a further older disk starts later, the backup is released as before.
+That needs newer metadata on enough witnesses, and three older disks. A model tester's script for it, with six workers, lost no file.
+
 **Test.** `RestoreSimulationTest`. Its four cases with old disks failed before the fix.
 
 **Original script.** `restore_over_older_disks_is_not_a_restore.py` exits with 0 for `files`, `undo` and `absent`.

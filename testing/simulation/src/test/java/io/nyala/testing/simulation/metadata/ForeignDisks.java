@@ -37,6 +37,11 @@ final class ForeignDisks {
         return createCatalogDisk(UNIDENTIFIED_STATE);
     }
 
+    /** Whether the log of disk begins with the entry of a foreign catalog disk. */
+    static boolean hasForeignLog(CatalogDisk disk) {
+        return !disk.entries.isEmpty() && disk.entries.getFirst().term() == TERM;
+    }
+
     private static CatalogDisk createCatalogDisk(MetadataState state) {
         CatalogDisk disk = new CatalogDisk();
         AdoptionStep.Builder adoption = AdoptionStep.newBuilder().setRoot(StateCodec.encodeRoot(state));

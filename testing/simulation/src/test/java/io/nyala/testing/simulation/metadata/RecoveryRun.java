@@ -351,12 +351,7 @@ final class RecoveryRun implements AutoCloseable {
         if (cluster.catalog.names.stream().anyMatch(this::isForeign)) {
             simulator.runFor(OPERATOR_DELAY);
             cluster.catalog.names.stream()
-                    .filter(name -> isForeign(name)
-                            || cluster.network
-                                            .getProcess(name)
-                                            .getClusterIdentity()
-                                            .getId()
-                                    == 0)
+                    .filter(name -> isForeign(name) || ForeignDisks.hasForeignLog(cluster.catalog.disks.get(name)))
                     .toList()
                     .forEach(this::restartWithEmptyDisk);
         }
