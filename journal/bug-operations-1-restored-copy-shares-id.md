@@ -28,6 +28,6 @@ health service. If their own catalog did not serve first, they copied the metada
 **Test.** `OperatorMistakeTest.anEmptyWorkerOfAnotherCatalogTakesNeitherMetadataNorReplicas`, which failed before this fix.
 
 **Original script.** Since catalog-21, the copy's catalog waits for the workers that the shared health service lists, and names them. The script asserts that the copy serves, so its
-set-up no longer holds. With that assertion removed, all 80 files had three replicas in the source, and the rows stayed readable (one run).
+set-up no longer holds. With that assertion removed, all 80 files had three replicas in the source, and the rows stayed readable (one run, and another at 15db1064). The copy's `/health` named the three workers of the source.
 
 **Cost.** One optional field; a peer of 6b86ebf8 does not send it, and is trusted as before. When a second worker joins a cluster of one, writes fail until it has its metadata.

@@ -11,6 +11,6 @@ It is written only after the directories have been found to hold no catalog, so 
 
 **Test.** `BackupTest.aRestoreThatFailedBeforeItsNodesStartedCanOnlyBeRepeated` failed without the fix.
 
-**Original script.** `interrupted_restore_starts_empty_cluster.py` passes with the variants `sigint` and `partial`; `full-disk` was not run.
+**Original script.** `interrupted_restore_starts_empty_cluster.py` passes with the variants `sigint`, `partial` and `full-disk`.
 
 **Cost.** One empty file.

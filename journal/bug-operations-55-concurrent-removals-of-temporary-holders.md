@@ -19,4 +19,6 @@ All three succeeded, and each read of the table then failed with 57P03 (3 of 3 r
 **Tests.** In `CommitGuardTest`, `aRemovalFailsIfTheVerifyingHolderOfATemporaryFileIsRemovedFirst`, `aTemporaryTableThatIsDroppedDuringItsVerificationDoesNotFailARemoval` and
 `aRunningWorkerThatDoesNotDrainHandsOverTheOpenWritesOfADeadCoordinator` failed without the fix. `TemporaryTableFaultTest.concurrentRemovalsKeepOneHolderOfATemporaryFile` runs the race on real processes.
 
+**Original script.** `concurrent_removals_lose_temporary_table.py` passes (one run).
+
 **Cost.** One optional field. A removal without a drain waits for a suspect coordinator until its silence timeout.

@@ -14,4 +14,6 @@ Halving within the round was rejected: the same error means a full disk, or a qu
 `AlterTrafficTest.partitionThatExceedsTheSpillLimitIsSortedInSmallerGroups`, which checks that each file is rewritten once and that small results are merged later. Both failed without the fix.
 The former now has the default timeout of a wait, instead of the 15 s that kept an expected failure short.
 
+**Original script.** `sort_of_one_partition_is_never_split.py` passes (one run).
+
 **Cost.** Each halving takes one `compaction-delay`, and the ranges of different groups overlap. One file is never split, so `spill-limit` and memory together must hold its rows.

@@ -16,4 +16,6 @@ which counted as no backup, and the files were given up (2 of 2 runs). Now silen
 
 **Test.** `BackupTest.aRestoreListsAndFetchesTheFilesOfATableThatIsDroppedMeanwhile` failed without the fix, at its first assertion.
 
+**Original script.** `undrop_after_restore_loses_files.py` passed with both variants on the first fix. `catalog_outage_gives_up_undo_files.py --variant pause` passes on the second. Each was one run.
+
 **Cost.** If the directory is deleted too early, `(backup)` stays until `deletion-grace-period` has passed.

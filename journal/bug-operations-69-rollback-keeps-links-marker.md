@@ -11,4 +11,6 @@ and the table failed with XX001 after the loss of one disk (2 of 2 runs).
 
 **Test.** `LinkedReplicaCopierTest` requires that the marker is absent before that, and present afterwards. It fails without the check of the level.
 
+**Original script.** `rollback_keeps_links_copied_marker.py` stops in its set-up, where it waits for the marker before the rollback. With a pause of 10 s in place of that wait, no link remained and the rows survived (one run).
+
 **Cost.** The marker appears only when the upgrade is complete. Until then each start looks for links again.

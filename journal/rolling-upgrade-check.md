@@ -11,3 +11,5 @@ dropped tables. Each read had to contain every row that was acknowledged before 
 | `kill -9` of all nodes under load, then the new release | 295 | 0 | 0 | 129 |
 
 Each row is one run. No worker logged a fork, and no replica had an alert. The workload used no `approx_count_distinct`, which another tester found wrong in a mixed cluster (answer-16).
+
+A model tester's `rolling_upgrade_under_load.py`, which also compares a set of queries after each node, passed at 15db1064: workers first, 1,385 acknowledged writes, load average 134, one run.
