@@ -185,13 +185,14 @@ public final class BackupCopier {
                         && !name.equals(RestoredState.BACKUP_MEMBER_NAME);
             }
         }
-        if (remainingFiles.isEmpty()) {
-            remainingFiles = batch.files.stream()
-                    .filter(file -> !directory.containsFile(file))
-                    .toList();
+        Set<FileIdentity> uncopiedFiles = Set.copyOf(remainingFiles);
+        List<FileIdentity> failedFiles = batch.files.stream()
+                .filter(file -> uncopiedFiles.contains(file) || !directory.containsFile(file))
+                .toList();
+        if (!uncopiedFiles.containsAll(failedFiles)) {
             return new Outcome(
                     batch,
-                    remainingFiles,
+                    failedFiles,
                     false,
                     "a worker copied it, but its " + directory.root() + " is another directory");
         }

@@ -47,10 +47,7 @@ public final class RestoreSource {
     private long expiryNanos = System.nanoTime();
 
     @GuardedBy("this")
-    private Lookup lookup = new Lookup(null, false);
-
-    /** @param haveAllAnswered if directory is null, whether every catalog replica has answered that it knows none */
-    private record Lookup(@Nullable BackupDirectory directory, boolean haveAllAnswered) {}
+    private @Nullable BackupDirectory directory;
 
     public RestoreSource(RpcTransport transport, List<NodeAddress> catalogAddresses) {
         this.transport = transport;
@@ -72,17 +69,14 @@ public final class RestoreSource {
 
     /**
      * Blocks. Returns files without those that the backup is seen to lack or to have corrupt. Throws if that is unknown,
-     * because the catalog does not answer or the directory is not accessible.
+     * because no catalog replica names the directory or it is not accessible.
      */
     public List<FileIdentity> omitDamagedFiles(List<FileIdentity> files) {
-        Lookup current = findDirectory();
-        BackupDirectory backup = current.directory;
-        if (backup != null) {
-            return Futures.awaitResult(CompletableFuture.supplyAsync(() -> omitDamagedFiles(files, backup), executor));
-        } else if (!current.haveAllAnswered) {
+        BackupDirectory backup = findDirectory();
+        if (backup == null) {
             throw new NyalaException(SqlState.CONNECTION_FAILURE, "no catalog replica has named the backup directory");
         }
-        return List.of();
+        return Futures.awaitResult(CompletableFuture.supplyAsync(() -> omitDamagedFiles(files, backup), executor));
     }
 
     private static List<FileIdentity> omitDamagedFiles(List<FileIdentity> files, BackupDirectory backup) {
@@ -104,7 +98,7 @@ public final class RestoreSource {
 
     /** Blocks. Returns whether the backup had an intact copy of file, which is then in target. */
     boolean copyFile(FileIdentity file, ReplicaDirectory target) {
-        BackupDirectory backup = findDirectory().directory;
+        BackupDirectory backup = findDirectory();
         return backup != null
                 && Futures.awaitResult(CompletableFuture.supplyAsync(() -> copyFile(file, backup, target), executor));
     }
@@ -124,28 +118,26 @@ public final class RestoreSource {
         }
     }
 
-    private synchronized Lookup findDirectory() {
+    private synchronized @Nullable BackupDirectory findDirectory() {
         if (System.nanoTime() - expiryNanos >= 0) {
-            lookup = requestDirectory();
+            directory = requestDirectory();
             expiryNanos = System.nanoTime() + CACHE_DURATION.toNanos();
         }
-        return lookup;
+        return directory;
     }
 
-    private Lookup requestDirectory() {
-        boolean haveAllAnswered = true;
+    private @Nullable BackupDirectory requestDirectory() {
         for (NodeAddress address : catalogAddresses) {
             try {
                 String path = requestPath(address);
                 if (!path.isEmpty()) {
-                    return new Lookup(new BackupDirectory(Path.of(path)), haveAllAnswered);
+                    return new BackupDirectory(Path.of(path));
                 }
             } catch (NyalaException e) {
                 LOG.debug("Catalog replica {} did not name a backup directory: {}", address, e.getMessage());
-                haveAllAnswered = false;
             }
         }
-        return new Lookup(null, haveAllAnswered);
+        return null;
     }
 
     private String requestPath(NodeAddress address) {

@@ -32,7 +32,7 @@ class BackupCopierTest {
     private final BackupCopier copier;
 
     BackupCopierTest(@TempDir Path root) throws IOException {
-        workers = new TestWorkers(root, "a", "b");
+        workers = new TestWorkers(root, "a", "b", "c");
         backup = BackupDirectory.createDirectory(root.resolve("backup"));
         for (String name : List.of("a", "b")) {
             TestWorkers.Worker worker = workers.getWorker(name);
@@ -77,6 +77,21 @@ class BackupCopierTest {
 
         assertThat(result.lostFiles()).extracting(FileIdentity::fileId).containsExactly(lostId);
         assertThat(result.copiedCount()).isOne();
+    }
+
+    @Test
+    void failsForACopyIntoAnotherDirectoryBesideALostFile() {
+        long lostId = workers.addFile("c");
+        workers.addFile("c");
+        // The answer of a worker that has copied the second file into another mount.
+        BackupResponse response =
+                BackupResponse.newBuilder().addMissingFileIds(lostId).build();
+        workers.getWorker("c")
+                .transport()
+                .registerHandler(ClusterServices.BACKUP_MESSAGE, message -> message.respond(response));
+
+        assertThatThrownBy(() -> copier.copyFiles(workers::getState, (_, _) -> {}))
+                .hasMessageContaining("is another directory");
     }
 
     @Test

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Worker a leads the moves of the replica set a, b, c. */
 class ReplicaSetMoverTest {
@@ -367,28 +367,30 @@ class ReplicaSetMoverTest {
 
     @ParameterizedTest
     @Timeout(60)
-    @ValueSource(booleans = {false, true})
-    void aRetiredFileOfARestoreIsGivenUpOnlyIfTheBackupIsSeenToLackIt(boolean doesCatalogAnswer, @TempDir Path root)
-            throws IOException {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void aRetiredFileOfARestoreIsGivenUpOnlyIfTheBackupIsSeenToLackIt(
+            boolean doesCatalogAnswer, boolean isDirectoryKnown, @TempDir Path root) throws IOException {
         workers.corruptFile(workers.addFile("a"), "a");
         workers.commit(new Change.SetWorkerLifecycle(RestoredState.BACKUP_MEMBER_NAME, WorkerLifecycle.REMOVED));
         workers.moveSet(0, RestoredState.BACKUP_MEMBER_NAME, "a");
         workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
         try (NettyTransport catalog = NettyTransport.start(TransportConfig.forLoopback("catalog"))) {
             workers.addCatalogAddress(catalog.getLocalAddress());
-            if (doesCatalogAnswer) {
+            if (isDirectoryKnown) {
                 RestoreSource.saveSource(root, BackupDirectory.createDirectory(root.resolve("backup")));
+            }
+            if (doesCatalogAnswer) {
                 RestoreSource.serveSource(root, catalog);
             }
 
             // A lookup that times out on a loaded machine keeps the backup, so the move is repeated.
             do {
                 createMover(Duration.ZERO).moveReplicaSets();
-            } while (doesCatalogAnswer && getMembers().contains(RestoredState.BACKUP_MEMBER_NAME));
+            } while (isDirectoryKnown && getMembers().contains(RestoredState.BACKUP_MEMBER_NAME));
 
             assertThat(getMembers().contains(RestoredState.BACKUP_MEMBER_NAME))
                     .as("whether the set keeps the backup")
-                    .isEqualTo(!doesCatalogAnswer);
+                    .isEqualTo(!isDirectoryKnown);
         }
     }
 

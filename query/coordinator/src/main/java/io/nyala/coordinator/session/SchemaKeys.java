@@ -58,15 +58,15 @@ record SchemaKeys(List<WriteStatement> statements, List<String> clusterLabels, l
      */
     void addMarkers(Set<Change.RecordLabel> labels, MetadataSnapshot snapshot) {
         Set<String> changedNames = collectSchemaNames(statement -> statement.changedSchemaNames);
-        if (changedNames.isEmpty()
+        // No job renames the same shared schema, relation or column once per schema, and a second swap would undo the
+        // first.
+        Set<String> renamedNames = collectSchemaNames(SchemaKeys::findRenamedSchemas);
+        if ((changedNames.isEmpty() && renamedNames.isEmpty())
                 || statements.stream().noneMatch(statement -> statement.isConditional)
                 || labels.stream().anyMatch(label -> isRecorded(snapshot, label))) {
             return;
         }
         Set<String> searchedNames = collectSchemaNames(statement -> statement.searchedSchemaNames);
-        // No job renames the same shared relation or column once per schema, and a second swap would undo the first.
-        Set<String> renamedNames =
-                collectSchemaNames(statement -> hasRename(statement) ? statement.changedSchemaNames : Set.of());
         // A job that runs one script on several schemas puts the current one first, before those that it shares.
         Optional<String> leadingName = statements.stream()
                 .flatMap(statement -> statement.searchPath.stream())
@@ -89,9 +89,16 @@ record SchemaKeys(List<WriteStatement> statements, List<String> clusterLabels, l
         }
     }
 
-    private static boolean hasRename(WriteStatement statement) {
-        return statement.changes.stream()
-                .anyMatch(change -> change instanceof Change.RenameRelation || change instanceof Change.RenameColumn);
+    /** Returns the new name of a schema that statement renames, or the schemas in which it renames a relation or column. */
+    private static Set<String> findRenamedSchemas(WriteStatement statement) {
+        for (Change change : statement.changes) {
+            if (change instanceof Change.RenameSchema rename) {
+                return Set.of(rename.newName());
+            } else if (change instanceof Change.RenameRelation || change instanceof Change.RenameColumn) {
+                return statement.changedSchemaNames;
+            }
+        }
+        return Set.of();
     }
 
     private static Change.RecordLabel createMarker(String label, long key, String usage, String schemaName) {

@@ -402,6 +402,19 @@ class LoadLabelTest extends ClientTestBase {
         execute("DROP SCHEMA " + otherSchema + " CASCADE");
     }
 
+    @Test
+    void swapOfSchemasIsNotRepeatedBesideADropFromANewLeadingSchema() throws SQLException {
+        String sql = ("DROP TABLE IF EXISTS scratch; ALTER SCHEMA @_a RENAME TO @_x;"
+                        + "ALTER SCHEMA @_b RENAME TO @_a; ALTER SCHEMA @_x RENAME TO @_b")
+                .replace("@", schemaName);
+        execute("CREATE SCHEMA @_a; CREATE SCHEMA @_b; CREATE SCHEMA @_other".replace("@", schemaName));
+        query(labelled, sql);
+        query(labelled, "SET search_path = @_other, @".replace("@", schemaName));
+
+        assertFails(labelled, sql, "42710");
+        execute("DROP SCHEMA @_a, @_b, @_other".replace("@", schemaName));
+    }
+
     private void assertSwapIsNotRepeated(String command, String searchPath) throws SQLException {
         String otherSchema = schemaName + "_other";
         String sql = "DROP TABLE IF EXISTS raw_rows; %1$s t RENAME TO x; %1$s u RENAME TO t; %1$s x RENAME TO u"

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nyala.cli.cluster.Ports;
 import io.nyala.common.PortReservation;
 import io.nyala.testing.harness.CommandRun;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -162,6 +163,25 @@ class BackupDirectoryTest {
             waitUntil(
                     "the copy has the intact table",
                     () -> copy.query("SELECT id FROM lines").equals(List.of("9")));
+        }
+    }
+
+    @Test
+    @KnownBug(id = "operations-72", failure = "the backups of the copy")
+    void aCopyThatLacksAFileIsBackedUp() throws Exception {
+        source.query(CREATE_TABLE);
+        Files.writeString(source.listAssignedFiles("worker-1").iterator().next(), "corrupt");
+        source.query("CREATE TABLE lines AS SELECT 9 AS id");
+        assertThat(backups.createBackup(source).errorText()).contains("backup 1 is damaged");
+        backups.seedNewCluster(source, root.resolve("copy"));
+        try (StorageCluster copy = StorageCluster.start(root.resolve("copy"), 1, Map.of())) {
+            waitUntil(
+                    "the copy has the intact table",
+                    () -> copy.query("SELECT id FROM lines").equals(List.of("9")));
+
+            assertThat(new Backups(root.resolve("own")).createBackup(copy).errorText())
+                    .as("the backups of the copy")
+                    .contains("backup 1 is damaged", "[public.orders]");
         }
     }
 
