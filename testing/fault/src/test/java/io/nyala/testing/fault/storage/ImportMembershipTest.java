@@ -126,6 +126,25 @@ class ImportMembershipTest {
         }
     }
 
+    @Test
+    @KnownBug(id = "load-54", failure = "the error of the import", isIntermittent = true)
+    void importOfNewFilesSucceedsWhileAWorkerStops() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 4, Map.of());
+                Connection connection = cluster.nodes().openConnection(0)) {
+            cluster.query("CREATE TABLE t (id bigint)");
+            cluster.writeSource(0, 1);
+            Thread stopper = Thread.startVirtualThread(() -> cluster.nodes().stopNodes(cluster.getName(3)));
+            Throwable error = null;
+            while (error == null && stopper.isAlive()) {
+                error = catchThrowable(
+                        () -> LocalCluster.executeSql(connection, "ALTER TABLE t IMPORT NEW FILES FROM 'tree'"));
+            }
+            stopper.join();
+
+            assertThat(error).as("the error of the import").isNull();
+        }
+    }
+
     /** Returns the original path of the source that the MOVE has taken. */
     private Path killClusterDuringMove() throws Exception {
         Path source;
