@@ -2,8 +2,10 @@ package io.nyala.testing.fault.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -178,6 +180,22 @@ class MetadataVisibilityTest {
             assertThat(LocalCluster.executeSql(dashboard, "SELECT count(*) FROM salaries"))
                     .containsExactly(List.of("1"));
         }
+    }
+
+    @Test
+    @KnownBug(id = "security-13", failure = "the SQLSTATE of the login")
+    void cutOffWorkerDoesNotCallANewPasswordWrong() throws SQLException {
+        cluster.executeSql(0, "CREATE ROLE courier LOGIN PASSWORD 'old'");
+        cluster.killNodes("worker-1");
+        cluster.executeSql(1, "ALTER ROLE courier PASSWORD 'new'");
+        cluster.killNodes("catalog-1", "worker-2", "worker-3", "worker-4");
+        cluster.startNodes("worker-1");
+
+        SQLException error = catchThrowableOfType(
+                SQLException.class,
+                () -> DriverManager.getConnection(cluster.getJdbcUrl(0), "courier", "new")
+                        .close());
+        assertThat(error.getSQLState()).as("the SQLSTATE of the login").isEqualTo("57P03");
     }
 
     private double measureReceivedBytes(String sql) throws SQLException {
