@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -397,13 +398,7 @@ class DiskRulesTest {
     }
 
     private static List<Path> findFiles(Path root, String prefix) {
-        // Unlike Files.walk, this tolerates the files that a running replica deletes meanwhile.
-        return Stream.ofNullable(root.toFile().listFiles())
-                .flatMap(Arrays::stream)
-                .flatMap(file -> Stream.concat(
-                        file.getName().startsWith(prefix) ? Stream.of(file.toPath()) : Stream.empty(),
-                        findFiles(file.toPath(), prefix).stream()))
-                .toList();
+        return FileDamage.listFiles(root, Pattern.quote(prefix) + ".*");
     }
 
     private static void addPartitions(TestCluster cluster, int tableId, int firstDay, int dayCount) {

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -15,15 +15,18 @@ import java.util.stream.Stream;
 final class FileDamage {
     private FileDamage() {}
 
-    /** Returns the sorted files below directory whose names match namePattern, or none during a concurrent deletion. */
+    /**
+     * Returns the sorted files below directory whose names match namePattern. Unlike Files.walk, it tolerates the files
+     * that a running node deletes or renames meanwhile.
+     */
     static List<Path> listFiles(Path directory, String namePattern) {
-        try (Stream<Path> paths = Files.walk(directory)) {
-            return paths.filter(path -> String.valueOf(path.getFileName()).matches(namePattern))
-                    .sorted()
-                    .toList();
-        } catch (IOException | UncheckedIOException _) {
-            return List.of();
-        }
+        return Stream.ofNullable(directory.toFile().listFiles())
+                .flatMap(Arrays::stream)
+                .flatMap(file -> Stream.concat(
+                        file.getName().matches(namePattern) ? Stream.of(file.toPath()) : Stream.empty(),
+                        listFiles(file.toPath(), namePattern).stream()))
+                .sorted()
+                .toList();
     }
 
     static void flipBit(Path file, long offset) throws IOException {
