@@ -20,6 +20,7 @@ import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.proto.BackupRequest;
 import io.nyala.storage.proto.BackupResponse;
 import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.storage.transfer.RestoreSource;
 import io.nyala.storage.transfer.Throttle;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -64,14 +66,18 @@ public final class BackupCopier {
      */
     public record Result(MetadataState state, long copiedCount, long copiedBytes, Set<FileIdentity> lostFiles) {}
 
-    /** @param workerNames in the order in which they are asked */
-    private record FileBatch(List<FileIdentity> files, List<String> workerNames) {}
+    /**
+     * @param workerNames in the order in which they are asked
+     * @param isRestoring whether a restore may have yet to fetch some of files from its backup
+     */
+    private record FileBatch(List<FileIdentity> files, List<String> workerNames, boolean isRestoring) {}
 
     /** @param areFilesLost whether every worker of batch has answered that it has no intact replica of failedFiles */
     private record Outcome(FileBatch batch, List<FileIdentity> failedFiles, boolean areFilesLost, String problem) {}
 
     private final RpcTransport transport;
     private final Supplier<MembershipView> viewSource;
+    private final RestoreSource restoreSource;
     private final BackupDirectory directory;
     private final boolean verifiesExistingFiles;
     private final Set<FileIdentity> doneFiles = new HashSet<>();
@@ -84,10 +90,12 @@ public final class BackupCopier {
     public BackupCopier(
             RpcTransport transport,
             Supplier<MembershipView> viewSource,
+            RestoreSource restoreSource,
             BackupDirectory directory,
             boolean verifiesExistingFiles) {
         this.transport = transport;
         this.viewSource = viewSource;
+        this.restoreSource = restoreSource;
         this.directory = directory;
         this.verifiesExistingFiles = verifiesExistingFiles;
     }
@@ -136,7 +144,7 @@ public final class BackupCopier {
                     listener.reportProgress(copiedBytes, totalBytes);
                 });
         lostFiles.clear();
-        failures.forEach(this::recordFailure);
+        failures.forEach(outcome -> recordFailure(state, outcome));
         return failures.stream().allMatch(outcome -> lostFiles.containsAll(outcome.failedFiles));
     }
 
@@ -156,8 +164,9 @@ public final class BackupCopier {
                 .forEach(window -> {
                     List<String> workerNames =
                             new ArrayList<>(state.getReplicaSet(setId).workerNames());
+                    boolean isRestoring = workerNames.removeIf(RestoredState.BACKUP_MEMBER_NAME::equals);
                     Collections.rotate(workerNames, batches.size());
-                    batches.add(new FileBatch(window, workerNames));
+                    batches.add(new FileBatch(window, workerNames, isRestoring));
                 }));
         // Neighbouring batches have the same workers.
         Collections.shuffle(batches);
@@ -180,9 +189,7 @@ public final class BackupCopier {
                 problems.add(name + " has no intact replica");
             } catch (NyalaException e) {
                 problems.add(name + ": " + e.getMessage());
-                // A running restore has yet to fetch the files that only its backup has.
-                haveAllAnswered &= state.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED
-                        && !name.equals(RestoredState.BACKUP_MEMBER_NAME);
+                haveAllAnswered &= state.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED;
             }
         }
         Set<FileIdentity> uncopiedFiles = Set.copyOf(remainingFiles);
@@ -212,19 +219,45 @@ public final class BackupCopier {
                 .request(ClusterServices.BACKUP_MESSAGE, request, BackupResponse.parser(), REQUEST_TIMEOUT));
     }
 
-    private void recordFailure(Outcome outcome) {
+    private void recordFailure(MetadataState state, Outcome outcome) {
         for (FileIdentity file : outcome.failedFiles) {
-            boolean isLastAttempt = failureCounts.merge(file, 1, Integer::sum) >= MAX_FAILURE_COUNT;
-            if (isLastAttempt && outcome.areFilesLost) {
-                lostFiles.add(file);
-            } else if (isLastAttempt) {
-                throw new NyalaException(
-                                SqlState.IO_ERROR,
-                                "cannot back up data file %s (%s)"
-                                        .formatted(ReplicaDirectory.getFileName(file.fileId()), outcome.problem))
+            if (failureCounts.merge(file, 1, Integer::sum) < MAX_FAILURE_COUNT) {
+                continue;
+            } else if (!outcome.areFilesLost) {
+                throw createCopyError(state, file, outcome.problem)
                         .withHint(
                                 "Every worker must reach the directory under the same path, and run as the user that owns it. Earlier backups are intact, and the next run keeps the files that were copied.");
+            } else if (outcome.batch.isRestoring) {
+                checkRestoreLacksFile(state, file);
             }
+            lostFiles.add(file);
         }
+    }
+
+    /** Throws unless file, which no worker has, is known to be missing or damaged in restoreSource too. */
+    private void checkRestoreLacksFile(MetadataState state, FileIdentity file) {
+        String problem;
+        try {
+            if (!restoreSource.canSupplyFile(file)) {
+                return;
+            }
+            problem = "the restore has yet to fetch it";
+        } catch (NyalaException e) {
+            problem = "only the restored backup may have it, and " + e.getMessage();
+        }
+        throw createCopyError(state, file, problem)
+                .withHint(
+                        "Keep the restored backup accessible, and repeat the command when the workers have fetched its files. If that backup is lost, drop the partition of this file.");
+    }
+
+    private static NyalaException createCopyError(MetadataState state, FileIdentity file, String problem) {
+        String tableNames = state.getTables()
+                .filter(table -> !table.findFilesById(List.of(file.fileId())).isEmpty())
+                .map(table -> state.getSchemaName(table) + "." + table.getName())
+                .collect(Collectors.joining(", "));
+        return new NyalaException(
+                SqlState.IO_ERROR,
+                "cannot back up data file %s of table %s (%s)"
+                        .formatted(ReplicaDirectory.getFileName(file.fileId()), tableNames, problem));
     }
 }

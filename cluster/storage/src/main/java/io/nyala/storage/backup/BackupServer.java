@@ -15,7 +15,6 @@ import io.nyala.storage.proto.BackupResponse;
 import io.nyala.storage.proto.FileCopy;
 import io.nyala.storage.transfer.ClusterServices;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -43,7 +42,7 @@ public record BackupServer(ReplicaDirectory directory, SuspectReplicas suspects)
                 if (!client.isOpen()) {
                     throw new NyalaException(SqlState.QUERY_CANCELED, "the backup command has ended");
                 }
-                if (!backup.hasIntactCopy(file) && !copyReplica(file, backup)) {
+                if (!backup.hasReadableCopy(file) && !copyReplica(file, backup)) {
                     suspects.addFile(file.fileId());
                     response.addMissingFileIds(file.fileId());
                 }
@@ -54,11 +53,20 @@ public record BackupServer(ReplicaDirectory directory, SuspectReplicas suspects)
         }
     }
 
-    private boolean copyReplica(FileIdentity file, BackupDirectory backup) throws IOException {
+    /** Returns false if the replica is missing, corrupt or unreadable, and throws for an error of backup. */
+    private boolean copyReplica(FileIdentity file, BackupDirectory backup) {
+        Path replicaPath = directory.getPath(file.fileId());
         try {
-            return backup.addFile(file, directory.getPath(file.fileId()));
-        } catch (NoSuchFileException e) {
-            return false;
+            return backup.addFile(file, replicaPath);
+        } catch (IOException e) {
+            // The exception does not say whether the read or the write has failed.
+            if (!directory.hasIntactCopy(file, _ -> {})) {
+                return false;
+            }
+            throw new NyalaException(
+                    StorageErrors.getSqlState(e),
+                    "could not copy %s to %s: %s".formatted(replicaPath, backup.root(), e),
+                    e);
         }
     }
 }

@@ -80,6 +80,15 @@ public record BackupDirectory(Path root) {
                 && ChecksumFiles.computeChecksums(getPath(file)).matchesFile(file);
     }
 
+    /** As hasIntactCopy, but returns false after a read error. */
+    public boolean hasReadableCopy(FileIdentity file) {
+        try {
+            return hasIntactCopy(file);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     /** Adds a copy of source, whose name is durable after syncDirectories. Returns false if the copy does not match file. */
     public boolean addFile(FileIdentity file, Path source) throws IOException {
         Path path = getPath(file);

@@ -35,6 +35,9 @@ public final class RestoreSource {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration CACHE_DURATION = Duration.ofSeconds(3);
 
+    /** For a lookup whose failure ends a command, and is not retried. */
+    private static final Duration COMMAND_REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
     private static final int THREAD_COUNT = 32;
 
     /** Platform threads, since a blocked mount would hold the carriers of all virtual threads. */
@@ -96,6 +99,29 @@ public final class RestoreSource {
         return intactFiles;
     }
 
+    /**
+     * Blocks. Returns whether the backup has an intact and readable copy of file, and false if no catalog replica has the
+     * path of a backup. Throws if that is unknown, because a replica does not answer or the directory is not accessible.
+     */
+    public boolean canSupplyFile(FileIdentity file) {
+        BackupDirectory backup = findDirectory();
+        if (backup == null) {
+            backup = requestDirectory(COMMAND_REQUEST_TIMEOUT);
+        }
+        if (backup == null) {
+            return false;
+        } else if (backup.hasReadableCopy(file)) {
+            return true;
+        }
+        try {
+            // Without its mount, the directory seems to lack every file.
+            BackupDirectory.openDirectory(backup.root());
+            return false;
+        } catch (IOException e) {
+            throw new NyalaException(SqlState.IO_ERROR, backup.root() + " is not accessible: " + e, e);
+        }
+    }
+
     /** Blocks. Returns whether the backup had an intact copy of file, which is then in target. */
     boolean copyFile(FileIdentity file, ReplicaDirectory target) {
         BackupDirectory backup = findDirectory();
@@ -120,34 +146,44 @@ public final class RestoreSource {
 
     private synchronized @Nullable BackupDirectory findDirectory() {
         if (System.nanoTime() - expiryNanos >= 0) {
-            directory = requestDirectory();
+            try {
+                directory = requestDirectory(REQUEST_TIMEOUT);
+            } catch (NyalaException e) {
+                LOG.debug("The backup directory is unknown: {}", e.getMessage());
+                directory = null;
+            }
             expiryNanos = System.nanoTime() + CACHE_DURATION.toNanos();
         }
         return directory;
     }
 
-    private @Nullable BackupDirectory requestDirectory() {
+    /** Returns null if all catalog replicas answer that they have no path. Throws if only a silent one may have it. */
+    private @Nullable BackupDirectory requestDirectory(Duration timeout) {
+        List<String> failures = new ArrayList<>();
         for (NodeAddress address : catalogAddresses) {
             try {
-                String path = requestPath(address);
+                String path = requestPath(address, timeout);
                 if (!path.isEmpty()) {
                     return new BackupDirectory(Path.of(path));
                 }
             } catch (NyalaException e) {
-                LOG.debug("Catalog replica {} did not name a backup directory: {}", address, e.getMessage());
+                failures.add("catalog replica " + address + " did not name the backup directory: " + e.getMessage());
             }
+        }
+        if (!failures.isEmpty()) {
+            throw new NyalaException(SqlState.CONNECTION_FAILURE, String.join("; ", failures));
         }
         return null;
     }
 
-    private String requestPath(NodeAddress address) {
+    private String requestPath(NodeAddress address, Duration timeout) {
         return Futures.awaitResult(transport
                         .getConnection(address, Lane.CONTROL)
                         .request(
                                 ClusterServices.RESTORE_SOURCE_MESSAGE,
                                 Acknowledgement.getDefaultInstance(),
                                 RestoreSourceResponse.parser(),
-                                REQUEST_TIMEOUT))
+                                timeout))
                 .getDirectory();
     }
 }

@@ -3,15 +3,19 @@ package io.nyala.storage.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.common.Futures;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.RestoredState;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.BackupDirectory;
+import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.proto.BackupRequest;
 import io.nyala.storage.proto.BackupResponse;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.CopyMode;
+import io.nyala.storage.transfer.RestoreSource;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -38,8 +42,7 @@ class BackupCopierTest {
             TestWorkers.Worker worker = workers.getWorker(name);
             new BackupServer(worker.directory(), worker.suspects()).registerHandler(worker.transport());
         }
-        ClusterServices services = workers.getWorker("a").services();
-        copier = new BackupCopier(services.transport(), services.membership()::getView, backup, false);
+        copier = createCopier(false);
     }
 
     @AfterEach
@@ -77,6 +80,92 @@ class BackupCopierTest {
 
         assertThat(result.lostFiles()).extracting(FileIdentity::fileId).containsExactly(lostId);
         assertThat(result.copiedCount()).isOne();
+    }
+
+    @Test
+    void reportsAFileWhoseReplicasAreUnreadableAndCopiesTheOthers() throws IOException {
+        long lostId = workers.addFile("a", "b");
+        makeUnreadable(workers.getWorker("a").directory().getPath(lostId));
+        makeUnreadable(workers.getWorker("b").directory().getPath(lostId));
+        makeUnreadable(workers.getWorker("a").directory().getPath(workers.addFile("a", "b")));
+        makeUnreadable(workers.getWorker("b").directory().getPath(workers.addFile("a", "b")));
+
+        BackupCopier.Result result = copier.copyFiles(workers::getState, (_, _) -> {});
+
+        assertThat(result.lostFiles()).extracting(FileIdentity::fileId).containsExactly(lostId);
+        assertThat(result.copiedCount()).isEqualTo(2);
+        assertThat(workers.getWorker("a").suspects().copyFileIds()).contains(lostId);
+    }
+
+    @Test
+    void failsForAWriteErrorOfTheBackupDirectory() throws IOException {
+        workers.addFile("a");
+        Files.createFile(backup.getPath(getFirstFile()).resolve("..").normalize());
+
+        assertThatThrownBy(() -> copier.copyFiles(workers::getState, (_, _) -> {}))
+                .hasMessageContainingAll("of table public.t", "a: could not copy", "FileAlreadyExistsException");
+        assertThat(workers.getWorker("a").suspects().copyFileIds()).isEmpty();
+    }
+
+    @Test
+    void aWorkerReplacesAnUnreadableFileOfTheBackupDirectory(@TempDir Path linkTarget) throws IOException {
+        // A link to a directory has the size of that directory, and each read of it fails, also for root.
+        Files.createFile(linkTarget.resolve("entry"));
+        Path replicaPath =
+                Files.write(workers.getWorker("a").directory().getPath(1), new byte[(int) Files.size(linkTarget)]);
+        FileIdentity file = new FileIdentity(
+                1,
+                Files.size(replicaPath),
+                ChecksumFiles.computeChecksums(replicaPath).fileChecksum());
+        Files.createDirectories(backup.getPath(file).resolve("..").normalize());
+        Files.createSymbolicLink(backup.getPath(file), linkTarget);
+        BackupRequest request = BackupRequest.newBuilder()
+                .setDirectory(backup.root().toString())
+                .addFiles(file.encode())
+                .build();
+
+        Futures.awaitResult(workers.getWorker("b")
+                .services()
+                .sendRequest(
+                        "a", ClusterServices.BACKUP_MESSAGE, request, BackupResponse.parser(), Duration.ofMinutes(2)));
+
+        assertThat(backup.hasIntactCopy(file)).isTrue();
+    }
+
+    @Test
+    void omitsAFileOfARestoreOnlyIfItsBackupIsKnownToLackIt(@TempDir Path catalogDirectory) throws IOException {
+        long fileId = workers.addFile("a");
+        FileIdentity file = getFirstFile();
+        BackupDirectory source = BackupDirectory.createDirectory(catalogDirectory.resolve("source"));
+        source.addFile(file, workers.getWorker("a").directory().getPath(fileId));
+        workers.corruptFile(fileId, "a");
+        startRestore();
+        assertThatThrownBy(() -> copier.copyFiles(workers::getState, (_, _) -> {}))
+                .hasMessageContaining("did not name the backup directory");
+
+        RestoreSource.saveSource(catalogDirectory, source);
+        RestoreSource.serveSource(catalogDirectory, workers.getWorker("c").transport());
+        assertThatThrownBy(() -> copier.copyFiles(workers::getState, (_, _) -> {}))
+                .hasMessageContaining("of table public.t (the restore has yet to fetch it)");
+
+        Path unmountedPath = Files.move(source.root(), catalogDirectory.resolve("unmounted"));
+        assertThatThrownBy(() -> copier.copyFiles(workers::getState, (_, _) -> {}))
+                .hasMessageContainingAll(source.root().toString(), "not accessible");
+
+        Files.move(unmountedPath, source.root());
+        Files.write(source.getPath(file), new byte[(int) file.sizeBytes()]);
+        assertThat(copier.copyFiles(workers::getState, (_, _) -> {}).lostFiles())
+                .containsExactly(file);
+    }
+
+    @Test
+    void omitsALostFileAfterTheRestoreOfABackupWithoutDataFiles(@TempDir Path catalogDirectory) throws IOException {
+        workers.corruptFile(workers.addFile("a"), "a");
+        startRestore();
+        RestoreSource.serveSource(catalogDirectory, workers.getWorker("c").transport());
+
+        assertThat(copier.copyFiles(workers::getState, (_, _) -> {}).lostFiles())
+                .containsExactly(getFirstFile());
     }
 
     @Test
@@ -126,5 +215,33 @@ class BackupCopierTest {
             assertThat(workers.getWorker("b").copier().requestCopies("a", List.of(), List.of(), CopyMode.WRITE))
                     .succeedsWithin(Duration.ofMinutes(1));
         }
+    }
+
+    private BackupCopier createCopier(boolean verifiesExistingFiles) {
+        ClusterServices services = workers.getWorker("a").services();
+        return new BackupCopier(
+                services.transport(),
+                services.membership()::getView,
+                workers.getWorker("a").copier().getRestoreSource(),
+                backup,
+                verifiesExistingFiles);
+    }
+
+    /** Adds the backup to replica set 0. The transport of worker c serves as that of the catalog replica. */
+    private void startRestore() {
+        RestoredState.registerBackupMember().forEach(workers::commit);
+        workers.moveSet(0, RestoredState.BACKUP_MEMBER_NAME, "a");
+        workers.addCatalogAddress(workers.getInfo("c").address());
+    }
+
+    private FileIdentity getFirstFile() {
+        return FileIdentity.of(
+                BackupCopier.streamFiles(workers.getState()).findFirst().orElseThrow());
+    }
+
+    /** Replaces the file at path with a directory, so that each read fails, also for root. */
+    private static void makeUnreadable(Path path) throws IOException {
+        Files.delete(path);
+        Files.createDirectory(path);
     }
 }

@@ -66,13 +66,13 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
 
     /** Throws, naming the tables, if one of fileIds is missing or does not match its checksum. */
     public void checkFileContents(Set<Long> fileIds) {
-        checkFiles((backup, file) -> fileIds.contains(file.fileId()) && !isIntact(backup, file), RESTORE_HINT);
+        checkFiles((backup, file) -> fileIds.contains(file.fileId()) && !backup.hasReadableCopy(file), RESTORE_HINT);
     }
 
     /** As checkFileContents, for the files that are not in verifiedFiles. It adds them to that set. */
     void checkOtherFiles(Set<FileIdentity> verifiedFiles) {
         checkFiles(
-                (backup, file) -> verifiedFiles.add(file) && !isIntact(backup, file),
+                (backup, file) -> verifiedFiles.add(file) && !backup.hasReadableCopy(file),
                 "The new backup is complete. The cluster's tables no longer have these files, so they were not replaced.");
     }
 
@@ -81,14 +81,6 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
         checkFiles(
                 (_, file) -> lostFiles.contains(file),
                 "The cluster has no intact replica of these files. The backup has all other files, and no older backup was deleted.");
-    }
-
-    private static boolean isIntact(BackupDirectory backup, FileIdentity file) {
-        try {
-            return backup.hasIntactCopy(file);
-        } catch (IOException _) {
-            return false;
-        }
     }
 
     private void checkFiles(BiPredicate<BackupDirectory, FileIdentity> isDamaged, String hint) {

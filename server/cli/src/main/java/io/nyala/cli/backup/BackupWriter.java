@@ -18,6 +18,7 @@ import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.backup.BackupCopier;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.transfer.RestoreSource;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
@@ -88,7 +89,9 @@ record BackupWriter(Settings settings, BackupDirectory directory) {
             membership.start();
             new BackupRetention(directory).checkOwner(fetchState(transport));
             AtomicLong printNanos = new AtomicLong(System.nanoTime());
-            return new BackupCopier(transport, membership::getView, directory, verifiesExistingFiles)
+            RestoreSource restoreSource =
+                    new RestoreSource(transport, settings.getValue(DaemonSetting.CATALOG_ADDRESSES));
+            return new BackupCopier(transport, membership::getView, restoreSource, directory, verifiesExistingFiles)
                     .copyFiles(() -> fetchState(transport), (copiedBytes, totalBytes) -> {
                         if (System.nanoTime() - printNanos.get() > PROGRESS_INTERVAL.toNanos()) {
                             printNanos.set(System.nanoTime());

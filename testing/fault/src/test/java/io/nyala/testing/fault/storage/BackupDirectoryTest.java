@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nyala.cli.cluster.Ports;
 import io.nyala.common.PortReservation;
 import io.nyala.testing.harness.CommandRun;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -167,7 +166,6 @@ class BackupDirectoryTest {
     }
 
     @Test
-    @KnownBug(id = "operations-72", failure = "the backups of the copy")
     void aCopyThatLacksAFileIsBackedUp() throws Exception {
         source.query(CREATE_TABLE);
         Files.writeString(source.listAssignedFiles("worker-1").iterator().next(), "corrupt");
@@ -179,9 +177,11 @@ class BackupDirectoryTest {
                     "the copy has the intact table",
                     () -> copy.query("SELECT id FROM lines").equals(List.of("9")));
 
-            assertThat(new Backups(root.resolve("own")).createBackup(copy).errorText())
+            Backups copyBackups = new Backups(root.resolve("own"));
+            assertThat(copyBackups.createBackup(copy).errorText())
                     .as("the backups of the copy")
                     .contains("backup 1 is damaged", "[public.orders]");
+            assertThat(copyBackups.listFiles("files")).hasSize(1);
         }
     }
 
