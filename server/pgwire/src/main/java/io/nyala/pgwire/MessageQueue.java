@@ -220,8 +220,9 @@ final class MessageQueue {
         long intervalNanos = READ_AHEAD_DELAY.toNanos();
         try {
             while (failure == null && isBlocked.getAsBoolean()) {
+                // The consumer may have yet to take the COPY statement that precedes the data.
                 boolean isCopying =
-                        !arrivals.isEmpty() && arrivals.getFirst().message().getType() == 'd';
+                        arrivals.stream().anyMatch(arrival -> arrival.message().getType() == 'd');
                 if (readerCondition.awaitNanos(isCopying ? copyProbeIntervalNanos : intervalNanos) <= 0) {
                     if (isCopying) {
                         copyProbeIntervalNanos += copyProbeIntervalNanos / COPY_PROBE_GROWTH_DIVISOR;

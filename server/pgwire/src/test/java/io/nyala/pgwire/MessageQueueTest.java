@@ -1,0 +1,45 @@
+package io.nyala.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class MessageQueueTest {
+    private static final byte[] EMPTY_QUERY = {'Q', 0, 0, 0, 5, 0};
+    private static final byte[] COPY_DATA = {'d', 0, 0, 0, 5, '1'};
+
+    /** The reader fills the queue before a delayed consumer has taken the Query message. */
+    @Test
+    void copyDataBehindAQueuedQuerySelectsTheCopyProber() throws IOException {
+        ByteArrayOutputStream input = new ByteArrayOutputStream();
+        input.write(EMPTY_QUERY);
+        for (int index = 0; index < 4500; index++) {
+            input.write(COPY_DATA);
+        }
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
+                Socket server = listener.accept()) {
+            CompletableFuture<String> firstProberName = new CompletableFuture<>();
+            MessageQueue queue = new MessageQueue(
+                    new MessageReceiver(server, new MessageMemory(null)),
+                    new SharedTimer(MessageQueue.READ_AHEAD_DELAY),
+                    () -> firstProberName.complete("prober"),
+                    () -> firstProberName.complete("copyProber"));
+            queue.startReading(firstProberName::completeExceptionally);
+            try {
+                input.writeTo(client.getOutputStream());
+
+                assertThat(firstProberName).succeedsWithin(Duration.ofMinutes(1)).isEqualTo("copyProber");
+            } finally {
+                queue.failQueue(ConnectionException.ofLostConnection());
+            }
+        }
+    }
+}
