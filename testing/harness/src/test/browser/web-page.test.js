@@ -265,8 +265,10 @@ test("a focused Cancel button keeps the focus when its row moves", async (contex
 
 test("a click just after the rows have moved cancels nothing", async (context) => {
   const { page, state, position } = await openMockedQueries(context);
-  await page.clock.install();
-  await page.clock.pauseAt(Date.now() + 1000);
+  // pauseAt throws if a running clock has passed its argument.
+  const pauseMillis = Date.now();
+  await page.clock.setFixedTime(pauseMillis);
+  await page.clock.pauseAt(pauseMillis);
   await addRunningQuery(page, state, "c");
   await page.mouse.click(...position);
   await addRunningQuery(page, state, "d");

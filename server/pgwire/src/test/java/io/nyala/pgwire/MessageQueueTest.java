@@ -36,7 +36,9 @@ class MessageQueueTest {
             try {
                 input.writeTo(client.getOutputStream());
 
-                assertThat(firstProberName).succeedsWithin(Duration.ofMinutes(1)).isEqualTo("copyProber");
+                assertThat(firstProberName)
+                        .succeedsWithin(Duration.ofMinutes(1))
+                        .isEqualTo("copyProber");
             } finally {
                 queue.failQueue(ConnectionException.ofLostConnection());
             }
