@@ -26,12 +26,16 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The entry class of the catalog service: one replica of a group of one or three. */
 public final class CatalogServer implements AutoCloseable {
     /** The directory of the catalog within a replica's data directory. */
     public static final String DIRECTORY_NAME = "catalog";
 
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogServer.class);
     private static final String SEED_FILE_NAME = "seed";
 
     private final RpcTransport transport;
@@ -46,8 +50,7 @@ public final class CatalogServer implements AutoCloseable {
 
     private CatalogServer(CatalogConfig config, RpcTransport transport, boolean isBootstrap) throws IOException {
         this.transport = transport;
-        Path seedFile = config.dataDirectory().resolve(SEED_FILE_NAME);
-        MetadataState seed = FileLookups.exists(seedFile) ? StateArchive.readArchive(seedFile) : null;
+        MetadataState seed = readSeed(config.dataDirectory());
         // Each replica of a restored copy has a seed with its own cluster id, and only that of the first leader counts.
         if (seed != null
                 && transport
@@ -152,9 +155,12 @@ public final class CatalogServer implements AutoCloseable {
 
     /** Whether the cluster has served since this replica started, and no file awaits a copy from a backup. */
     public boolean isRestoreComplete() {
+        // Without a seed, seedEpoch is 0, and does not exclude the backup's own state during the replay of the log.
+        if (!log.hasAppliedBacklog()) {
+            return false;
+        }
         MetadataState state = store.getState();
-        return log.isCaughtUp()
-                && state.getEpoch() > seedEpoch
+        return state.getEpoch() > seedEpoch
                 && state.getReplicaSets().stream().noneMatch(RestoredState::needsBackup);
     }
 
@@ -178,6 +184,23 @@ public final class CatalogServer implements AutoCloseable {
     public static boolean isInUse(Path dataDirectory) throws IOException {
         return FileLookups.exists(dataDirectory.resolve(SEED_FILE_NAME))
                 || FileLookups.exists(dataDirectory.resolve("raft"));
+    }
+
+    /**
+     * Returns null if the seed is absent, or unreadable and no longer required. It is required until the log is complete, even
+     * after its adoption, because it makes the leader's recovery a restore.
+     */
+    private static @Nullable MetadataState readSeed(Path dataDirectory) throws IOException {
+        Path seedFile = dataDirectory.resolve(SEED_FILE_NAME);
+        try {
+            return FileLookups.exists(seedFile) ? StateArchive.readArchive(seedFile) : null;
+        } catch (IOException e) {
+            if (!RatisLog.hasCompleteLog(dataDirectory)) {
+                throw e;
+            }
+            LOG.warn("Starting without {}, which the log supersedes and which can be deleted: {}", seedFile, e.toString());
+            return null;
+        }
     }
 
     private static void writeSeed(Path dataDirectory, MetadataState state) throws IOException {

@@ -101,6 +101,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         this.witnessFile = new WitnessFile(config.dataDirectory());
     }
 
+    /** Whether dataDirectory has a log that has caught up with a serving leader at some time since its creation. */
+    public static boolean hasCompleteLog(Path dataDirectory) throws IOException {
+        return FileLookups.exists(dataDirectory.resolve("raft"))
+                && !FileLookups.exists(dataDirectory.resolve(INCOMPLETE_FILE_NAME));
+    }
+
     public void start(CatalogService service, PeerFilter peerFilter) throws IOException {
         startReplica(service, peerFilter);
         transport.registerHandler(

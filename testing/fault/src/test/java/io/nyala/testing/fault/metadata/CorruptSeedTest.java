@@ -3,7 +3,7 @@ package io.nyala.testing.fault.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.nyala.testing.harness.KnownBug;
+import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,10 +18,11 @@ class CorruptSeedTest {
     Path root;
 
     @Test
-    @KnownBug(id = "catalog-45", failure = "the start with a corrupt seed")
     void replicaWithAnIntactLogStartsDespiteACorruptSeed() throws IOException, SQLException {
         try (LocalCluster cluster = LocalCluster.start(root, 1, 1)) {
             cluster.executeSql(0, "CREATE TABLE events AS SELECT 1 AS id");
+            Path incompleteFile = cluster.getDataDirectory("catalog-1").resolve("catalog/incomplete");
+            Await.waitUntil("catalog-1 has recorded that its log is complete", () -> Files.notExists(incompleteFile));
             cluster.killNodes("catalog-1");
             Path seedFile = cluster.getDataDirectory("catalog-1").resolve("catalog/seed");
             byte[] content = Files.readAllBytes(seedFile);
