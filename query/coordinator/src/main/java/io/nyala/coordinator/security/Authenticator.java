@@ -3,6 +3,8 @@ package io.nyala.coordinator.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.access.Role;
 import io.nyala.rpc.config.ClusterSecret;
@@ -27,11 +29,15 @@ public final class Authenticator {
      * password matches, and that is the same on every worker and after every restart.
      */
     public ScramVerifier getVerifier(String userName) {
+        return readVerifier(userName, true);
+    }
+
+    private ScramVerifier readVerifier(String userName, boolean allowStale) {
         ScramVerifier unmatchable =
                 ScramVerifier.createUnmatchable(secret.computeCode("unknown user", userName.getBytes(UTF_8)));
         // The unmatchable verifier is parsed too, so that both cases take the same time.
         String text = unmatchable.toString();
-        return ScramVerifier.parseText(Futures.awaitResult(metadata.getFencedSnapshot(0, true))
+        return ScramVerifier.parseText(Futures.awaitResult(metadata.getFencedSnapshot(0, allowStale))
                         .findRole(userName)
                         .filter(Role::canLogin)
                         .map(Role::scramVerifier)
@@ -41,7 +47,8 @@ public final class Authenticator {
 
     /**
      * Returns the role if isPasswordValid and the role still has verifier, which a client may have obtained a minute
-     * ago. Blocks for some seconds after repeated failures.
+     * ago. Blocks for some seconds after repeated failures. Throws CANNOT_CONNECT_NOW if isPasswordValid is false and
+     * verifier may be stale, whether or not the role exists.
      */
     public Optional<Role> finishLogin(
             String userName, String clientHost, ScramVerifier verifier, boolean isPasswordValid) {
@@ -50,7 +57,14 @@ public final class Authenticator {
             Futures.awaitResult(
                     new CompletableFuture<Boolean>().completeOnTimeout(true, delay.toNanos(), TimeUnit.NANOSECONDS));
         }
-        return isPasswordValid ? findRole(userName, verifier) : Optional.empty();
+        if (isPasswordValid) {
+            return findRole(userName, verifier);
+        }
+        if (!readVerifier(userName, false).equals(verifier)) {
+            throw new NyalaException(
+                    SqlState.CANNOT_CONNECT_NOW, "the password was checked against stale metadata; retry the login");
+        }
+        return Optional.empty();
     }
 
     /** Returns the role named userName if it can log in and its password has verifier. Throws if StaleAccess refuses it. */

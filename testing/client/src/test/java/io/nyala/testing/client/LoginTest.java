@@ -138,6 +138,17 @@ class LoginTest extends ClientTestBase {
     }
 
     @Test
+    void newPasswordCheckedAgainstAStaleVerifierGetsARetryableError() throws IOException, SQLException {
+        execute("CREATE USER " + schemaName + " PASSWORD 'old'");
+        try (WireClient client = new WireClient(URI.create(cluster.getSqlUrl(1)))) {
+            String serverFirst = client.startScramExchange(schemaName);
+            execute("ALTER USER " + schemaName + " PASSWORD 'new'");
+
+            assertThat(client.finishScramExchange(serverFirst, "new")).isEqualTo("E:57P03");
+        }
+    }
+
+    @Test
     void delaysRepeatedFailuresOfAnUnknownUser() {
         long startNanos = System.nanoTime();
         for (int index = 0; index < 5; index++) {

@@ -96,7 +96,11 @@ final class WireClient implements AutoCloseable {
 
     /** Returns the last message of the startup, which is ReadyForQuery if the login succeeded. */
     String logIn(String userName, String password, String... parameters) throws IOException {
-        String serverFirst = startScramExchange(userName, parameters);
+        return finishScramExchange(startScramExchange(userName, parameters), password);
+    }
+
+    /** Answers the result of startScramExchange, and returns the last message of the startup. */
+    String finishScramExchange(String serverFirst, String password) throws IOException {
         String[] attributes = serverFirst.split(",", -1);
         ScramMechanism mechanism = ScramMechanism.SCRAM_SHA_256;
         byte[] clientKey = ScramFunctions.clientKey(

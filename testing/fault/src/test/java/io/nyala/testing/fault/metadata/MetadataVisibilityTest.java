@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.nyala.testing.harness.Await;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -128,6 +132,8 @@ class MetadataVisibilityTest {
                 .isInstanceOfSatisfying(
                         SQLException.class,
                         error -> assertThat(error.getSQLState()).isEqualTo("57P03"));
+        assertThatThrownBy(() -> DriverManager.getConnection(cluster.getJdbcUrl(0), "admin", "wrong").close())
+                .hasFieldOrPropertyWithValue("SQLState", "28P01");
 
         cluster.killNodes(cluster.getWorkerNames().toArray(String[]::new));
         cluster.startNodes(cluster.getWorkerNames().toArray(String[]::new));
@@ -183,7 +189,6 @@ class MetadataVisibilityTest {
     }
 
     @Test
-    @KnownBug(id = "security-13", failure = "the SQLSTATE of the login")
     void cutOffWorkerDoesNotCallANewPasswordWrong() throws SQLException {
         cluster.executeSql(0, "CREATE ROLE courier LOGIN PASSWORD 'old'");
         cluster.killNodes("worker-1");
@@ -191,11 +196,19 @@ class MetadataVisibilityTest {
         cluster.killNodes("catalog-1", "worker-2", "worker-3", "worker-4");
         cluster.startNodes("worker-1");
 
-        SQLException error = catchThrowableOfType(
-                SQLException.class,
-                () -> DriverManager.getConnection(cluster.getJdbcUrl(0), "courier", "new")
-                        .close());
-        assertThat(error.getSQLState()).as("the SQLSTATE of the login").isEqualTo("57P03");
+        // An unknown role and a superuser's wrong password get the same error. Each login waits for the fence timeout.
+        Map<String, CompletableFuture<SQLException>> errorsByUserName = new LinkedHashMap<>();
+        String url = cluster.getJdbcUrl(0);
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (String userName : List.of("courier", "absent", "admin")) {
+                errorsByUserName.put(userName, CompletableFuture.supplyAsync(() -> catchThrowableOfType(
+                        SQLException.class, () -> DriverManager.getConnection(url, userName, "new").close()), executor));
+            }
+        }
+        errorsByUserName.forEach((userName, error) -> assertThat((Throwable) error.join())
+                .as("the login of %s", userName)
+                .hasFieldOrPropertyWithValue("SQLState", "57P03")
+                .hasMessageContaining("cannot verify that this worker's metadata is current"));
     }
 
     private double measureReceivedBytes(String sql) throws SQLException {
