@@ -160,8 +160,7 @@ public final class CatalogServer implements AutoCloseable {
             return false;
         }
         MetadataState state = store.getState();
-        return state.getEpoch() > seedEpoch
-                && state.getReplicaSets().stream().noneMatch(RestoredState::needsBackup);
+        return state.getEpoch() > seedEpoch && state.getReplicaSets().stream().noneMatch(RestoredState::needsBackup);
     }
 
     /** Returns the metadata version that this replica has applied. */
@@ -198,7 +197,10 @@ public final class CatalogServer implements AutoCloseable {
             if (!RatisLog.hasCompleteLog(dataDirectory)) {
                 throw e;
             }
-            LOG.warn("Starting without {}, which the log supersedes and which can be deleted: {}", seedFile, e.toString());
+            LOG.warn(
+                    "Starting without {}, which the log supersedes and which can be deleted: {}",
+                    seedFile,
+                    e.toString());
             return null;
         }
     }

@@ -132,7 +132,8 @@ class MetadataVisibilityTest {
                 .isInstanceOfSatisfying(
                         SQLException.class,
                         error -> assertThat(error.getSQLState()).isEqualTo("57P03"));
-        assertThatThrownBy(() -> DriverManager.getConnection(cluster.getJdbcUrl(0), "admin", "wrong").close())
+        assertThatThrownBy(() -> DriverManager.getConnection(cluster.getJdbcUrl(0), "admin", "wrong")
+                        .close())
                 .hasFieldOrPropertyWithValue("SQLState", "28P01");
 
         cluster.killNodes(cluster.getWorkerNames().toArray(String[]::new));
@@ -201,8 +202,14 @@ class MetadataVisibilityTest {
         String url = cluster.getJdbcUrl(0);
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             for (String userName : List.of("courier", "absent", "admin")) {
-                errorsByUserName.put(userName, CompletableFuture.supplyAsync(() -> catchThrowableOfType(
-                        SQLException.class, () -> DriverManager.getConnection(url, userName, "new").close()), executor));
+                errorsByUserName.put(
+                        userName,
+                        CompletableFuture.supplyAsync(
+                                () -> catchThrowableOfType(
+                                        SQLException.class,
+                                        () -> DriverManager.getConnection(url, userName, "new")
+                                                .close()),
+                                executor));
             }
         }
         errorsByUserName.forEach((userName, error) -> assertThat((Throwable) error.join())
