@@ -14,6 +14,7 @@ import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.FileStore;
+import io.nyala.storage.HandoverEstimate;
 import io.nyala.storage.backup.BackupServer;
 import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.external.ImportOptions;
@@ -31,6 +32,7 @@ import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.maintenance.GuardedMetadataService;
+import io.nyala.storage.maintenance.HandoverEstimator;
 import io.nyala.storage.maintenance.Maintenance;
 import io.nyala.storage.maintenance.StorageStatistics;
 import io.nyala.storage.transfer.ClusterServices;
@@ -252,6 +254,11 @@ public final class StorageService implements FileStore, AutoCloseable {
     @Override
     public CompletableFuture<TreeDescription> describeTree(ImportOptions options) {
         return CompletableFuture.supplyAsync(() -> TreeListing.describeTree(services, options), blockingExecutor);
+    }
+
+    @Override
+    public HandoverEstimate estimateHandover(String workerName, Runnable cancellationCheck) {
+        return new HandoverEstimator(services, copier).estimateHandover(workerName, cancellationCheck);
     }
 
     @Override
