@@ -49,6 +49,7 @@ import io.nyala.storage.write.SortingWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -278,6 +279,11 @@ public final class StorageService implements FileStore, AutoCloseable {
                 .or(() -> watchdogs.stream()
                         .flatMap(watchdog -> watchdog.findFailure().stream())
                         .findFirst());
+    }
+
+    /** See MovedSources.drainWrites. */
+    public void drainMovedSources(Duration timeout) {
+        movedSources.drainWrites(timeout, blockingExecutor);
     }
 
     public StorageStatistics getStatistics() {
