@@ -9,7 +9,16 @@ It should have waited for memory. No worker exited, and no answer was wrong.
 Functions charge their copies through `EvaluationBudget`, and a fragment that finds the heap full is restarted.
 
 **Cause, from reading the code.** The copies that scans and exchanges make of one value are outside the pool, and `SendReservation` charges an estimate of four copies.
-A session that meets a full heap while it sends rows cannot be restarted. Which copies filled the heap was not traced.
+A session that meets a full heap while it sends rows cannot be restarted.
+
+**Trace.** One heap dump of the coordinator, at its first `OutOfMemoryError` with 24 sessions and a heap of 400 MiB, held 16 copies of the value. None belonged to a sending session.
+
+| Holder | Copies |
+|---|--:|
+| Encoded batches that `ResultSpool` has not yet written | 8 |
+| The `toByteArray` of `ResultSpool.writeExtent`, one per writer thread | 4 |
+| Pages in `PageReader.readBody` | 2 |
+| Decoded batches of running fragments | 2 |
 
 **Not attempted.** Charging each copy touches every operator and codec.
 
