@@ -20,7 +20,12 @@ A session that meets a full heap while it sends rows cannot be restarted.
 | Pages in `PageReader.readBody` | 2 |
 | Decoded batches of running fragments | 2 |
 
-**Not attempted.** Charging each copy touches every operator and codec.
+**A failed attempt.** It charged the unwritten batches to the quota `results`, wrote them in chunks of 1 MiB without the full copy, and kept the newline after a long value
+from doubling an `OutputBuffer`. Still 8 of 360 exports failed with "Java heap space", in four of five runs; the one run without the change had 1 of 72. It was not kept.
+
+Those failures were not traced. From reading the code, a quota's charge makes nobody wait, and a short query that has grown gets a permit for 0 bytes of state
+(`PermitServer.admitGrownQuery`). So several such queries still run at once, and their copies can fill the heap while a session sends. Sizing that permit by the
+query's largest batch remains to be tried.
 
 **Test.** `KnownOverloadBugsTest.concurrentExportsOfALongValueWaitForMemory`, marked as intermittent. In its one run it failed at the stated assertion, with
 "GC overhead limit exceeded". A first version, with one worker, 512 MiB and 16 sessions, passed.
