@@ -124,7 +124,8 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
         return new TreeDescription(
                 schemasByPath,
                 listing.streamEntries()
-                        .map(entry -> PartitionPath.extendToTableRoot(entry.getPath(), entry.getPath().substring(listing.path.length())))
+                        .map(entry -> PartitionPath.extendToTableRoot(
+                                entry.getPath(), entry.getPath().substring(listing.path.length())))
                         .distinct()
                         .sorted()
                         .toList());

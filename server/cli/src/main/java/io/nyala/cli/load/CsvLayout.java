@@ -117,7 +117,8 @@ record CsvLayout(
         List<Column> fields = new ArrayList<>(columns);
         for (int index = 0; index <= fields.size(); index++) {
             String name = getDefaultName(index + 1);
-            if (coverage.isListed(name) && ColumnMatcher.matchNames(List.of(name), columns).isEmpty()) {
+            if (coverage.isListed(name)
+                    && ColumnMatcher.matchNames(List.of(name), columns).isEmpty()) {
                 fields.add(index, new Column(fields.size(), name, DataType.TEXT, false));
             }
         }
