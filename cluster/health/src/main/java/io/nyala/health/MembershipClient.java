@@ -152,7 +152,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         });
     }
 
-    @Override
+    /** Returns whether the connection to the health service is established and has not been found silent. */
     public boolean isServiceConnected() {
         return serviceConnected;
     }

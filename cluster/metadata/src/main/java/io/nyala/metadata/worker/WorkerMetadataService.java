@@ -274,7 +274,6 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         return replica.hasStorageFailed();
     }
 
-    @Override
     public boolean isCatalogReachable() {
         return link.findLeader() != null;
     }

@@ -14,7 +14,6 @@ import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.FileStore;
-import io.nyala.storage.HandoverEstimate;
 import io.nyala.storage.backup.BackupServer;
 import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.external.ImportOptions;
@@ -32,7 +31,6 @@ import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.maintenance.GuardedMetadataService;
-import io.nyala.storage.maintenance.HandoverEstimator;
 import io.nyala.storage.maintenance.Maintenance;
 import io.nyala.storage.maintenance.StorageStatistics;
 import io.nyala.storage.transfer.ClusterServices;
@@ -49,7 +47,6 @@ import io.nyala.storage.write.SortingWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -258,11 +255,6 @@ public final class StorageService implements FileStore, AutoCloseable {
     }
 
     @Override
-    public HandoverEstimate estimateHandover(String workerName, Runnable cancellationCheck) {
-        return new HandoverEstimator(services, copier).estimateHandover(workerName, cancellationCheck);
-    }
-
-    @Override
     public Executor getFileExecutor() {
         return fileExecutor;
     }
@@ -279,11 +271,6 @@ public final class StorageService implements FileStore, AutoCloseable {
                 .or(() -> watchdogs.stream()
                         .flatMap(watchdog -> watchdog.findFailure().stream())
                         .findFirst());
-    }
-
-    /** See MovedSources.drainWrites. */
-    public void drainMovedSources(Duration timeout) {
-        movedSources.drainWrites(timeout, blockingExecutor);
     }
 
     public StorageStatistics getStatistics() {

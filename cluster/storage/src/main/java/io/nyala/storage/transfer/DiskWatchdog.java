@@ -35,10 +35,9 @@ public final class DiskWatchdog {
     /** The disk is blocked once calls have run for this many checks without progress. */
     static final int BLOCKED_CHECK_COUNT = 30;
 
-    /** File calls that return as soon as the disk works. */
+    /** A file call that returns as soon as the disk works. */
     public interface Probe {
-        /** @param progressListener must run between consecutive system calls */
-        void runProbe(Runnable progressListener) throws IOException;
+        void runProbe() throws IOException;
     }
 
     private final SqlState sqlState;
@@ -74,7 +73,7 @@ public final class DiskWatchdog {
             Registration call = beginCall();
             executor.execute(() -> {
                 try (call) {
-                    probe.runProbe(this::recordProgress);
+                    probe.runProbe();
                 } catch (IOException e) {
                     LOG.debug("The disk has answered a probe with an error, so it is not blocked", e);
                 }
@@ -107,10 +106,7 @@ public final class DiskWatchdog {
         return result.isDone() ? result : result.completeAsync(job, executor);
     }
 
-    /**
-     * Counts a file call as running until the result is closed, which must happen once. If it makes several system calls,
-     * call recordProgress between them.
-     */
+    /** Counts a file call as running until the result is closed, which must happen once. */
     public synchronized Registration beginCall() {
         if (runningCallCount++ == 0) {
             recordProgress();
@@ -144,8 +140,8 @@ public final class DiskWatchdog {
         }
     }
 
-    /** Call when a system call within beginCall has returned, or when a file has been fsynced. */
-    public synchronized void recordProgress() {
+    /** Call when a file has been fsynced. */
+    synchronized void recordProgress() {
         progressCount = checkCount;
     }
 
