@@ -26,3 +26,5 @@ SELECT name, lifecycle FROM all_nodes ORDER BY name
 SELECT sum(row_count) FROM all_files WHERE table_name = 'packages'
 SELECT DISTINCT usename FROM all_sessions
 SELECT relkind FROM all_classes WHERE relname = 'packages'
+SELECT *, has_load_label('accounts', 'wednesday'), has_load_label('accounts', 'friday') FROM accounts ORDER BY id
+SELECT * FROM balances ORDER BY id

@@ -102,3 +102,17 @@ CREATE VIEW all_classes AS SELECT * FROM pg_class;
 SET load_label = 'tuesday';
 INSERT INTO packages (id) VALUES (7);
 RESET load_label;
+
+-- Commits of feature levels 3 to 5: verified definitions, a labelled row change and schema change, and a changed scale in a view.
+CREATE TABLE accounts AS SELECT i AS id, 100 AS balance, 'secret' AS pin FROM generate_series(1, 3) AS series (i);
+SET load_label = 'wednesday';
+UPDATE accounts SET balance = balance + 1 WHERE id IN (SELECT id FROM packages);
+SET load_label = 'thursday';
+ALTER TABLE accounts DROP COLUMN pin;
+RESET load_label;
+BEGIN;
+INSERT INTO accounts SELECT id + 3, balance FROM accounts;
+GRANT SELECT ON accounts TO lee;
+COMMIT;
+CREATE VIEW balances AS SELECT id, ARRAY[balance::numeric(10,1)] AS amounts FROM accounts;
+CREATE OR REPLACE VIEW balances AS SELECT id, ARRAY[balance::numeric(12,2)] AS amounts FROM accounts;

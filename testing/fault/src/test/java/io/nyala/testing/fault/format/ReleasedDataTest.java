@@ -123,7 +123,7 @@ class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"adoption/dbed90a", "adoption/6b86ebf", "large-adoption/6b86ebf"})
+    @ValueSource(strings = {"adoption/dbed90a", "adoption/6b86ebf", "adoption/6e1d118", "large-adoption/6b86ebf"})
     void aLogWithARecoveryFromAWorkerReplaysAsBefore(String archiveName, @TempDir Path root)
             throws IOException, SQLException {
         extractArchive(RELEASES.resolveSibling(archiveName + ".zip"), root);
