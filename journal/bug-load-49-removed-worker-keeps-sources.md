@@ -6,6 +6,10 @@
 
 **Cause.** The worker exits before the outcome is known, and no other worker can see that directory.
 
-**Tried.** The fix of load-48, which needs a shared directory. A removal that waits for such a transaction would need a new request to the worker, and could not cover a stopped one; it was not built.
+**Fix, for a running worker.** Before a removed worker exits, it aborts the open writes whose sources it has staged, and finishes them by their durable outcome, for at most `drain-timeout`.
 
-**Test.** `ImportMembershipTest.removedWorkerReturnsTheSourcesInItsOwnDirectory`, which is expected to fail.
+**Open.** A worker that is stopped at its removal, or that learns no outcome within that timeout, leaves the sources staged. No other process of the cluster can reach its directory.
+
+**Test.** `ImportMembershipTest.removedWorkerReturnsTheSourcesInItsOwnDirectory`, an expected failure before the fix. `removalOfAStoppedWorkerReturnsTheSourcesInItsOwnDirectory` is expected to fail.
+
+**Cost.** The removal aborts a `MOVE` that might have committed later.

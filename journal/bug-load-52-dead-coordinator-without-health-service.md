@@ -1,4 +1,4 @@
-# load-52: without the health service, the sources of a dead coordinator's MOVE do not return (open)
+# load-52: without the health service, the sources of a dead coordinator's MOVE do not return
 
 **Found by** a model tester of the promises, as a gap in the fix of [load-15](bug-load-15-dead-coordinator-blocks-move.md).
 
@@ -6,7 +6,8 @@
 
 **Cause.** A worker aborts the write only if its view marks the coordinator as dead or restarted, and only the health service declares a death.
 
-**Considered, and not built.** Aborting when the holder cannot reach the coordinator would end a healthy transaction after a fault of that one link. The catalog's abort of a silent
-coordinator (commit-14) applies only to a write whose locks are awaited.
+**Fix.** The holder also aborts the write if, for 10 s, it reaches the catalog but neither the coordinator nor the health service. The catalog orders the abort and any commit, and the sources follow its durable outcome as before.
 
-**Test.** `ImportMembershipTest.sourcesOfADeadCoordinatorReturnWithoutTheHealthService`, which is expected to fail.
+**Test.** `ImportMembershipTest.sourcesOfADeadCoordinatorReturnWithoutTheHealthService`, an expected failure before the fix. It now waits for the default timeout instead of 15 s.
+
+**Cost.** While the holder lacks the health service, a fault of 10 s on its link to the coordinator aborts an open `MOVE`.

@@ -10,4 +10,7 @@
 **Considered, and not built.** Such a directory looks the same if its cluster still runs and is about to commit. Returning its sources would then duplicate rows, and a refusal would block
 imports beside that cluster's.
 
-**Test.** `ImportMembershipTest.newClusterReturnsTheSourcesThatAWorkerOfAnotherNameHasTaken`, which is expected to fail.
+**Partial fix.** The omission is no longer silent. Each listing looks at the staging directories of all other names, and the import warns of each that has sources under its path and that its cluster does not finish.
+That costs one listing of the import directory, and one of each `.moving-WORKER`, per worker and import.
+
+**Test.** `ImportMembershipTest.newClusterReturnsTheSourcesThatAWorkerOfAnotherNameHasTaken` requires the warning, and is then expected to fail at the rows.

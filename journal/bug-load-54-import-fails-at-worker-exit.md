@@ -1,4 +1,4 @@
-# load-54: IMPORT NEW FILES can fail while a worker exits (open)
+# load-54: IMPORT NEW FILES can fail while a worker exits
 
 **Found by** a model tester of the promises, in the record of a rolling restart. `6b86ebf` has it too.
 
@@ -7,6 +7,8 @@ Once, an import in that window got XX000, since the worker's executor had alread
 
 **Cause.** `TreeListing` skips only a worker that is dead in the coordinator's view.
 
-**Not attempted.**
+**Fix.** With `NEW` or `SKIP_STOPPED_WORKERS`, a worker whose listing fails with 08006, 57P01 or 57P03 is skipped and named in the warning. `ImportServer` reports any error after the shutdown of its executor as 57P01.
 
-**Test.** `ImportMembershipTest.importOfNewFilesSucceedsWhileAWorkerStops`, which is expected to fail if it meets that window.
+**Test.** `ImportMembershipTest.importOfNewFilesSucceedsWhileAWorkerStops`, which failed before the fix. `sourcesOfADeadCoordinatorReturnWithoutTheHealthService` checks the warning. No test forces the 57P01 path.
+
+**Cost.** A running worker behind a broken link is skipped too, with the warning. A worker that stops after the listing, while it copies or moves its files, still fails the import.

@@ -1,5 +1,13 @@
-# load-61: an excluded field of a file without a header is stored in the next column (open)
+# load-61: an excluded field of a file without a header was stored in the next column
 
-**Found by** a model tester of the operator's tools.
+**Found by** a model tester of the operator's tools. `6b86ebf8` has it too.
 
-Commit `1370f08d` has the cause, a fix and its test. It was reverted because no full CI run had covered it, not for a known defect.
+**Symptom.** `--create --no-header --exclude-column column2` stored the second field in `column3` if the last field was always empty, and otherwise failed.
+
+**Cause.** The inference numbered the fields, but the upload gave them the names of the table's columns, in order.
+
+**Fix.** `CsvLayout.insertExcludedFields` keeps field N for each excluded `columnN` that the table lacks.
+
+**Test.** `LoadExactnessTest.excludesAFieldOfAFileWithoutAHeader`, which failed first.
+
+**Cost.** None.

@@ -10,7 +10,7 @@
 **Fix.** The timeout grows by a second for every 5 MiB that the worker or the backup has to hand over. `cluster start --restore`, which cannot be repeated, knows `repair-rate`,
 and allows ten times as long as a lower rate needs.
 
-**Limit.** `node remove` has only SQL, which shows neither `repair-rate` nor the files of an undo. So a rate below 5 MiB/s or a large dropped table can still exceed its timeout: [operations-66](bug-operations-66-removal-timeout-at-low-repair-rate.md).
+**Limit.** `node remove` had only SQL, which showed neither `repair-rate` nor the files of an undo. So a rate below 5 MiB/s or a large dropped table could still exceed its timeout: [operations-66](bug-operations-66-removal-timeout-at-low-repair-rate.md).
 The handover goes on, and the message says to repeat the command. Counting copied bytes as progress was rejected: a move that only verifies copies none, and other repairs would hide one that is stuck.
 
 **Test.** `HandoverTimeoutTest` checks that the timeout grows with the volume and with a lower rate. Each assertion was seen to fail with its part of the fix reverted.

@@ -26,6 +26,5 @@ the input of `COPY` was written on a virtual thread, whose carriers also serve t
 virtual threads stop a worker's client connections until the disk answers.
 
 **Cost.** A statement fails where it would have succeeded after a freeze of over 30 s. A write that waits for its files adds one small unsynced file every 3 s.
-A model tester of this fix showed that a disk with 12 s per system call counts as blocked too, because one watched write has up to four calls. `6b86ebf8` completed those
-statements. With 3 s per call, or one block of 25 s, they succeed. This was not changed, and `docs/limits.md` states the threshold.
+A model tester of this fix showed that a disk with 12 s per system call counted as blocked too, which is [runtime-34](bug-runtime-34-slow-disk-counts-as-blocked.md).
 Each 128 KiB of `COPY` input passes to another thread. No format or protocol changed.

@@ -152,7 +152,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         });
     }
 
-    /** Returns whether the connection to the health service is established and has not been found silent. */
+    @Override
     public boolean isServiceConnected() {
         return serviceConnected;
     }

@@ -21,6 +21,11 @@ public interface MembershipService {
         return true;
     }
 
+    /** Returns whether the connection to the health service is established and has not been found silent. */
+    default boolean isServiceConnected() {
+        return true;
+    }
+
     /** Calls listener on the control event loop after each change of the view other than a change of loads. */
     Registration addListener(Consumer<MembershipView> listener);
 

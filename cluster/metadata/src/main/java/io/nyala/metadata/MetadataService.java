@@ -84,6 +84,11 @@ public interface MetadataService {
     /** Suspends the catalog's write timeout for writeId until abortWrite, while this worker is reachable. Never blocks. */
     default void retainWrite(long writeId) {}
 
+    /** Whether this worker is connected to the catalog's leader. */
+    default boolean isCatalogReachable() {
+        return true;
+    }
+
     /** Whether this worker's last attempt to store its metadata has failed. */
     default boolean hasStorageFailed() {
         return false;

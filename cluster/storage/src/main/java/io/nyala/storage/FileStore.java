@@ -81,6 +81,9 @@ public interface FileStore {
     /** Reads the footers of the tree that importFiles would import. */
     CompletableFuture<TreeDescription> describeTree(ImportOptions options);
 
+    /** Blocks while it asks the other workers. */
+    HandoverEstimate estimateHandover(String workerName, Runnable cancellationCheck);
+
     /** Returns one thread per processor for encoding and verifying files, which takes longer than a time slice. */
     Executor getFileExecutor();
 

@@ -103,6 +103,11 @@ public final class LocalFileStore implements FileStore {
     }
 
     @Override
+    public HandoverEstimate estimateHandover(String workerName, Runnable cancellationCheck) {
+        throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "a handover requires a cluster");
+    }
+
+    @Override
     public Executor getFileExecutor() {
         return ForkJoinPool.commonPool();
     }

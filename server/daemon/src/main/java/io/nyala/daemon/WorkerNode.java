@@ -265,11 +265,18 @@ final class WorkerNode implements Node {
     /** Ends client sessions as they become idle, and then waits for the fragments of other coordinators. */
     @Override
     public void drainWork() throws InterruptedException {
+        Duration timeout = context.settings.getValue(DaemonSetting.DRAIN_TIMEOUT);
+        drainQueries(timeout);
+        if (context.removal.isDone()) {
+            storage.drainMovedSources(timeout);
+        }
+    }
+
+    private void drainQueries(Duration timeout) throws InterruptedException {
         PgServer server = sqlServer;
         if (server == null) {
             return;
         }
-        Duration timeout = context.settings.getValue(DaemonSetting.DRAIN_TIMEOUT);
         long startNanos = System.nanoTime();
         membership.startDraining();
         server.drainConnections(timeout);

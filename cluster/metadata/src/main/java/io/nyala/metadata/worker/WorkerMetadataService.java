@@ -274,6 +274,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         return replica.hasStorageFailed();
     }
 
+    @Override
     public boolean isCatalogReachable() {
         return link.findLeader() != null;
     }

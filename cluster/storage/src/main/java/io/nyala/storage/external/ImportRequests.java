@@ -12,6 +12,7 @@ import io.nyala.storage.transfer.ClusterServices;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -22,6 +23,10 @@ final class ImportRequests {
 
     private static final int MAX_HANDSHAKE_COUNT = 5;
 
+    /** A starting worker has no handler yet, and answers CANNOT_CONNECT_NOW. */
+    private static final Set<SqlState> STOPPED_WORKER_STATES =
+            Set.of(SqlState.CONNECTION_FAILURE, SqlState.ADMIN_SHUTDOWN, SqlState.CANNOT_CONNECT_NOW);
+
     private ImportRequests() {}
 
     /** Sends all requests at once, and fails as soon as one of them does. */
@@ -30,6 +35,16 @@ final class ImportRequests {
             int messageType,
             Map<String, ? extends MessageLite> requests,
             Parser<T> responseParser) {
+        return sendRequests(services, messageType, requests, responseParser, false);
+    }
+
+    /** @param skipsStoppedWorkers whether an unreachable, stopping or starting worker is omitted from the result instead */
+    static <T> Map<String, T> sendRequests(
+            ClusterServices services,
+            int messageType,
+            Map<String, ? extends MessageLite> requests,
+            Parser<T> responseParser,
+            boolean skipsStoppedWorkers) {
         Map<String, CompletableFuture<T>> futures = new LinkedHashMap<>();
         CompletableFuture<?> outcome = new CompletableFuture<>();
         requests.forEach((workerName, request) -> futures.put(
@@ -40,16 +55,24 @@ final class ImportRequests {
                                 connection -> connection.request(messageType, request, responseParser, REQUEST_TIMEOUT),
                                 MAX_HANDSHAKE_COUNT)
                         .whenComplete((_, error) -> {
-                            if (error != null) {
+                            if (error != null && !(skipsStoppedWorkers && isStoppedWorkerError(error))) {
                                 outcome.completeExceptionally(addWorkerName(workerName, NyalaException.from(error)));
                             }
                         })));
         CompletableFuture<?> all = CompletableFuture.allOf(futures.values().toArray(CompletableFuture[]::new));
-        all.thenRun(() -> outcome.complete(null));
+        all.whenComplete((_, _) -> outcome.complete(null));
         Futures.awaitResult(outcome);
         Map<String, T> responses = new LinkedHashMap<>();
-        futures.forEach((workerName, future) -> responses.put(workerName, future.resultNow()));
+        futures.forEach((workerName, future) -> {
+            if (!future.isCompletedExceptionally()) {
+                responses.put(workerName, future.resultNow());
+            }
+        });
         return responses;
+    }
+
+    private static boolean isStoppedWorkerError(Throwable error) {
+        return STOPPED_WORKER_STATES.contains(NyalaException.from(error).getSqlState());
     }
 
     /**

@@ -45,8 +45,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -103,29 +105,41 @@ public final class ImportServer {
         return checksums.policy().eviction().orElseThrow().weightedSize().orElseThrow();
     }
 
-    public void registerHandlers(Executor blockingExecutor) {
+    public void registerHandlers(ExecutorService blockingExecutor) {
         services.transport().registerHandler(ClusterServices.LIST_IMPORT_MESSAGE, message -> {
             ListImportRequest request = message.parsePayload(ListImportRequest.parser());
-            message.respondWhenComplete(CompletableFuture.supplyAsync(
-                    () -> listSettledTree(request, message.getConnection()), blockingExecutor));
+            message.respondWhenComplete(
+                    submitRequest(() -> listSettledTree(request, message.getConnection()), blockingExecutor));
         });
         services.transport().registerHandler(ClusterServices.LINK_IMPORT_MESSAGE, message -> {
             LinkImportRequest request = message.parsePayload(LinkImportRequest.parser());
             message.respondWhenComplete(
-                    CompletableFuture.supplyAsync(() -> linkFiles(request, message.getConnection()), blockingExecutor));
+                    submitRequest(() -> linkFiles(request, message.getConnection()), blockingExecutor));
         });
         services.transport().registerHandler(ClusterServices.TAKE_SOURCES_MESSAGE, message -> {
             TakeSourcesRequest request = message.parsePayload(TakeSourcesRequest.parser());
-            message.respondWhenComplete(CompletableFuture.supplyAsync(
-                    () -> takeSources(request, message.getConnection()), blockingExecutor));
+            message.respondWhenComplete(
+                    submitRequest(() -> takeSources(request, message.getConnection()), blockingExecutor));
         });
+    }
+
+    /** The shutdown of executor rejects or interrupts handler, which is reported as ADMIN_SHUTDOWN. */
+    private static <T> CompletableFuture<T> submitRequest(Supplier<T> handler, ExecutorService executor) {
+        return CompletableFuture.completedFuture(handler)
+                .thenApplyAsync(Supplier::get, executor)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        executor.isShutdown()
+                                ? new NyalaException(SqlState.ADMIN_SHUTDOWN, "the worker is stopping", error)
+                                : error));
     }
 
     private ListImportResponse listSettledTree(ListImportRequest request, Connection client) {
         List<String> knownNames = services.listWorkerNames();
         try {
+            List<String> warnings = movedSources.describeUnownedSources(request.getPath());
             return movedSources.listSettledTree(request.getPath(), () -> listFiles(request, client)).toBuilder()
                     .addAllKnownWorkerNames(knownNames)
+                    .addAllWarnings(warnings)
                     .build();
         } catch (NyalaException e) {
             throw StorageErrors.addFileName(request.getPath(), e);

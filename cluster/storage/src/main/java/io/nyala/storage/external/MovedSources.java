@@ -5,6 +5,9 @@ import io.nyala.common.DurableFiles;
 import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.FileIds;
@@ -24,6 +27,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,8 +35,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -54,6 +61,10 @@ public final class MovedSources {
     private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** Without the health service, a write is aborted once its coordinator has been unreachable for this long. */
+    private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(10);
 
     @FunctionalInterface
     interface SourceTaker {
@@ -85,9 +96,15 @@ public final class MovedSources {
     @GuardedBy("this")
     private final Map<StagingDirectory, Outcome> outcomesByDirectory = new HashMap<>();
 
+    /** The System.nanoTime since which isUnreachable has been true for the coordinator of a staged write. */
+    @GuardedBy("this")
+    private final Map<StagingDirectory, Long> outageStartNanosByDirectory = new HashMap<>();
+
     /** The roots of the running listings, as long as no write has taken sources from them. */
     @GuardedBy("this")
     private final Map<Thread, Path> listedRoots = new HashMap<>();
+
+    private volatile boolean isDraining;
 
     /** Does no I/O, since a worker serves queries without its import directory. */
     public MovedSources(Path importDirectory, ClusterServices services) {
@@ -108,6 +125,36 @@ public final class MovedSources {
         finishKnownWrites();
     }
 
+    /**
+     * Aborts the open writes whose sources this worker has staged, and blocks until they are finished or timeout has passed.
+     * Call it before a removed worker exits.
+     *
+     * @param executor runs the I/O, so that timeout also covers a blocked import directory
+     */
+    public void drainWrites(Duration timeout, Executor executor) {
+        isDraining = true;
+        Runnable drainTask = () -> {
+            for (finishClosedWrites(); hasLocalWrites(); finishClosedWrites()) {
+                Throttle.sleepFor(DRAIN_POLL_INTERVAL);
+            }
+        };
+        try {
+            CompletableFuture.runAsync(drainTask, executor)
+                    .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        } catch (CompletionException e) {
+            LOG.error("Sources of an unfinished MOVE may remain staged in {}", importDirectory, e);
+        }
+    }
+
+    private synchronized boolean hasLocalWrites() {
+        return writesByDirectory.keySet().stream().anyMatch(this::isLocal);
+    }
+
+    private boolean isLocal(StagingDirectory directory) {
+        return directory.workerName().equals(services.getLocalName());
+    }
+
     private synchronized void finishKnownWrites() {
         updateOutcomes();
         Map.copyOf(outcomesByDirectory).forEach((directory, outcome) -> {
@@ -116,6 +163,7 @@ public final class MovedSources {
             } else if (outcome.durability.state() == Future.State.SUCCESS && finishWrite(directory, outcome)) {
                 outcomesByDirectory.remove(directory);
                 writesByDirectory.remove(directory);
+                outageStartNanosByDirectory.remove(directory);
             }
         });
     }
@@ -123,6 +171,45 @@ public final class MovedSources {
     static NyalaException createConflictError() {
         return new NyalaException(SqlState.SERIALIZATION_FAILURE, "it was moved or deleted during the import")
                 .withHint("Another IMPORT FILES ... MOVE may have taken it. The statement might succeed if retried.");
+    }
+
+    /**
+     * Returns a warning for each staging directory that may hold sources under relativePath, and that this cluster does not
+     * finish. The outcome of its write is unknown, so returning them could duplicate rows.
+     */
+    List<String> describeUnownedSources(String relativePath) {
+        List<String> warnings = new ArrayList<>();
+        try {
+            for (String name : StagingDirectory.listWorkerNames(importDirectory)) {
+                if (!name.equals(services.getLocalName())) {
+                    StagingDirectory.listDirectories(importDirectory, name).stream()
+                            .filter(directory -> hasUnownedSources(directory, importDirectory.resolve(relativePath)))
+                            .forEach(
+                                    directory -> warnings.add(
+                                            "the sources of an unfinished MOVE in " + directory.getPath()
+                                                    + " are not imported; if that MOVE did not commit, move them back to the names in the file \"paths\""));
+                }
+            }
+        } catch (IOException e) {
+            warnings.add("could not look for the sources of an unfinished MOVE of another worker: " + e);
+        }
+        return warnings;
+    }
+
+    /** Returns true if directory is unreadable, unless its worker is a member, which reports that error itself. */
+    private boolean hasUnownedSources(StagingDirectory directory, Path root) {
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        boolean isKnown = services.listWorkerNames().contains(directory.workerName());
+        boolean isMember = isKnown && snapshot.getWorkerLifecycle(directory.workerName()) != WorkerLifecycle.REMOVED;
+        try {
+            StagingDirectory.SourcePaths paths = directory.readPaths();
+            boolean isOwned = paths.clusterId() == 0
+                    ? isMember
+                    : isKnown && paths.clusterId() == getLineage(snapshot).getClusterId();
+            return !isOwned && isOverlapping(root, importDirectory.resolve(paths.rootPath())) && directory.hasSources();
+        } catch (IOException _) {
+            return !isMember;
+        }
     }
 
     /** Calls listing while no source under relativePath is away and may return, so that it misses none. */
@@ -183,10 +270,13 @@ public final class MovedSources {
     private synchronized void loadWrites() {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         try {
-            loadWritesOfWorker(services.getLocalName(), _ -> true);
+            for (StagingDirectory directory :
+                    StagingDirectory.listDirectories(importDirectory, services.getLocalName())) {
+                loadWrite(directory, _ -> true);
+            }
             for (String name : services.listWorkerNames()) {
                 if (snapshot.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED) {
-                    loadWritesOfWorker(name, id -> id == getLineage(snapshot).getClusterId());
+                    loadWritesOfRemovedWorker(name, getLineage(snapshot).getClusterId());
                 }
             }
         } catch (IOException e) {
@@ -195,14 +285,22 @@ public final class MovedSources {
         }
     }
 
-    private synchronized void loadWritesOfWorker(String workerName, LongPredicate clusterIdFilter) throws IOException {
+    private void loadWritesOfRemovedWorker(String workerName, long clusterId) throws IOException {
         for (StagingDirectory directory : StagingDirectory.listDirectories(importDirectory, workerName)) {
-            if (!writesByDirectory.containsKey(directory)) {
-                StagingDirectory.SourcePaths paths = directory.readPaths();
-                if (clusterIdFilter.test(paths.clusterId())) {
-                    writesByDirectory.put(
-                            directory, new StagedWrite(importDirectory.resolve(paths.rootPath()), paths.clusterId()));
-                }
+            try {
+                loadWrite(directory, id -> id == clusterId);
+            } catch (IOException e) {
+                LOG.debug("Each import warns of the unreadable directory {}", directory.getPath(), e);
+            }
+        }
+    }
+
+    private synchronized void loadWrite(StagingDirectory directory, LongPredicate clusterIdFilter) throws IOException {
+        if (!writesByDirectory.containsKey(directory)) {
+            StagingDirectory.SourcePaths paths = directory.readPaths();
+            if (clusterIdFilter.test(paths.clusterId())) {
+                writesByDirectory.put(
+                        directory, new StagedWrite(importDirectory.resolve(paths.rootPath()), paths.clusterId()));
             }
         }
     }
@@ -264,7 +362,7 @@ public final class MovedSources {
             NodeIdentity coordinator =
                     isForeign ? null : snapshot.getOpenWrites().get(writeId);
             if (coordinator != null
-                    && services.membership().getView().isDead(coordinator.name(), coordinator.incarnation())) {
+                    && ((isDraining && isLocal(directory)) || detectCoordinatorFailure(directory, coordinator))) {
                 services.metadata().abortWrite(writeId);
             } else if ((isForeign || snapshot.isWriteClosed(writeId) || lineage.isWriteUnknown(writeId))
                     && !takingWriteIds.contains(writeId)
@@ -280,6 +378,28 @@ public final class MovedSources {
             isForeignByClosedWrite.forEach((directory, isForeign) -> outcomesByDirectory.put(
                     directory, new Outcome(committedWriteIds.contains(directory.writeId()), isForeign, durability)));
         }
+    }
+
+    /** Returns whether coordinator is dead, or has been unreachable in every call for directory during COORDINATOR_TIMEOUT. */
+    private synchronized boolean detectCoordinatorFailure(StagingDirectory directory, NodeIdentity coordinator) {
+        MembershipView view = services.membership().getView();
+        if (view.isDead(coordinator.name(), coordinator.incarnation())) {
+            return true;
+        } else if (!isUnreachable(view.findWorker(coordinator.name()))) {
+            outageStartNanosByDirectory.remove(directory);
+            return false;
+        }
+        long nowNanos = System.nanoTime();
+        return nowNanos - outageStartNanosByDirectory.computeIfAbsent(directory, _ -> nowNanos)
+                > COORDINATOR_TIMEOUT.toNanos();
+    }
+
+    /** False while the health service can declare worker dead, and without the catalog, since this worker may then be the partitioned one. */
+    private boolean isUnreachable(@Nullable WorkerInfo worker) {
+        return worker != null
+                && worker.state() == WorkerState.SUSPECT
+                && !services.membership().isServiceConnected()
+                && services.metadata().isCatalogReachable();
     }
 
     /** Returns false if it has to be called again. */

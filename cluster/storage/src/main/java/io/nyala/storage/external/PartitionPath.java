@@ -48,6 +48,19 @@ public final class PartitionPath {
         return assignments;
     }
 
+    /**
+     * Extends pathInTree, a suffix of filePath, by the column=value directories directly before it, since a user may name
+     * one partition or one file of a tree.
+     */
+    public static String extendToTableRoot(String filePath, String pathInTree) {
+        List<String> segments = List.of(filePath.split("/", -1));
+        int startIndex = segments.size() - pathInTree.replaceFirst("^/", "").split("/", -1).length;
+        while (startIndex > 0 && segments.get(startIndex - 1).indexOf('=') > 0) {
+            startIndex--;
+        }
+        return String.join("/", segments.subList(startIndex, segments.size()));
+    }
+
     /** Returns the name of a directory that parseAssignments reads back as assignment. */
     public static String formatAssignment(Assignment assignment) {
         String text = assignment.text();

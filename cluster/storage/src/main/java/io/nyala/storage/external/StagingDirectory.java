@@ -43,10 +43,20 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
      */
     record SourcePaths(long clusterId, String rootPath, List<String> sourcePaths) {}
 
+    /** Returns the workers, of any cluster, that have ever staged sources in importDirectory. */
+    static List<String> listWorkerNames(Path importDirectory) throws IOException {
+        return FileLookups.isDirectory(importDirectory)
+                ? listNames(importDirectory, NAME_PREFIX + "*").stream()
+                        .map(name -> name.substring(NAME_PREFIX.length()))
+                        .toList()
+                : List.of();
+    }
+
     static List<StagingDirectory> listDirectories(Path importDirectory, String workerName) throws IOException {
         Path parent = importDirectory.resolve(NAME_PREFIX + workerName);
         return FileLookups.isDirectory(parent)
-                ? listNames(parent, "[0-9]*[0-9]").stream()
+                ? listNames(parent, "[0-9]*").stream()
+                        .filter(name -> name.matches("[0-9]{2,18}"))
                         .map(name -> new StagingDirectory(importDirectory, workerName, Long.parseLong(name)))
                         .toList()
                 : List.of();
@@ -73,6 +83,14 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
 
     Path getTakenPath(int index) {
         return getPath().resolve(Integer.toString(index));
+    }
+
+    boolean hasSources() throws IOException {
+        try {
+            return !listNames(getPath(), "[0-9]*").isEmpty();
+        } catch (NoSuchFileException _) {
+            return false;
+        }
     }
 
     /** A crash may have left the directory without the file, in which case it has no source. */
@@ -107,8 +125,8 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
     /** Returns the sources that any worker with this import directory has taken for the write. */
     Set<String> listSourcesOfWrite() throws IOException {
         Set<String> sourcePaths = new HashSet<>();
-        for (String name : listNames(importDirectory, NAME_PREFIX + "*")) {
-            sourcePaths.addAll(new StagingDirectory(importDirectory, name.substring(NAME_PREFIX.length()), writeId)
+        for (String name : listWorkerNames(importDirectory)) {
+            sourcePaths.addAll(new StagingDirectory(importDirectory, name, writeId)
                     .listTakenSources()
                     .keySet());
         }
@@ -144,7 +162,7 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
             // If each worker returned its replica at its next start, the rows would be imported once per worker.
             keepSources();
         } else if (FileLookups.exists(getPath())) {
-            if (!listNames(getPath(), "[0-9]*").isEmpty()) {
+            if (hasSources()) {
                 throw new IOException(getPath() + " has sources that its file " + PATHS_FILE_NAME + " does not list");
             }
             // A removed worker may still be adding a source, which must fail the deletion and not be deleted.

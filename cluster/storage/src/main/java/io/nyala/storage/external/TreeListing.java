@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * The files that the workers have under one path of their import directories. Its methods block.
  *
  * @param path normalized
- * @param hasSkippedWorker whether a dead worker may have further files, or further replicas of these
+ * @param hasSkippedWorker whether a stopped worker may have further files, or further replicas of these
  */
 public record TreeListing(String path, Map<String, ListImportResponse> responsesByWorker, boolean hasSkippedWorker) {
     /** Throws if the tree has no files, unless options ask for new ones and the path exists. */
@@ -58,7 +58,7 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
             }
             requests.putAll(newRequests);
             pendingNames.clear();
-            requestListings(services, newRequests).forEach((name, response) -> {
+            requestListings(services, newRequests, options, skippedNames).forEach((name, response) -> {
                 responses.put(name, response);
                 pendingNames.addAll(response.getKnownWorkerNamesList());
             });
@@ -66,13 +66,20 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
         TreeListing listing = new TreeListing(path, responses, !skippedNames.isEmpty());
         List<String> excludedPaths = listing.findExcludedPaths(options.skipsHiddenFiles());
         if (includesFooters) {
+            requests.keySet().removeAll(skippedNames);
             // An excluded file may be unfinished, so footers are read only once those files are known.
             requests.replaceAll((_, first) -> first.toBuilder()
                     .setIncludesFooters(true)
                     .addAllExcludedPaths(excludedPaths)
                     .build());
-            listing = new TreeListing(path, requestListings(services, requests), listing.hasSkippedWorker);
+            Map<String, ListImportResponse> footerResponses =
+                    requestListings(services, requests, options, skippedNames);
+            listing = new TreeListing(path, footerResponses, !skippedNames.isEmpty());
         }
+        responses.values().stream()
+                .flatMap(response -> response.getWarningsList().stream())
+                .distinct()
+                .forEach(options.coverage().warningSink());
         listing = excludedPaths.isEmpty() ? listing : listing.omitExcludedFiles();
         if (listing.hasSkippedWorker) {
             options.coverage()
@@ -117,7 +124,8 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
         return new TreeDescription(
                 schemasByPath,
                 listing.streamEntries()
-                        .map(entry -> entry.getPath().substring(listing.path.length()))
+                        .map(entry -> PartitionPath.extendToTableRoot(
+                                entry.getPath(), entry.getPath().substring(listing.path.length())))
                         .distinct()
                         .sorted()
                         .toList());
@@ -167,10 +175,20 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
         return new TreeListing(path, responses, hasSkippedWorker);
     }
 
+    /** Adds each worker of requests that the result lacks to skippedNames. */
     private static Map<String, ListImportResponse> requestListings(
-            ClusterServices services, Map<String, ListImportRequest> requests) {
-        return ImportRequests.sendRequests(
-                services, ClusterServices.LIST_IMPORT_MESSAGE, requests, ListImportResponse.parser());
+            ClusterServices services,
+            Map<String, ListImportRequest> requests,
+            ImportOptions options,
+            Set<String> skippedNames) {
+        Map<String, ListImportResponse> responses = ImportRequests.sendRequests(
+                services,
+                ClusterServices.LIST_IMPORT_MESSAGE,
+                requests,
+                ListImportResponse.parser(),
+                options.skipsStoppedWorkers());
+        requests.keySet().stream().filter(name -> !responses.containsKey(name)).forEach(skippedNames::add);
+        return responses;
     }
 
     private static NyalaException createChangedError(String filePath, String workerName) {

@@ -12,6 +12,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
@@ -189,16 +191,33 @@ public final class ReplicaDirectory {
         Files.delete(path);
     }
 
-    /** Returns once the disk has fsynced a small file. */
-    public void probeLatency() throws IOException {
+    /** Returns once the disk has fsynced a small file. progressListener runs between the system calls. */
+    public void probeLatency(Runnable progressListener) throws IOException {
         Path path = temporaryDirectory.resolve(LATENCY_PROBE_NAME);
-        DurableFiles.syncPath(Files.writeString(path, LATENCY_PROBE_NAME));
+        writeProbeFile(path, progressListener);
+        try (FileChannel channel = FileChannel.open(path)) {
+            progressListener.run();
+            channel.force(true);
+            progressListener.run();
+        }
+        progressListener.run();
         Files.delete(path);
     }
 
-    /** Returns once a small file has been written and deleted, without an fsync. */
-    public void probeBufferedWrite() throws IOException {
-        Files.delete(Files.writeString(createTemporaryPath(), LATENCY_PROBE_NAME));
+    /** Like probeLatency, without the fsync. */
+    public void probeBufferedWrite(Runnable progressListener) throws IOException {
+        Path path = createTemporaryPath();
+        writeProbeFile(path, progressListener);
+        Files.delete(path);
+    }
+
+    private static void writeProbeFile(Path path, Runnable progressListener) throws IOException {
+        try (OutputStream output = Files.newOutputStream(path)) {
+            progressListener.run();
+            output.write(LATENCY_PROBE_NAME.getBytes(StandardCharsets.UTF_8));
+            progressListener.run();
+        }
+        progressListener.run();
     }
 
     public void syncDirectory() throws IOException {

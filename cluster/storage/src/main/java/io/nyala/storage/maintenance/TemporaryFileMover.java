@@ -70,6 +70,7 @@ final class TemporaryFileMover {
         List<String> leavingNames = request.getWorkerNamesList();
         Set<String> keeperNames = new TreeSet<>();
         long fileCount = 0;
+        long repairCostBytes = 0;
         for (Map.Entry<HolderGroup, List<FileIdentity>> entry : CommitGuard.groupFiles(
                         announcedFiles.streamRetainedFiles().toList())
                 .entrySet()) {
@@ -84,10 +85,15 @@ final class TemporaryFileMover {
             // A verification also fails if the table is dropped meanwhile.
             if (keeperName.isEmpty() && isInUse(group)) {
                 fileCount += entry.getValue().size();
+                repairCostBytes += entry.getValue().stream()
+                        .mapToLong(ReplicaCopier::getRepairCostBytes)
+                        .sum();
             }
         }
         return TemporaryFilesResponse.newBuilder()
                 .setFileCount(fileCount)
+                .setRepairCostBytes(repairCostBytes)
+                .setRepairBytesPerSecond(copier.getRepairBytesPerSecond())
                 .addAllKeeperNames(keeperNames)
                 .build();
     }

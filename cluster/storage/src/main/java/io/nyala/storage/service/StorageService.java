@@ -14,6 +14,7 @@ import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.FileStore;
+import io.nyala.storage.HandoverEstimate;
 import io.nyala.storage.backup.BackupServer;
 import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.external.ImportOptions;
@@ -31,6 +32,7 @@ import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.maintenance.GuardedMetadataService;
+import io.nyala.storage.maintenance.HandoverEstimator;
 import io.nyala.storage.maintenance.Maintenance;
 import io.nyala.storage.maintenance.StorageStatistics;
 import io.nyala.storage.transfer.ClusterServices;
@@ -47,6 +49,7 @@ import io.nyala.storage.write.SortingWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -255,6 +258,11 @@ public final class StorageService implements FileStore, AutoCloseable {
     }
 
     @Override
+    public HandoverEstimate estimateHandover(String workerName, Runnable cancellationCheck) {
+        return new HandoverEstimator(services, copier).estimateHandover(workerName, cancellationCheck);
+    }
+
+    @Override
     public Executor getFileExecutor() {
         return fileExecutor;
     }
@@ -271,6 +279,11 @@ public final class StorageService implements FileStore, AutoCloseable {
                 .or(() -> watchdogs.stream()
                         .flatMap(watchdog -> watchdog.findFailure().stream())
                         .findFirst());
+    }
+
+    /** See MovedSources.drainWrites. */
+    public void drainMovedSources(Duration timeout) {
+        movedSources.drainWrites(timeout, blockingExecutor);
     }
 
     public StorageStatistics getStatistics() {

@@ -35,9 +35,10 @@ public final class DiskWatchdog {
     /** The disk is blocked once calls have run for this many checks without progress. */
     static final int BLOCKED_CHECK_COUNT = 30;
 
-    /** A file call that returns as soon as the disk works. */
+    /** File calls that return as soon as the disk works. */
     public interface Probe {
-        void runProbe() throws IOException;
+        /** @param progressListener must run between consecutive system calls */
+        void runProbe(Runnable progressListener) throws IOException;
     }
 
     private final SqlState sqlState;
@@ -73,7 +74,7 @@ public final class DiskWatchdog {
             Registration call = beginCall();
             executor.execute(() -> {
                 try (call) {
-                    probe.runProbe();
+                    probe.runProbe(this::recordProgress);
                 } catch (IOException e) {
                     LOG.debug("The disk has answered a probe with an error, so it is not blocked", e);
                 }
@@ -106,7 +107,10 @@ public final class DiskWatchdog {
         return result.isDone() ? result : result.completeAsync(job, executor);
     }
 
-    /** Counts a file call as running until the result is closed, which must happen once. */
+    /**
+     * Counts a file call as running until the result is closed, which must happen once. If it makes several system calls,
+     * call recordProgress between them.
+     */
     public synchronized Registration beginCall() {
         if (runningCallCount++ == 0) {
             recordProgress();
@@ -140,8 +144,8 @@ public final class DiskWatchdog {
         }
     }
 
-    /** Call when a file has been fsynced. */
-    synchronized void recordProgress() {
+    /** Call when a system call within beginCall has returned, or when a file has been fsynced. */
+    public synchronized void recordProgress() {
         progressCount = checkCount;
     }
 

@@ -62,6 +62,7 @@ public final class ReplicaCopier {
     private final Executor executor;
     private final DiskWatchdog watchdog;
     private final long reservedBytes;
+    private final long repairBytesPerSecond;
     private final Throttle repairThrottle;
 
     /** Platform threads, because copies on a blocked disk would hold the carriers of all virtual threads. */
@@ -91,7 +92,8 @@ public final class ReplicaCopier {
                 directory::probeLatency,
                 ThreadPools.createOnDemandPool("storage-probe", 1));
         reservedBytes = config.reservedBytes();
-        repairThrottle = new Throttle(config.repairBytesPerSecond(), MIN_REPAIR_COST_BYTES);
+        repairBytesPerSecond = config.repairBytesPerSecond();
+        repairThrottle = new Throttle(repairBytesPerSecond, MIN_REPAIR_COST_BYTES);
     }
 
     public DiskWatchdog getWatchdog() {
@@ -100,6 +102,14 @@ public final class ReplicaCopier {
 
     public RestoreSource getRestoreSource() {
         return restoreSource;
+    }
+
+    public long getRepairBytesPerSecond() {
+        return repairBytesPerSecond;
+    }
+
+    public static long getRepairCostBytes(FileIdentity file) {
+        return Math.max(file.sizeBytes(), MIN_REPAIR_COST_BYTES);
     }
 
     public void registerHandler() {

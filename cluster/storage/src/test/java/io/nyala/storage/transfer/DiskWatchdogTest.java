@@ -18,7 +18,7 @@ class DiskWatchdogTest {
 
     private final Queue<Runnable> probes = new ArrayDeque<>();
     private final List<NyalaException> errors = new ArrayList<>();
-    private DiskWatchdog watchdog = new DiskWatchdog("a", SqlState.IO_ERROR, () -> {}, probes::add);
+    private DiskWatchdog watchdog = new DiskWatchdog("a", SqlState.IO_ERROR, _ -> {}, probes::add);
 
     @Test
     void aBlockedDiskFailsRunningAndNewWritesUntilItAnswers() {

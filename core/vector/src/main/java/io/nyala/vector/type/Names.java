@@ -19,10 +19,14 @@ public final class Names {
 
     private Names() {}
 
-    /** Returns name in lower case, with an underscore for each inner white space character, and truncated like an identifier. */
+    /** Returns name in lower case, with an underscore for each inner white space character. */
+    public static String foldName(String name) {
+        return WHITE_SPACE.matcher(name.strip().toLowerCase(Locale.ROOT)).replaceAll("_");
+    }
+
+    /** Returns the result of foldName, truncated like an identifier. */
     public static String normalizeName(String name) {
-        CharBuffer characters = CharBuffer.wrap(
-                WHITE_SPACE.matcher(name.strip().toLowerCase(Locale.ROOT)).replaceAll("_"));
+        CharBuffer characters = CharBuffer.wrap(foldName(name));
         StandardCharsets.UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(MAX_NAME_BYTES), true);
         return characters.flip().toString();
     }

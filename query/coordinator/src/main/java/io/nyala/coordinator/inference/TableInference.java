@@ -32,6 +32,7 @@ public final class TableInference {
     private final Set<String> directoryNames = new LinkedHashSet<>();
     private final Map<String, DataType> parquetTypes = new HashMap<>();
     private final Map<String, TextTypeInference> textTypes = new HashMap<>();
+    private final Map<String, String> fullNamesByTruncatedName = new HashMap<>();
 
     /** @param coverage lists the columns to leave out, and is told why a column is text */
     public TableInference(TextNotation notation, ColumnCoverage coverage) {
@@ -174,7 +175,8 @@ public final class TableInference {
     }
 
     /** Names that differ only in case keep their spelling. */
-    private static List<String> getColumnNames(List<String> fileNames) {
+    private List<String> getColumnNames(List<String> fileNames) {
+        fileNames.forEach(this::checkTruncation);
         List<String> normalized = fileNames.stream().map(Names::normalizeName).toList();
         List<String> names = new ArrayList<>();
         for (int index = 0; index < fileNames.size(); index++) {
@@ -187,6 +189,18 @@ public final class TableInference {
             names.add(name);
         }
         return names;
+    }
+
+    private void checkTruncation(String fileName) {
+        String fullName = Names.foldName(fileName);
+        String otherName = fullNamesByTruncatedName.computeIfAbsent(Names.normalizeName(fileName), _ -> fullName);
+        if (!otherName.equals(fullName) && !coverage.isListed(fileName)) {
+            throw new NyalaException(
+                            SqlState.DUPLICATE_COLUMN,
+                            "columns \"%s\" and \"%s\" have the same first %d bytes"
+                                    .formatted(otherName, fullName, Names.MAX_NAME_BYTES))
+                    .withHint("Shorten their names in the files.");
+        }
     }
 
     private static DataType findCommonType(String name, DataType left, DataType right) {

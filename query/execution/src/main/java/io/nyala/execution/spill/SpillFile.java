@@ -1,11 +1,11 @@
 package io.nyala.execution.spill;
 
 import com.google.protobuf.ByteString;
+import io.nyala.storage.local.UnlinkedFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -19,17 +19,20 @@ final class SpillFile {
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES));
 
     final FileChannel channel;
+    private final Runnable progressListener;
 
     // The monitor of the SpillSpace guards these two fields.
     long sizeBytes;
     int liveBlockCount;
 
-    SpillFile(Path directory) throws IOException {
-        channel = FileChannel.open(
-                Files.createTempFile(Files.createDirectories(directory), "query", ".spill"),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
+    /** @param progressListener runs after each system call */
+    SpillFile(Path directory, Runnable progressListener) throws IOException {
+        this.progressListener = progressListener;
+        channel = UnlinkedFiles.createFile(
+                directory,
+                ".spill",
+                path -> FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE),
+                progressListener);
     }
 
     void writeBytes(ByteString bytes, long position) throws IOException {
@@ -38,6 +41,7 @@ final class SpillFile {
             ByteBuffer buffer = WRITE_BUFFER.get().clear();
             bytes.substring(offset, endOffset).copyTo(buffer);
             offset += channel.write(buffer.flip(), position + offset);
+            progressListener.run();
         }
     }
 
@@ -48,6 +52,7 @@ final class SpillFile {
             if (channel.read(bytes, position + bytes.position()) < 0) {
                 throw new EOFException("the file ends before offset " + (position + byteCount));
             }
+            progressListener.run();
         }
         return bytes.flip();
     }

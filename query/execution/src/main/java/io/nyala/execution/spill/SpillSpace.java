@@ -185,7 +185,8 @@ public final class SpillSpace implements AutoCloseable {
                 return block;
             }
             manager.checkQuota(this, byteCount);
-            return appendToNewFile(new SpillFile(manager.config.directory()), byteCount, checksum);
+            return appendToNewFile(
+                    new SpillFile(manager.config.directory(), manager.watchdog::recordProgress), byteCount, checksum);
         } finally {
             appendLock.unlock();
         }

@@ -5,10 +5,10 @@ import io.nyala.common.SqlState;
 import io.nyala.common.ThreadPools;
 import io.nyala.execution.memory.MemoryQuota;
 import io.nyala.execution.spill.DiskLimit;
+import io.nyala.storage.local.UnlinkedFiles;
 import io.nyala.storage.transfer.DiskWatchdog;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -72,11 +72,7 @@ public final class SpoolDirectory {
     }
 
     RandomAccessFile openFile() throws IOException {
-        Path path = Files.createTempFile(Files.createDirectories(directory), "result", ".spool");
-        try {
-            return new RandomAccessFile(path.toFile(), "rw");
-        } finally {
-            Files.delete(path);
-        }
+        return UnlinkedFiles.createFile(
+                directory, ".spool", path -> new RandomAccessFile(path.toFile(), "rw"), watchdog::recordProgress);
     }
 }

@@ -19,7 +19,7 @@ import java.util.Set;
 /**
  * Follows the files that one member of replica sets hands over to workers: a draining worker, or a backup.
  *
- * @param repairBytesPerSecond the repair-rate of the workers
+ * @param repairBytesPerSecond the repair-rate that applies unless a worker reports a lower one
  */
 public record FileHandover(Connection connection, String memberName, long repairBytesPerSecond) {
     private static final String IS_MEMBER = "? = ANY (replicas)";
@@ -70,7 +70,7 @@ public record FileHandover(Connection connection, String memberName, long repair
 
     /** Polls source until it returns empty, and prints each new line. Throws if the line stays the same for computeProgressTimeout. */
     public void awaitProgress(ProgressSource source) throws SQLException, InterruptedException {
-        Duration timeout = computeProgressTimeout();
+        Duration timeout = BASE_PROGRESS_TIMEOUT;
         String previousLine = "";
         long progressNanos = System.nanoTime();
         for (Optional<String> line = source.describeRemainder(); line.isPresent(); line = source.describeRemainder()) {
@@ -79,11 +79,15 @@ public record FileHandover(Connection connection, String memberName, long repair
                 System.out.println(previousLine);
                 progressNanos = System.nanoTime();
             } else if (System.nanoTime() - progressNanos > timeout.toNanos()) {
-                throw new NyalaException(
-                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                "%s has handed over no file for %d minutes".formatted(memberName, timeout.toMinutes()))
-                        .withHint(
-                                "The workers keep trying. Check their logs, and nyala_replicas for the progress of a slow copy. A repeated \"node remove\" goes on waiting.");
+                timeout = computeProgressTimeout();
+                if (System.nanoTime() - progressNanos > timeout.toNanos()) {
+                    throw new NyalaException(
+                                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                    "%s has handed over no file for %d minutes"
+                                            .formatted(memberName, timeout.toMinutes()))
+                            .withHint(
+                                    "The workers keep trying. Check their logs, and nyala_replicas for the progress of a slow copy. A repeated \"node remove\" goes on waiting.");
+                }
             }
             Thread.sleep(POLL_INTERVAL);
         }
@@ -91,9 +95,25 @@ public record FileHandover(Connection connection, String memberName, long repair
 
     /** The metadata changes only when a whole replica set has moved, and that may hold all of the member's files. */
     public Duration computeProgressTimeout() throws SQLException {
-        long byteCount = queryNumbers("coalesce(sum(size_bytes), 0)", IS_MEMBER).getFirst();
+        try (PreparedStatement statement = connection.prepareStatement("CALL system.estimate_handover(?)")) {
+            statement.setString(1, memberName);
+            ResultSet result = statement.executeQuery();
+            result.next();
+            return computeTimeout(
+                    result.getLong("size_bytes"), Math.min(result.getLong("repair_rate"), repairBytesPerSecond));
+        } catch (SQLException e) {
+            if (!SqlState.UNDEFINED_FUNCTION.getCode().equals(e.getSQLState())) {
+                throw e;
+            }
+            // A worker of an earlier release shows only the files of tables.
+            return computeTimeout(
+                    queryNumbers("coalesce(sum(size_bytes), 0)", IS_MEMBER).getFirst(), repairBytesPerSecond);
+        }
+    }
+
+    private static Duration computeTimeout(long byteCount, long bytesPerSecond) {
         return BASE_PROGRESS_TIMEOUT.plusSeconds(
-                MAX_SLOWDOWN * byteCount / Math.clamp(repairBytesPerSecond, 1, DEFAULT_REPAIR_RATE));
+                MAX_SLOWDOWN * byteCount / Math.clamp(bytesPerSecond, 1, DEFAULT_REPAIR_RATE));
     }
 
     private void awaitNoFile(String activity, String condition) throws SQLException, InterruptedException {

@@ -4,7 +4,9 @@ import io.nyala.cli.load.CsvRecords.Row;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.column.Column;
+import io.nyala.storage.external.ColumnCoverage;
 import io.nyala.storage.external.ColumnMatcher;
+import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -85,7 +87,7 @@ record CsvLayout(
         if (options.hasNoHeader) {
             List<String> names = columns.isEmpty()
                     ? IntStream.rangeClosed(1, sample.getFieldCount())
-                            .mapToObj(number -> "column" + number)
+                            .mapToObj(CsvLayout::getDefaultName)
                             .toList()
                     : columns.stream().map(Column::name).toList();
             return new CsvLayout(
@@ -108,6 +110,23 @@ record CsvLayout(
                     .withHint("Use --no-header if it has no header. " + LAYOUT_HINT);
         }
         return new CsvLayout(sample.delimiter, header.lineNumber(), names, findPadding(header, options));
+    }
+
+    /** Returns the fields of a file without a header: columns, and each other columnN that coverage lists, as field N. */
+    static List<Column> insertExcludedFields(List<Column> columns, ColumnCoverage coverage) {
+        List<Column> fields = new ArrayList<>(columns);
+        for (int index = 0; index <= fields.size(); index++) {
+            String name = getDefaultName(index + 1);
+            if (coverage.isListed(name)
+                    && ColumnMatcher.matchNames(List.of(name), columns).isEmpty()) {
+                fields.add(index, new Column(fields.size(), name, DataType.TEXT, false));
+            }
+        }
+        return fields;
+    }
+
+    private static String getDefaultName(int fieldNumber) {
+        return "column" + fieldNumber;
     }
 
     /**
@@ -195,7 +214,7 @@ record CsvLayout(
         return IntStream.range(0, header.getWidth())
                 .mapToObj(index -> {
                     String name = header.isQuoted()[index] ? header.fields()[index] : header.fields()[index].strip();
-                    return name.isEmpty() ? "column" + (index + 1) : name;
+                    return name.isEmpty() ? getDefaultName(index + 1) : name;
                 })
                 .toList();
     }

@@ -74,7 +74,10 @@ final class CsvUpload {
             List<Column> fieldColumns = table.columns().stream()
                     .filter(column -> !options.hasNoHeader || !directoryTexts.containsKey(column))
                     .toList();
-            CsvLayout layout = CsvLayout.detectLayout(file, fieldColumns, options);
+            CsvLayout layout = CsvLayout.detectLayout(
+                    file,
+                    options.hasNoHeader ? CsvLayout.insertExcludedFields(fieldColumns, table.coverage()) : fieldColumns,
+                    options);
             OpenFile source = new OpenFile(file, layout, new CsvRowEncoder(layout, table, directoryTexts, options));
             return CsvChunks.streamChunks(file, progress.openFile(file.path()), layout.delimiter(), options)
                     .map(chunk -> new Task(source, chunk));

@@ -188,7 +188,7 @@ public final class LoadCommand implements Callable<Integer> {
                 } else {
                     inference.addParquetSchema(schema);
                 }
-                inference.addDirectories(file.pathInTree());
+                inference.addDirectories(PartitionPath.extendToTableRoot(file.name(), file.pathInTree()));
             } catch (IOException | NyalaException e) {
                 throw StorageErrors.addFileName(file.name(), e);
             }

@@ -307,6 +307,8 @@ class ImportFilesTest extends ClientTestBase {
                         "( id bigint, note text, weight double precision, day date, depot bigint ) PARTITIONED BY (day, depot) SORT BY (id)");
         assertThat(query("SELECT * FROM inferred ORDER BY id"))
                 .containsExactly("1|a|null|2026-01-01|7", "5000000000|null|0.5|2026-01-02|8");
+        execute("CREATE TABLE one_day FROM FILES '" + schemaName + "/t/day=2026-01-01'");
+        assertThat(query("TABLE one_day")).containsExactly("1|a|2026-01-01|7");
         Files.writeString(getPath(2, "t/day=2026-01-02/depot=8/README"), "This is no Parquet file.");
         assertFails("CREATE TABLE broken FROM FILES '" + schemaName + "/t'", "XX001")
                 .hasMessageContaining("README");

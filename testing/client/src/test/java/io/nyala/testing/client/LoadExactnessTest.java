@@ -85,6 +85,37 @@ class LoadExactnessTest extends LoadTestBase {
         assertThat(assertLoadSucceeds(directory, "--create")).contains("day text, flag text");
     }
 
+    @ParameterizedTest
+    @CsvSource({"day=2026-01-01", "day=2026-01-01/site=a", "day=2026-01-01/site=a/a.csv"})
+    void createsTheColumnsOfAPathInsideATree(String firstPath) throws Exception {
+        writeText("job=7/t/day=2026-01-01/site=a/a.csv", "id\n1\n");
+        writeText("job=7/t/day=2026-01-02/site=b/a.csv", "id\n2\n");
+        assertThat(assertLoadSucceeds(directory.resolve("job=7/t/" + firstPath), "--create"))
+                .contains("PARTITIONED BY (day, site)");
+        assertLoadSucceeds(directory.resolve("job=7/t/day=2026-01-02"), "--create");
+        assertThat(query("SELECT * FROM t ORDER BY id")).containsExactly("1|2026-01-01|a", "2|2026-01-02|b");
+    }
+
+    @Test
+    void excludesAFieldOfAFileWithoutAHeader() throws Exception {
+        String[] options = {"--create", "--no-header", "--exclude-column", "column3,column2"};
+        assertLoadSucceeds(writeText("a.csv", "1,secret,,\n"), options);
+        assertThat(query("SELECT * FROM t")).containsExactly("1|null");
+        assertLoadSucceeds(writeText("a.csv", "2,secret,secret,x\n"), options);
+        assertThat(query("SELECT column1, column4 FROM t ORDER BY 1")).containsExactly("1|null", "2|x");
+    }
+
+    @Test
+    void refusesToMergeColumnsWhoseTruncatedNamesAreEqual() throws Exception {
+        String prefix = "x".repeat(63);
+        writeText("a.csv", "id," + prefix + "_min\n1,1\n");
+        writeText("b.csv", "id," + prefix + "_max\n2,9\n");
+        assertLoadFails(directory, "have the same first 63 bytes", "--create");
+        writeText("b.csv", "id," + prefix + " MIN\n2,9\n");
+        assertLoadSucceeds(directory, "--create");
+        assertThat(query("SELECT * FROM t ORDER BY id")).containsExactly("1|1", "2|9");
+    }
+
     @Test
     void appliesTheOptionsOfFieldsToDirectoryNames() throws Exception {
         writeFile(

@@ -196,7 +196,7 @@ class BlockedFileCallTest {
         runProcess(launcher);
     }
 
-    private static void runProcess(ProcessBuilder builder) throws Exception {
+    static void runProcess(ProcessBuilder builder) throws Exception {
         Process process = builder.redirectErrorStream(true).start();
         List<String> outputLines = process.inputReader().lines().toList();
         assertThat(process.waitFor())

@@ -10,7 +10,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.time.Duration;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -76,11 +80,11 @@ class ImportMembershipTest {
                     "the import succeeds",
                     () -> cluster.query(1, MOVE.replace("FILES", "NEW FILES")).isEmpty());
             assertThat(cluster.query(1, "TABLE t")).containsExactly("1");
+            checkCorruptPathsFileOfRemovedWorker(cluster);
         }
     }
 
     @Test
-    @KnownBug(id = "load-49", failure = "the source on the removed worker")
     void removedWorkerReturnsTheSourcesInItsOwnDirectory() throws Exception {
         try (StorageCluster cluster = StorageCluster.start(root, 4, Map.of())) {
             cluster.query("CREATE TABLE t (id bigint)");
@@ -98,10 +102,26 @@ class ImportMembershipTest {
     }
 
     @Test
-    @KnownBug(id = "load-52", failure = "the source is back")
+    @KnownBug(id = "load-49", failure = "the source on the stopped worker")
+    void removalOfAStoppedWorkerReturnsTheSourcesInItsOwnDirectory() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 4, Map.of())) {
+            cluster.query("CREATE TABLE t (id bigint)");
+            Path source = cluster.writeSource(0, 1);
+            try (Connection connection = cluster.nodes().openConnection(1)) {
+                LocalCluster.executeSql(connection, "BEGIN; " + MOVE);
+                cluster.nodes().killNodes(cluster.getName(0));
+                removeFirstWorker(cluster);
+            }
+
+            assertThat(source).as("the source on the stopped worker").exists();
+        }
+    }
+
+    @Test
     void sourcesOfADeadCoordinatorReturnWithoutTheHealthService() throws Exception {
         try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of())) {
             cluster.query("CREATE TABLE t (id bigint)");
+            waitUntilWorkersAreListed(cluster, 1, 3);
             Path source = cluster.writeSource(1, 1);
             try (Connection connection = cluster.nodes().openConnection(0)) {
                 LocalCluster.executeSql(connection, "BEGIN; " + MOVE);
@@ -109,7 +129,12 @@ class ImportMembershipTest {
                 cluster.nodes().killNodes(cluster.getName(0));
             }
 
-            waitUntil("the source is back", Duration.ofSeconds(15), () -> Files.exists(source));
+            waitUntil("the source is back", () -> Files.exists(source));
+
+            // No view marks the killed worker as dead, so only the failed request shows that it has stopped.
+            assertThat(importNewFiles(cluster, 1))
+                    .anyMatch(warning -> warning.contains("[" + cluster.getName(0) + "]"));
+            assertThat(cluster.query(1, "TABLE t")).containsExactly("1");
         }
     }
 
@@ -121,13 +146,12 @@ class ImportMembershipTest {
 
         try (StorageCluster cluster = startWithSharedDirectory("second", 1)) {
             cluster.query("CREATE TABLE t (id bigint)");
-            cluster.query(MOVE.replace("FILES", "NEW FILES"));
+            assertThat(importNewFiles(cluster, 0)).anyMatch(warning -> warning.contains(".moving-worker-2"));
             assertThat(cluster.query("TABLE t")).as("the imported rows").containsExactly("1");
         }
     }
 
     @Test
-    @KnownBug(id = "load-54", failure = "the error of the import", isIntermittent = true)
     void importOfNewFilesSucceedsWhileAWorkerStops() throws Exception {
         try (StorageCluster cluster = StorageCluster.start(root, 4, Map.of());
                 Connection connection = cluster.nodes().openConnection(0)) {
@@ -143,6 +167,30 @@ class ImportMembershipTest {
 
             assertThat(error).as("the error of the import").isNull();
         }
+    }
+
+    /** Returns the warnings of the statement. */
+    private static List<String> importNewFiles(StorageCluster cluster, int workerIndex) throws SQLException {
+        try (Connection connection = cluster.nodes().openConnection(workerIndex);
+                Statement statement = connection.createStatement()) {
+            statement.execute(MOVE.replace("FILES", "NEW FILES"));
+            List<String> messages = new ArrayList<>();
+            for (SQLWarning warning = statement.getWarnings(); warning != null; warning = warning.getNextWarning()) {
+                messages.add(String.valueOf(warning.getMessage()));
+            }
+            return messages;
+        }
+    }
+
+    private void checkCorruptPathsFileOfRemovedWorker(StorageCluster cluster) throws Exception {
+        Path staging = Files.createDirectories(root.resolve("import/.moving-" + cluster.getName(0) + "/9999"));
+        Files.writeString(staging.resolve("paths"), "corrupt");
+        Path stagedSource = Files.move(cluster.writeSource(1, 3), staging.resolve("0"));
+        writeSharedSource(cluster, 2);
+
+        assertThat(importNewFiles(cluster, 1)).anyMatch(warning -> warning.contains(staging.toString()));
+        assertThat(cluster.query(1, "TABLE t ORDER BY id")).containsExactly("1", "2");
+        assertThat(stagedSource).exists();
     }
 
     /** Returns the original path of the source that the MOVE has taken. */

@@ -1,0 +1,40 @@
+package io.nyala.storage.external;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StagingDirectoryTest {
+    private static final int WORKER_COUNT = 4;
+
+    /** A call that loses a race throws, and MovedSources repeats it. */
+    @Test
+    void concurrentCallsReturnEverySource(@TempDir Path importDirectory) throws IOException, InterruptedException {
+        List<String> paths =
+                IntStream.range(0, 200).mapToObj(index -> "tree/" + index).toList();
+        StagingDirectory directory = new StagingDirectory(importDirectory, "removed", 1);
+        directory.createDirectory(new StagingDirectory.SourcePaths(1, "tree", paths));
+        for (int index = 0; index < paths.size(); index++) {
+            Files.writeString(directory.getTakenPath(index), paths.get(index));
+        }
+
+        try (ExecutorService executor = Executors.newFixedThreadPool(WORKER_COUNT)) {
+            executor.invokeAll(Collections.<Callable<Boolean>>nCopies(WORKER_COUNT, directory::returnSources));
+        }
+
+        assertThat(directory.returnSources()).isTrue();
+        paths.forEach(path -> assertThat(importDirectory.resolve(path)).hasContent(path));
+        assertThat(directory.getPath()).doesNotExist();
+        assertThat(directory.getKeptPath()).doesNotExist();
+    }
+}
