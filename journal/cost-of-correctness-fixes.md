@@ -48,7 +48,7 @@ The same command and method, with the same counts, and no failed or wrong query.
 | Import of 7 tables, s | 2.5 (2.4 to 2.9) | 2.5 (2.4 to 2.5) |
 
 Queries, loads and the import are within the range. `ALTER` takes 25 ms longer, and an insert 18 ms. Both come once in 5 s, and the first commit of a connection
-that has been silent for 1 s waits 20 ms for the probe of [commit-52](bug-commit-52-close-hidden-by-partition.md).
+that has been silent for 1 s waits 20 ms for the probe of [commit-52](bugs/commit-52-close-hidden-by-partition.md).
 
 An earlier series against bbdd4c15 had a p99 of 27.2, 13.6 and 13.1 ms for 6b86ebf8, and 24.7, 13.7 and 33.9 ms for that commit. Its three high runs were those
 from which the host took the most time.

@@ -261,7 +261,7 @@ found that weaker than the earlier rule. The runs below used that version, excep
 |---|---|---|---|
 | 8003, 5 workers | 56 | 2, without a retry | No violation |
 | 8003, 7 workers | 62 | 5, without a retry | No violation |
-| 8014, 5 workers | 46 | 13, one after retries | That one violated the rule: [operations-52](bug-operations-52-unreachable-holder-counts-as-damaged.md) |
+| 8014, 5 workers | 46 | 13, one after retries | That one violated the rule: [operations-52](bugs/operations-52-unreachable-holder-counts-as-damaged.md) |
 | 8014, 5 workers, after that fix | 50 | 13, without a retry | No violation |
 | 8003, 5 workers, the final rule | 56 | 3, without a retry | No violation |
 

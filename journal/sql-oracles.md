@@ -93,7 +93,7 @@ subquery are unchanged. The random queries cannot find this kind, because they s
 | Difference | Cause |
 |---|---|
 | A join on the key of `SELECT DISTINCT ON (k) k, generate_series(...)`, in schemas 41307 and 1042008 | PostgreSQL stops at the first match, as if `k` were unique. Without the join condition, or with `OFFSET 0`, it returns our rows. The generator now adds `OFFSET 0` |
-| `regexp_match('a', '((){1,1}?)*')`, in `FunctionDifferentialTest` with seed 11 and 40 samples | PostgreSQL drops the laziness of `{1,1}?` there. Nyala now does the same; see [answer-7](bug-answer-7-rare-format-differences.md) |
+| `regexp_match('a', '((){1,1}?)*')`, in `FunctionDifferentialTest` with seed 11 and 40 samples | PostgreSQL drops the laziness of `{1,1}?` there. Nyala now does the same; see [answer-7](bugs/answer-7-rare-format-differences.md) |
 
 ## Runs with views, prepared statements and time zones
 

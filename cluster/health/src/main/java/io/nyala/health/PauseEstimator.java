@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 /**
  * Estimates in milliseconds how long a garbage collection could stop this worker before its next heartbeat. From outside,
  * such a pause looks like a freeze, so the worker announces it in advance. Not thread-safe. The rates are the slowest that
- * were measured; see journal/bug-runtime-21-collection-pauses.md.
+ * were measured; see journal/bugs/runtime-21-collection-pauses.md.
  */
 public final class PauseEstimator implements IntSupplier {
     /** A young collection that copies into pages which a virtual machine has not touched yet. */

@@ -44,7 +44,7 @@ public final class CatalogStore implements TopicSource {
 
     /**
      * The entries of version 1 as release 6b86ebf replayed them, with another hash of arrays. The first later entry tells
-     * whether the cluster has continued from that state. See journal/bug-operations-22-replay-of-array-partition-keys.md.
+     * whether the cluster has continued from that state. See journal/bugs/operations-22-replay-of-array-partition-keys.md.
      */
     private @Nullable CatalogStore rehashedStore;
 

@@ -14,7 +14,7 @@ import org.pcollections.TreePMap;
 
 /**
  * Maps the 64-bit keys of load labels to their values, and never removes one. A lookup reads one bucket, and an insertion
- * rewrites one. See journal/bug-commit-17-forgotten-label.md.
+ * rewrites one. See journal/bugs/commit-17-forgotten-label.md.
  *
  * @param bucketsByMinKey each has 16-byte entries, sorted by key, with the keys from its map key up to the next one
  */

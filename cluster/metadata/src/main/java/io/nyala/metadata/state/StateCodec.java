@@ -73,7 +73,7 @@ public final class StateCodec {
 
     /**
      * Returns the blobs of root that blobs lacks, and that are a definition in the undo log of base without its comments. The
-     * writer of an adoption may have had that form in its undo log. See journal/bug-commit-35-adoption-lacks-undo-blob.md.
+     * writer of an adoption may have had that form in its undo log. See journal/bugs/commit-35-adoption-lacks-undo-blob.md.
      */
     public static Map<BlobId, Blob> deriveUndoBlobs(ByteString root, Map<BlobId, Blob> blobs, MetadataState base) {
         Set<BlobId> missingIds = readBlobIds(root).stream()

@@ -70,7 +70,7 @@ record UndoLog(
 
     /**
      * Omits a table's definitions after its first in this version if blobs lacks them, since no read uses them. An adoption by an
-     * earlier release can name those that ColumnEditor did not retain. See journal/bug-commit-59-adoption-after-large-alter.md.
+     * earlier release can name those that ColumnEditor did not retain. See journal/bugs/commit-59-adoption-after-large-alter.md.
      */
     private static List<Entry> decodeEntries(BinaryReader in, Map<BlobId, Blob> blobs) {
         List<Entry> entries = new ArrayList<>();

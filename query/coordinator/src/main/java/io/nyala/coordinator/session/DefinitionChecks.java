@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 
 /**
  * Derives, from one change, the verifications of the names, definitions and rights that its statement resolved. An object
- * that base lacks is the transaction's own, and needs none. See journal/bug-commit-1-verified-definitions.md.
+ * that base lacks is the transaction's own, and needs none. See journal/bugs/commit-1-verified-definitions.md.
  */
 final class DefinitionChecks {
     private final MetadataSnapshot base;

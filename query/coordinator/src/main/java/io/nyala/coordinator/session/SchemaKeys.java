@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 
 /**
  * Recognizes the repetition of a labelled transaction under another search path, by the schemas of its targets. See
- * journal/bug-commit-57-search-path-repeats-swap.md and journal/bug-commit-58-conditional-swap-under-longer-path.md.
+ * journal/bugs/commit-57-search-path-repeats-swap.md and journal/bugs/commit-58-conditional-swap-under-longer-path.md.
  *
  * @param statements all of the transaction
  * @param clusterLabels the load labels that the transaction records for the cluster

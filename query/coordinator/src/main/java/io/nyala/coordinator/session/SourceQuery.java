@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 
 /**
  * The query from which a statement takes the rows that it writes. Load labels store its digests, which depend neither on
- * files nor on the order of rows. See journal/bug-commit-33-row-change-with-other-source.md.
+ * files nor on the order of rows. See journal/bugs/commit-33-row-change-with-other-source.md.
  *
  * @param root the analyzer's plan in scope, without the columns that the statement does not use
  * @param dependencies the relations that the statement names

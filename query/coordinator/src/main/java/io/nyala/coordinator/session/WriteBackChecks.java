@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /**
  * Keeps a transaction from writing values that it has read into other columns, after a concurrent ALTER has moved names or
- * positions. See journal/bug-commit-37-write-after-swapped-names.md. Confined to the session's thread.
+ * positions. See journal/bugs/commit-37-write-after-swapped-names.md. Confined to the session's thread.
  */
 final class WriteBackChecks {
     private record Insertion(int changeIndex, String tableName) {}

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The statements of one transaction that write, and the load labels that follow from them. Confined to the session's
- * thread. See journal/bug-commit-10-labels-of-all-writes.md.
+ * thread. See journal/bugs/commit-10-labels-of-all-writes.md.
  */
 final class WriteLog {
     /** Each retains a plan and a snapshot. Beyond this count they are hashed, whether or not the labels need that. */
@@ -152,7 +152,7 @@ final class WriteLog {
 
     /**
      * An earlier release identified a MERGE that only inserted by its new rows, which its repetition matches instead. See
-     * journal/bug-commit-11-label-hides-other-transaction.md.
+     * journal/bugs/commit-11-label-hides-other-transaction.md.
      *
      * @param insertionWriter writes the rows that the current MERGE would add to an empty table
      */

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Each WireClient stands for a relay, such as a load balancer, whose own client has given up a request that the network delays.
- * The relay has not seen that close yet. See journal/bug-commit-52-close-hidden-by-partition.md.
+ * The relay has not seen that close yet. See journal/bugs/commit-52-close-hidden-by-partition.md.
  */
 class LostConnectionTest extends ClientTestBase {
     @Test

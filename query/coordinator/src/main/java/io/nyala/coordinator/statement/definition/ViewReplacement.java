@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 
 /**
  * Replaces the definition of a view. A view stores the precision and scale that it derives, and rounds to them, so those of
- * the dependent views are derived again. See journal/bug-answer-25-view-replacement-scale.md.
+ * the dependent views are derived again. See journal/bugs/answer-25-view-replacement-scale.md.
  */
 final class ViewReplacement {
     private ViewReplacement() {}

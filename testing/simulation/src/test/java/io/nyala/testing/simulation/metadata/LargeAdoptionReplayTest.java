@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** See journal/bug-commit-60-adoption-of-intermediate-definition.md. */
+/** See journal/bugs/commit-60-adoption-of-intermediate-definition.md. */
 class LargeAdoptionReplayTest {
     private static final int TABLE_ID = 20_000;
 

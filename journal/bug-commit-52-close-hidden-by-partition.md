@@ -1,41 +1,0 @@
-# commit-52: a request that a partition delayed was committed after its client had gone
-
-**Found by** a model developer, from the remainder of [commit-34](bug-commit-34-commit-after-disconnect.md). A relay held a client's `TRUNCATE` or `COMMIT` and its close.
-The client wrote through another connection, and the relay then delivered both. In 11 of 20 tries the `TRUNCATE` erased the later row, or a `GRANT` undid the later `REVOKE`.
-That included all 10 in which the client had sent Terminate, as libpq does.
-
-**Cause.** The worker probed its client before a commit only after a pause of its own. Otherwise the commit raced with the reader, which reads nothing behind Terminate.
-
-**Fix, for a close that arrives with the request.** A delayed request follows a silence on its connection. After a silence of 1 s, the next commit sends a probe, waits
-20 ms and sends another, and fails if that write fails or the input has ended. That alone left all 10 cases with Terminate, because the relay absorbed both probes. After
-Terminate, as after a pause, it therefore probes for another 0.5 s. The script then had no late commit in 20 tries.
-
-**What stays.** The close can arrive later than the request, or never. No fix covers every client. Take a client behind a relay, such as a load balancer, and two runs:
-
-1. The client sends `TRUNCATE`. The network delays it, and loses the close. The client connects again, and its `INSERT` is acknowledged. Then the `TRUNCATE` arrives.
-2. The client is idle. Another client of the same role makes that `INSERT`. The first then sends `TRUNCATE`, and waits for the answer.
-
-Every node receives the same bytes at the same times in both. The relay acknowledges any probe, and after authentication the protocol has no message that a client must answer outside `COPY`.
-The second run must truncate, so the first does. PostgreSQL behaves alike. Only the client can tell the runs apart, which is what a label does.
-
-**Without a relay**, the client's own kernel acknowledges a probe, so the worker could wait for that. No such check closes the gap either. Let it send any probes, and wait for their acknowledgements:
-
-1. The client sends `TRUNCATE`, and its kernel acknowledges the last probe. The client then gives up, and the network loses the close. The client's `INSERT` through another worker is acknowledged before the first worker's commit enters the log.
-2. The client waits for its answer. Another client of the same role makes that `INSERT` at the same moment.
-
-Again every node receives the same bytes at the same times. A client that abandons a connection without closing it gives the first run for a delay of any length, since its kernel acknowledges every probe.
-A worker that pauses between its last probe and the start of the commit's deadline gives it too.
-
-The check would still help: for a client that closes a direct connection, it would bound the delay by its own timeout plus the commit's. It was not built, for the reasons in the table.
-In a trial on loopback, with `ioctl(TIOCOUTQ)` from Python, the probe after 1.1 s of silence was acknowledged within 0.2 ms in 10 of 10 samples, so its cost on Linux is about one round trip.
-
-| Option | Why not |
-|---|---|
-| Wait for the TCP acknowledgement of a probe | It only bounds the delay, and only on direct connections, so every client still needs a label. Java's sockets do not expose it: it needs a native call on the socket's private descriptor, or a scan of `/proc/net/tcp` per commit. It also needs a timeout, which would fail the commit of a pipelining client whose receive window is full |
-| Short TCP keepalives | The same relay answers them, and they would end idle sessions in every short partition |
-| Refuse a request after a silence | An idle client is silent too |
-
-**Tests.** `WireChannelTest`, whose three cases fail without the probe; `clientThatWaitsForResultsAfterTerminateIsOnlyProbed` also fails without the longer one alone.
-`LostConnectionTest` has the open case, marked as expected to fail, and shows that a label covers it. That second test fails if `TRUNCATE` records no label.
-
-**Cost.** 20 ms and two `ParameterStatus` messages for the first commit of a connection after it has sent nothing for 1 s, and 0.5 s more if Terminate follows it at once.

@@ -1,17 +1,0 @@
-# commit-60: a log of 6b86ebf8 does not replay if a recovery returns to a definition within a very large `ALTER` (open)
-
-**Found by** a model developer, as the remainder of [commit-59](bug-commit-59-adoption-after-large-alter.md).
-
-**Symptom.** It needs all of these under 6b86ebf8, with no snapshot of the catalog after the first:
-
-1. One commit changes columns so often that their tables' definitions add up to over 32 MiB.
-2. Within `deletion-grace-period`, a later commit gives a table exactly a definition that existed only within the first one and beyond those 32 MiB, as by undoing its last rename.
-3. The catalog loses that later commit with its disk, and recovers it from a worker.
-
-After the upgrade, the replay fails with "metadata blob ... is missing". No data is lost, because the workers have the metadata: a catalog that starts with empty disks recovers from them.
-
-**Cause.** The adoption entry omits that definition, since the undo log of 6b86ebf8 has it. The replay has not kept it, and here a table needs it.
-
-**Tried.** The options of commit-59. Keeping every definition would fix this, but would keep an upgrade from opening a log that exhausts the heap, which needs only the first condition.
-
-**Test.** `LargeAdoptionReplayTest`, which is expected to fail.

@@ -1,0 +1,27 @@
+# catalog-20: a short pause stopped all reads while the catalog and one witness were down (partly fixed)
+
+**Found by** a model tester of the core.
+
+**Symptom.** The catalog and one of five witnesses were killed, and the four others were paused for 4 s. Every read then failed until one of the killed nodes returned.
+
+**Cause.** Witnesses that were all paused may have been declared powered off by mistake, so the fence waited for every silent witness.
+
+**Fix.** An override now needs a [quorum](catalog-3-override-hides-write.md) of known workers. The fence also asks the standbys, and waits only if the silent workers could be such a quorum.
+
+**What is left.** With two or three workers, one silent worker is a quorum. In run A the catalog and the other worker are down throughout the pause. In run B they return during it, an operator mistakes the frozen worker for powered off,
+a write follows, and they fail again or are cut off. The paused worker has the same disk, clock and messages in both. A costs time, and B would give a wrong answer, so reads fail in both. `KnownRecoveryBugsTest` has run A.
+
+**An attempt that was undone.** A pause of at most a minute that began during an outage of the catalog counted only for 2 s. The script then passed with two and three workers. A model tester of the fix produced run B
+in 27 and 44 s, and read a stale row. A second pause of 2.3 s used up the 2 s, which gave a stale row even with all nodes reachable. Waiting for failed connections instead of a time would have fixed only the second case.
+
+| Other option | Why not |
+|---|---|
+| Accept `--powered-off` only after the leader has served for longer than the tolerated pause | It would be exact, but delays every such recovery by that time, and longer pauses remain |
+| Make the health service a holder of every override, and ask it | It stores nothing and may be down too, so the two runs remain |
+
+**Test.** Two scenarios of `RecoverySimulationTest`, with 5 and 8 workers. Both failed before the fix. A third has two silent witnesses of five.
+`PauseSimulationTest` has run B and the second pause; its three cases failed with the undone attempt.
+
+**Original script.** `paused_witnesses_stop_reads.py` exits with 0 for five workers. Its default of two workers is the remaining limit, and was not run again.
+
+**Cost.** Up to ten more polls per query, for the second after a pause.

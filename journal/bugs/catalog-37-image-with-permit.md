@@ -1,0 +1,25 @@
+# catalog-37: an image from before the first start that includes its permit (partly fixed)
+
+**Found by** a model developer, as the remainder of [catalog-21](catalog-21-second-first-start.md), and shown in the simulation.
+
+**Symptom.** A machine is imaged before the cluster's first start, with `bootstrap = true` in its configuration, or with the backup directory and its token on the same disk. The cluster runs. After a power loss the image starts before the other workers.
+It serves the first state and takes writes, and the other workers halt when they return. Nothing is deleted.
+
+**Fix for running workers.** A second model checked the argument below, and found that the image also served while the later workers ran, in 6 of 8 simulated runs. They reconnect once a second,
+and the restarted health service had listed only the image's worker. A leader without witnesses now waits 1.2 s for reports, as [one with a single witness](catalog-33-image-of-one-witness.md) does, and then adopts their history.
+
+**Why no node can see the rest.** Run A is the first start, and must serve. Run B is the start of the image while no later worker reaches it, and the health service has restarted. Disks, settings, token and messages are equal.
+If a later worker runs, or the health service still lists one, `FirstStart` waits for it.
+
+| Option | Why not |
+|---|---|
+| Let the permit expire | An image can start early, and a real first start late |
+| Bind the permit to the boot id | `bootstrap` is read anew at every start, and a reboot between a restore and the first start is legitimate |
+| Replace both permits by a command that an operator sends to the running replicas | Not built. It needs a new command and message, and a new step in every script, unit and restore that starts a cluster |
+
+So the two runs are equal for every first start that needs no action after the processes have started, which is the documented one. Only such an action, or a list of the expected workers, can separate them.
+Either would stop every existing script that sets up a cluster.
+
+**Test.** `FirstStartSimulationTest.imageWithThePermitWaitsForRunningWorkers`, which failed before the fix. `KnownRecoveryBugsTest.imageFromBeforeTheFirstStartWaitsAlthoughItHasThePermit` has run B, and is expected to fail.
+
+**Cost.** A new cluster serves up to 1.2 s later, if its first worker is ready before that.

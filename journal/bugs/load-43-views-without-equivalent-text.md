@@ -1,0 +1,18 @@
+# load-43: three rare kinds of view cannot be dumped (open)
+
+**Found by** model testers of the fix of [load-33](load-33-dump-changes-view-rows.md), as its remainder. In `6b86ebf` they restored with other rows.
+
+**Symptom.** The definition of such a view starts with a message that makes its restore fail. `docs/statements.md` names the three kinds.
+
+**Cause.** `ViewPrinter` edits the stored text, and none of its five styles has the meaning of these views.
+
+**Tried.** The styles `ALIASED` and `MIXED`, which cover the other views of whole rows. A printer of plans would cover all of them, and was not built.
+
+Then `(expression).*` was printed with the expression once per field. That is kept, since each such text is checked against the view's plan. It fails that check if the expression has an
+aggregate, because each repetition allocates a column. Wrapping `unnest` in a subquery, or splitting a literal's `IN`, changes the plan, so nothing would check the text; neither was built.
+
+**`pg_dump` exited with 0** for a dump that would not restore. It now fails and names the view: `pg_get_viewdef` raises an error if the search path is empty, as `pg_dump` sets it. Other sessions
+still get the text, so listings of views work. The cost is that such a view must be defined again, or excluded, before anything is dumped.
+
+**Tests.** `ViewRowFieldTest.definitionThatListsTheFieldsOfAnotherViewRestores` is expected to fail. `ViewDumpTest.dumpFailsForAViewThatWouldNotRestore` failed before, as did `(coalesce(parcels)).*` in
+`viewAndItsDefinitionKeepTheirFieldsWhenNamesAreSwapped`.
