@@ -95,7 +95,8 @@ class SourceLayoutTest {
         for (Path file : findAllSourceFiles()) {
             testedIds.addAll(findBugIds("@KnownBug\\(\\s*id = \"", file));
         }
-        assertThat(findBugIds("(?m)^\\| ", HOME.resolve("README.md"))).containsExactlyInAnyOrderElementsOf(testedIds);
+        assertThat(findBugIds("(?m)^### ", HOME.resolve("docs/known-issues.md")))
+                .containsExactlyInAnyOrderElementsOf(testedIds);
     }
 
     private static List<String> findBugIds(String prefixPattern, Path file) throws IOException {
