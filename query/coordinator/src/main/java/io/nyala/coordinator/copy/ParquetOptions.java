@@ -2,8 +2,8 @@ package io.nyala.coordinator.copy;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.storage.external.ColumnCoverage;
-import io.nyala.storage.external.UploadStream;
+import io.nyala.storage.importing.ColumnCoverage;
+import io.nyala.storage.importing.UploadStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

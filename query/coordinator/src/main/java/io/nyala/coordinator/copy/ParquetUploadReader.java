@@ -4,7 +4,7 @@ import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.column.Column;
-import io.nyala.storage.external.UploadStream;
+import io.nyala.storage.importing.UploadStream;
 import io.nyala.storage.local.StorageErrors;
 import io.nyala.vector.Batch;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.text.SqlQuoting;
-import io.nyala.storage.external.PartitionPath;
+import io.nyala.storage.importing.PartitionPath;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import io.nyala.cli.load.CsvRecords.Row;
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.inference.TableInference;
 import io.nyala.coordinator.inference.TextTypeInference;
-import io.nyala.storage.external.ColumnCoverage;
+import io.nyala.storage.importing.ColumnCoverage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -7,7 +7,7 @@ import io.nyala.coordinator.copy.ExactText;
 import io.nyala.coordinator.format.OutputBuffer;
 import io.nyala.coordinator.inference.TextNotation;
 import io.nyala.metadata.column.Column;
-import io.nyala.storage.external.ColumnMatcher;
+import io.nyala.storage.importing.ColumnMatcher;
 import io.nyala.vector.Values;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.nyala.storage.external;
+package io.nyala.storage.importing;
 
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
@@ -14,7 +14,7 @@ import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.statistics.WriteStatistics;
-import io.nyala.storage.external.PartitionPath.ValueParser;
+import io.nyala.storage.importing.PartitionPath.ValueParser;
 import io.nyala.storage.layout.WriteLayout;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.StorageErrors;

@@ -1,4 +1,4 @@
-package io.nyala.storage.external;
+package io.nyala.storage.importing;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.metadata.codec.FileCodec;
@@ -7,7 +7,7 @@ import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.statistics.ColumnSketch;
 import io.nyala.metadata.statistics.WriteStatistics;
-import io.nyala.storage.external.FileInspector.Inspection;
+import io.nyala.storage.importing.FileInspector.Inspection;
 import io.nyala.storage.layout.WriteLayout;
 import io.nyala.storage.proto.ImportLink;
 import io.nyala.storage.proto.InspectedFile;

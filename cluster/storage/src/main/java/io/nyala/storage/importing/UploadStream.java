@@ -1,9 +1,9 @@
-package io.nyala.storage.external;
+package io.nyala.storage.importing;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.parquet.ParquetInput;
-import io.nyala.storage.external.PartitionPath.Assignment;
+import io.nyala.storage.importing.PartitionPath.Assignment;
 import io.nyala.storage.local.UploadFiles;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

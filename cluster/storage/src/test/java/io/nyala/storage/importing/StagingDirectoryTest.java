@@ -1,4 +1,4 @@
-package io.nyala.storage.external;
+package io.nyala.storage.importing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.nyala.storage.external;
+package io.nyala.storage.importing;
 
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.storage.local.BlockChecksums;

@@ -1,4 +1,4 @@
-package io.nyala.storage.external;
+package io.nyala.storage.importing;
 
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;

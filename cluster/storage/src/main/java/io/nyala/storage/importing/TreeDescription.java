@@ -1,4 +1,4 @@
-package io.nyala.storage.external;
+package io.nyala.storage.importing;
 
 import io.nyala.parquet.footer.FileSchema;
 import java.util.List;

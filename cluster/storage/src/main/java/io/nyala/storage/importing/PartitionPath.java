@@ -1,4 +1,4 @@
-package io.nyala.storage.external;
+package io.nyala.storage.importing;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;

@@ -1,4 +1,4 @@
-package io.nyala.storage.external;
+package io.nyala.storage.importing;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -11,8 +11,8 @@ import io.nyala.parquet.ChannelInput;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.FooterParser;
 import io.nyala.rpc.Connection;
-import io.nyala.storage.external.FileInspector.Inspection;
-import io.nyala.storage.external.SourceTree.SourceFile;
+import io.nyala.storage.importing.FileInspector.Inspection;
+import io.nyala.storage.importing.SourceTree.SourceFile;
 import io.nyala.storage.layout.WriteLayout;
 import io.nyala.storage.local.BlockChecksums;
 import io.nyala.storage.local.ChecksumFiles;

@@ -1,4 +1,4 @@
-package io.nyala.storage.external;
+package io.nyala.storage.importing;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
