@@ -1,34 +1,47 @@
 package io.nyala.metadata;
 
+import io.nyala.metadata.format.Tagged;
+
 /**
  * Names one fact about the definitions in a snapshot, whose value Change.VerifyDefinition compares. The fields that an
  * aspect does not use are 0 or empty.
  */
 public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String name) {
-    /** Log entries store the ordinal and the value, so only append, and never change how a value is computed. */
-    public enum Aspect {
+    /** Log entries store the tag and the value, so never change how a value is computed. */
+    public enum Aspect implements Tagged {
         /** The id of the schema with name. */
-        SCHEMA_NAME,
+        SCHEMA_NAME(0),
         /** The id of the relation with name in the schema objectId. */
-        RELATION_NAME,
+        RELATION_NAME(1),
         /** The id of the column with name in the relation objectId. */
-        COLUMN_NAME,
+        COLUMN_NAME(2),
         /** The id of the role with name. */
-        ROLE_NAME,
+        ROLE_NAME(3),
         /** The name, type and NOT NULL constraint of the column secondaryId of the relation objectId. */
-        COLUMN,
+        COLUMN(4),
         /** All columns of the relation objectId, and the query and comments of a view. */
-        RELATION_DEFINITION,
+        RELATION_DEFINITION(5),
         /** The privileges and the ownership that the role secondaryId has of objectId. A gained one is no conflict. */
-        RIGHTS,
+        RIGHTS(6),
         /** Whether the role objectId is a superuser, and otherwise the roles that it inherits from. */
-        ROLE,
+        ROLE(7),
         /** The default privileges of the role objectId. */
-        DEFAULT_PRIVILEGES,
+        DEFAULT_PRIVILEGES(8),
         /** The version of the last drop of the table objectId, or of any table with name in the schema secondaryId. */
-        LAST_DROP,
+        LAST_DROP(9),
         /** The comments on the relation objectId and on its columns. */
-        COMMENTS
+        COMMENTS(10);
+
+        private final int tag;
+
+        Aspect(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int getTag() {
+            return tag;
+        }
     }
 
     public static DefinitionKey ofObject(Aspect aspect, int objectId) {

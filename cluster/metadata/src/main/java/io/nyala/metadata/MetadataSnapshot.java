@@ -8,6 +8,7 @@ import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.file.WriteHorizon;
 import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableHistory;
@@ -29,6 +30,10 @@ public interface MetadataSnapshot {
 
     /** Returns the FeatureLevel that every node of the cluster supports. */
     int getFeatureLevel();
+
+    default boolean hasFeature(Feature feature) {
+        return feature.isEnabledAt(getFeatureLevel());
+    }
 
     Extensions getClusterExtensions();
 

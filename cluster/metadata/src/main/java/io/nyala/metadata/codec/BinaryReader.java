@@ -13,6 +13,8 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.WriteHorizon;
 import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.format.Tagged;
+import io.nyala.metadata.format.Tags;
 import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.ViewDefinition;
@@ -133,15 +135,8 @@ public final class BinaryReader {
         return readList(() -> readString().intern());
     }
 
-    public <E extends Enum<E>> E readEnum(Class<E> enumClass) {
-        int ordinal = readInt();
-        E[] constants = enumClass.getEnumConstants();
-        if (ordinal >= constants.length) {
-            throw new NyalaException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "metadata of a later release: %s %d is unknown".formatted(enumClass.getSimpleName(), ordinal));
-        }
-        return constants[ordinal];
+    public <E extends Enum<E> & Tagged> E readEnum(Class<E> enumClass) {
+        return Tags.resolveTag(enumClass, readInt());
     }
 
     public DataType readType() {

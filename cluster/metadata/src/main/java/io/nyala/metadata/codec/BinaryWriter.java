@@ -10,6 +10,7 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.WriteHorizon;
 import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.format.Tagged;
 import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.ViewDefinition;
@@ -75,7 +76,7 @@ public final class BinaryWriter {
             case Boolean flag -> output.writeBoolNoTag(flag);
             case String text -> output.writeStringNoTag(text);
             case ByteString data -> output.writeBytesNoTag(data);
-            case Enum<?> constant -> output.writeUInt32NoTag(constant.ordinal());
+            case Tagged constant -> output.writeUInt32NoTag(constant.getTag());
             case Collection<?> elements -> writeFields(elements.size()).writeFields(elements.toArray());
             case Map<?, ?> map -> {
                 writeFields(map.size());

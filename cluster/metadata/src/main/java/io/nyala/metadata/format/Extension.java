@@ -2,10 +2,9 @@ package io.nyala.metadata.format;
 
 /**
  * An optional field of a table, view or role, or of the cluster. The class that uses the field encodes its bytes, which
- * must be equal for equal values. A tag is stored on disk, so it is never changed or reused. Negative tags hold
- * comments.
+ * must be equal for equal values. Negative tags hold comments.
  */
-public enum Extension {
+public enum Extension implements Tagged {
     VIEW_RESOLVED_QUERY(1),
     ROLE_SETTINGS(2),
     ROLE_LIMITS(3),
@@ -38,6 +37,7 @@ public enum Extension {
         this.tag = tag;
     }
 
+    @Override
     public int getTag() {
         return tag;
     }

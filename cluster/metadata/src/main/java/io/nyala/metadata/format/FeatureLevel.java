@@ -2,7 +2,7 @@ package io.nyala.metadata.format;
 
 /**
  * The version of the metadata semantics. A cluster's level rises only when every node supports the new one, so code that
- * stores a field or decides a commit differently from an earlier release must check MetadataSnapshot.getFeatureLevel.
+ * stores a field or decides a commit differently from an earlier release must check MetadataSnapshot.hasFeature.
  */
 public final class FeatureLevel {
     /** The semantics of catalog log entries with format version 1. */
@@ -17,14 +17,11 @@ public final class FeatureLevel {
     /** Adds load labels that are never forgotten, and the other changes that docs/formats.md lists for this level. */
     public static final int PERMANENT_LABELS = 4;
 
-    /** Adds the change of a numeric's scale within a view's nested column, and the other changes that docs/formats.md lists. */
-    public static final int NESTED_VIEW_SCALES = 5;
-
     /** The level of a new cluster, and of one that a release without feature levels has written. */
     public static final int MINIMUM = EXTENSIBLE_FORMATS;
 
     /** The highest level that this release can apply. */
-    public static final int SUPPORTED = NESTED_VIEW_SCALES;
+    public static final int SUPPORTED = 6;
 
     private FeatureLevel() {}
 }

@@ -1,5 +1,6 @@
 package io.nyala.metadata.relation;
 
+import io.nyala.metadata.format.Tagged;
 import io.nyala.vector.Values;
 import java.util.List;
 import java.util.Map;
@@ -13,14 +14,24 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeyCondition(
         int columnId, Comparison comparison, @Nullable Object value) {
-    /** Stored formats use the ordinal. */
-    public enum Comparison {
-        EQUAL,
-        NOT_EQUAL,
-        LESS,
-        LESS_OR_EQUAL,
-        GREATER,
-        GREATER_OR_EQUAL
+    public enum Comparison implements Tagged {
+        EQUAL(0),
+        NOT_EQUAL(1),
+        LESS(2),
+        LESS_OR_EQUAL(3),
+        GREATER(4),
+        GREATER_OR_EQUAL(5);
+
+        private final int tag;
+
+        Comparison(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int getTag() {
+            return tag;
+        }
     }
 
     public static List<KeyCondition> ofEqualities(Map<Integer, Object> valuesByColumnId) {

@@ -7,7 +7,7 @@ import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.TypeWidening;
-import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.Relation;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +15,7 @@ import java.util.Set;
 
 /** Validates and applies one change of a table's columns. No such change touches a manifest or a file. */
 final class ColumnEditor {
-    /** Bounds the heap that one commit's undo entries take below FeatureLevel.VERIFIED_COMMITS. */
+    /** Bounds the heap that one commit's undo entries take without Feature.COMPACT_UNDO_DEFINITIONS. */
     private static final long MAX_WHOLE_UNDO_BYTES = 32 << 20;
 
     private static final int MAX_COLUMN_COUNT = 1600;
@@ -143,7 +143,7 @@ final class ColumnEditor {
 
     private void setColumns(List<Column> columns) {
         boolean isFirstChange = !state.undoLog.hasEntry(state.version, UndoLog.Kind.COLUMNS_CHANGED, table.getId());
-        if (state.featureLevel < FeatureLevel.VERIFIED_COMMITS) {
+        if (!state.hasFeature(Feature.COMPACT_UNDO_DEFINITIONS)) {
             // An adoption by an earlier release omits this blob, since that release's undo log has it.
             if (isFirstChange
                     || state.undoLog.measureBlobs(state.version, UndoLog.Kind.COLUMNS_CHANGED) < MAX_WHOLE_UNDO_BYTES) {

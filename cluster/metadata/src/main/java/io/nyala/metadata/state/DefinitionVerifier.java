@@ -150,7 +150,7 @@ public final class DefinitionVerifier {
     private static long computeRights(MetadataSnapshot snapshot, int roleId, int objectId, int ownerId) {
         long rights = snapshot.hasRole(roleId, ownerId) ? OWNERSHIP_BIT : 0;
         for (Privilege privilege : Privilege.values()) {
-            rights |= snapshot.hasPrivilege(roleId, objectId, privilege) ? 1L << privilege.ordinal() : 0;
+            rights |= snapshot.hasPrivilege(roleId, objectId, privilege) ? 1L << privilege.getTag() : 0;
         }
         return rights;
     }

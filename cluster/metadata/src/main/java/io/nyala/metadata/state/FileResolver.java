@@ -12,7 +12,7 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.NewFile;
-import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.manifest.ManifestEntry;
 import io.nyala.metadata.manifest.ManifestWriter;
 import io.nyala.vector.Values;
@@ -99,7 +99,7 @@ record FileResolver(MetadataState state, int featureLevel, Consumer<Change> oper
         // A column that was added after the compaction read its files is NULL in all of them, so it needs no check.
         operationSink.accept(new Operation.RemoveFiles(table.getId(), change.removedFileIds()));
         addFiles(table.getId(), change.addedFiles(), false);
-        if (featureLevel >= FeatureLevel.EXTENSIBLE_FORMATS) {
+        if (Feature.MERGE_RECORDS.isEnabledAt(featureLevel)) {
             recordMerges(removedFiles, change.addedFiles());
         }
     }

@@ -5,7 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.blob.BlobId;
-import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.metadata.format.Feature;
 import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 
@@ -25,7 +25,7 @@ public final class LoadLabels {
         return new Change.RecordLabel(CLUSTER_ID, label + SEPARATOR + Long.toHexString(transactionKey), contentDigest);
     }
 
-    /** Returns the entry that makes hasLabelOrMarker true, and no commit a repetition. Needs FeatureLevel.VERIFIED_COMMITS. */
+    /** Returns the entry that makes hasLabelOrMarker true, and no commit a repetition. */
     public static Change.RecordLabel createMarker(int tableId, String label) {
         return new Change.RecordLabel(tableId, label + SEPARATOR);
     }
@@ -37,7 +37,7 @@ public final class LoadLabels {
 
     /**
      * Returns the entry that fails a commit if label was recorded with another sourceDigest, and makes none a repetition. It
-     * must precede the labels of its commit. Needs FeatureLevel.PERMANENT_LABELS.
+     * must precede the labels of its commit.
      */
     public static Change.RecordLabel createSourceCheck(Change.RecordLabel label, long sourceDigest) {
         return new Change.RecordLabel(label.tableId(), label.label() + SOURCE_SUFFIX, sourceDigest | Long.MIN_VALUE);
@@ -53,7 +53,7 @@ public final class LoadLabels {
                 .equals(OptionalLong.of(encodeDigest(change)));
     }
 
-    /** Whether the table's label was recorded below FeatureLevel.PERMANENT_LABELS, as every label of an earlier release was. */
+    /** Whether the table's label was recorded without Feature.PERMANENT_LABELS, as every label of an earlier release was. */
     public static boolean hasEarlierLabel(MetadataSnapshot snapshot, int tableId, String label) {
         return ((MetadataState) snapshot)
                 .labels
@@ -93,7 +93,7 @@ public final class LoadLabels {
     static void recordLabel(MetadataState state, Change.RecordLabel change) {
         long key = computeKey(change.tableId(), change.label());
         long value = change.contentDigest() == 0 ? state.version : encodeDigest(change);
-        if (state.featureLevel >= FeatureLevel.PERMANENT_LABELS) {
+        if (state.hasFeature(Feature.PERMANENT_LABELS)) {
             state.labelIndex = state.labelIndex.putValue(key, value);
         } else {
             state.labels = state.labels.appendKey(key, value);

@@ -84,7 +84,7 @@ public final class MetadataState implements MetadataSnapshot {
     KeyLog commitIds = new KeyLog(List.of(), 128, 256);
     LabelIndex labelIndex = LabelIndex.EMPTY;
 
-    /** The last million load labels that were recorded below FeatureLevel.PERMANENT_LABELS. */
+    /** The last million load labels that were recorded without Feature.PERMANENT_LABELS. */
     KeyLog labels = new KeyLog(List.of(), 1024, 1024);
 
     record RelationName(int schemaId, String name) implements Comparable<RelationName> {

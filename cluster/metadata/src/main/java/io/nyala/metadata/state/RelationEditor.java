@@ -7,7 +7,7 @@ import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.format.Extensions;
-import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.manifest.ManifestList;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.RelationHeader;
@@ -314,10 +314,10 @@ record RelationEditor(MetadataState state) {
                 continue;
             }
             // The scale of a computed numeric follows from its expression. A dependent view would round to the old one.
-            int requiredLevel = oldColumn.type().kind() == TypeKind.NUMERIC
-                    ? FeatureLevel.PERMANENT_LABELS
-                    : FeatureLevel.NESTED_VIEW_SCALES;
-            if (state.featureLevel < requiredLevel
+            Feature requiredFeature = oldColumn.type().kind() == TypeKind.NUMERIC
+                    ? Feature.VIEW_SCALE_CHANGES
+                    : Feature.NESTED_VIEW_SCALE_CHANGES;
+            if (!state.hasFeature(requiredFeature)
                     || !removeScales(oldColumn.type()).equals(removeScales(newColumn.type()))) {
                 throw new NyalaException(
                         SqlState.INVALID_TABLE_DEFINITION,

@@ -9,6 +9,7 @@ import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.manifest.FileSelector;
 import io.nyala.metadata.manifest.ManifestList;
@@ -153,7 +154,7 @@ final class TableState implements TableMetadata {
         return files;
     }
 
-    /** @param featureLevel below FeatureLevel.PERMANENT_LABELS, the trailing spaces of a bpchar key count */
+    /** @param featureLevel without Feature.UNPADDED_PARTITION_KEYS, the trailing spaces of a bpchar key count */
     FileSelector createSelector(PartitionSelection selection, int featureLevel) {
         TableDefinition definition = readDefinition();
         if (selection instanceof PartitionSelection.Matching matching) {
@@ -166,7 +167,8 @@ final class TableState implements TableMetadata {
                 }
             }
         }
-        if (featureLevel >= FeatureLevel.PERMANENT_LABELS && PaddedKeySelector.isNeeded(definition.getPartitionKey())) {
+        if (Feature.UNPADDED_PARTITION_KEYS.isEnabledAt(featureLevel)
+                && PaddedKeySelector.isNeeded(definition.getPartitionKey())) {
             return new PaddedKeySelector(definition.getPartitionKey(), selection);
         }
         return switch (selection) {

@@ -5,7 +5,8 @@ import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.metadata.format.Feature;
+import io.nyala.metadata.format.Tagged;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.pcollections.TreePMap;
  * What each version after oldestVersion did to tables. An append costs one packed entry: its files are those of the writes
  * that it closed.
  *
- * @param commitTimes the version of each session's commit by its time in microseconds. Below FeatureLevel.VERIFIED_COMMITS
+ * @param commitTimes the version of each session's commit by its time in microseconds. Without Feature.EXACT_COMMIT_TIMES
  *     that is the maximum of all times so far
  * @param closedWrites the version that closed each write, by write id
  */
@@ -32,16 +33,26 @@ record UndoLog(
         DropIndex drops) {
     private static final KeyLog EMPTY_KEYS = new KeyLog(List.of(), 256, 4096);
 
-    /** Stored formats use the ordinal, so only append. */
-    enum Kind {
+    enum Kind implements Tagged {
         /** Also for UNDROP. */
-        CREATED,
+        CREATED(0),
         /** Holds a RetiredTable. */
-        DROPPED,
+        DROPPED(1),
         /** The blobs are manifests. */
-        FILES_REMOVED,
-        /** The blob is the TableDefinition before the change. From FeatureLevel.VERIFIED_COMMITS on, it has no comments. */
-        COLUMNS_CHANGED
+        FILES_REMOVED(2),
+        /** The blob is the TableDefinition before the change. With Feature.COMPACT_UNDO_DEFINITIONS it has no comments. */
+        COLUMNS_CHANGED(3);
+
+        private final int tag;
+
+        Kind(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int getTag() {
+            return tag;
+        }
     }
 
     record Entry(Kind kind, int tableId, List<Blob> blobs, ByteString details) {
@@ -160,7 +171,7 @@ record UndoLog(
 
     UndoLog addCommitTime(long version, long timeMicros, int featureLevel) {
         KeyLog times = commitTimes.appendKey(
-                featureLevel >= FeatureLevel.VERIFIED_COMMITS
+                Feature.EXACT_COMMIT_TIMES.isEnabledAt(featureLevel)
                         ? timeMicros
                         : Math.max(timeMicros, commitTimes.findLastKey().orElse(timeMicros)),
                 version);

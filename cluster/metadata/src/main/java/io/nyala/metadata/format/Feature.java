@@ -1,0 +1,40 @@
+package io.nyala.metadata.format;
+
+/**
+ * A behavior that nodes of an earlier release lack, with the FeatureLevel from which it applies. Code that stores, sends
+ * or decides something new checks MetadataSnapshot.hasFeature first. A released level never gains or loses a feature.
+ */
+public enum Feature {
+    /** A compaction produces Operation.RecordMerge. */
+    MERGE_RECORDS(2),
+    /** The undo log stores each commit's own time, not the maximum of all times so far. */
+    EXACT_COMMIT_TIMES(3),
+    /** The undo log stores one definition per table and commit, without comments. */
+    COMPACT_UNDO_DEFINITIONS(3),
+    /** Load labels are in an index that never drops one. */
+    PERMANENT_LABELS(4),
+    /** A bpchar partition key is compared without its trailing spaces. */
+    UNPADDED_PARTITION_KEYS(4),
+    /** Replacing a view may change the scale of a numeric column. */
+    VIEW_SCALE_CHANGES(4),
+    /** Replacing a view may change the scale of a numeric within a nested column. */
+    NESTED_VIEW_SCALE_CHANGES(5),
+    /** Plans may call the aggregates $wide_sum and $wide_avg. */
+    WIDE_SUMS(6),
+    /** The file lists of start messages have tagged fields. */
+    TAGGED_SCAN_FILES(6);
+
+    private final int level;
+
+    Feature(int level) {
+        this.level = level;
+    }
+
+    public int getLevel() {
+        return level;
+    }
+
+    public boolean isEnabledAt(int featureLevel) {
+        return featureLevel >= level;
+    }
+}
