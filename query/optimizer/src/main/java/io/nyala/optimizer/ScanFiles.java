@@ -1,6 +1,6 @@
 package io.nyala.optimizer;
 
-import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.relation.TableMetadata;
 import java.util.List;
 
@@ -8,4 +8,4 @@ import java.util.List;
  * The files that one TableScan must read, of which there is at least one. The scan's filter omits the conditions on
  * the partition key that every one of these files satisfies.
  */
-public record ScanFiles(TableMetadata table, List<DataFile> files) {}
+public record ScanFiles(TableMetadata table, List<ScanFile> files) {}

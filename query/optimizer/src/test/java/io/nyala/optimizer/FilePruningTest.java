@@ -4,8 +4,8 @@ import static io.nyala.optimizer.PlannerFixture.explainQuery;
 import static io.nyala.optimizer.PlannerFixture.planQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.ScanFile;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -59,7 +59,7 @@ class FilePruningTest {
 
     @Test
     void filesOfATopNAscendByTheirFirstBound() {
-        List<DataFile> files = planQuery("SELECT * FROM parcels WHERE id % 2 = 0 ORDER BY weight LIMIT 1")
+        List<ScanFile> files = planQuery("SELECT * FROM parcels WHERE id % 2 = 0 ORDER BY weight LIMIT 1")
                 .scans()
                 .getFirst()
                 .files();

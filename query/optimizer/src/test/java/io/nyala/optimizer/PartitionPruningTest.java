@@ -5,7 +5,7 @@ import static io.nyala.optimizer.PlannerFixture.explainQuery;
 import static io.nyala.optimizer.PlannerFixture.planQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,7 +87,7 @@ final class PartitionPruningTest {
                 .hasSize(100);
     }
 
-    private static List<DataFile> listFiles(String sql) {
+    private static List<ScanFile> listFiles(String sql) {
         List<ScanFiles> scans = planQuery(sql).scans();
         assertThat(scans).hasSize(1);
         return scans.getFirst().files();

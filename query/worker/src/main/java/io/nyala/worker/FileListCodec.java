@@ -6,6 +6,7 @@ import com.google.protobuf.CodedOutputStream;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.vector.codec.ValueCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,24 +14,40 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** The packed encoding of the files of one scan in a start message. */
+/** The encoding of ScanSpec.files, for clusters below feature level 6: the fields of each DataFile, untagged. */
 public final class FileListCodec {
     private static final int BUFFER_BYTES = 1024;
 
+    @FunctionalInterface
+    interface FileWriter {
+        void writeFile(CodedOutputStream output, ScanFile file) throws IOException;
+    }
+
+    @FunctionalInterface
+    interface FileReader {
+        ScanFile readFile(CodedInputStream input) throws IOException;
+    }
+
     private FileListCodec() {}
 
-    public static ByteString encodeFiles(List<DataFile> files) {
+    public static ByteString encodeFiles(List<ScanFile> files) {
+        return encodeList(files, (output, file) -> {
+            switch (file) {
+                case DataFile dataFile -> writeDataFile(output, dataFile);
+            }
+        });
+    }
+
+    static List<ScanFile> decodeFiles(ByteString bytes) {
+        return decodeList(bytes, FileListCodec::readDataFile);
+    }
+
+    static ByteString encodeList(List<ScanFile> files, FileWriter writer) {
         ByteString.Output bytes = ByteString.newOutput(BUFFER_BYTES);
         CodedOutputStream output = CodedOutputStream.newInstance(bytes, BUFFER_BYTES);
         try {
-            for (DataFile file : files) {
-                output.writeFixed64NoTag(file.fileId());
-                output.writeUInt64NoTag(file.sizeBytes());
-                output.writeUInt64NoTag(file.rowCount());
-                output.writeFixed32NoTag(file.checksum());
-                output.writeUInt32NoTag(file.replicaSetId());
-                output.writeUInt32NoTag(file.columnMappingId());
-                ValueCodec.writeValue(output, file.partitionValues());
+            for (ScanFile file : files) {
+                writer.writeFile(output, file);
             }
             output.flush();
         } catch (IOException e) {
@@ -39,23 +56,37 @@ public final class FileListCodec {
         return bytes.toByteString();
     }
 
-    static List<DataFile> decodeFiles(ByteString bytes) {
+    static List<ScanFile> decodeList(ByteString bytes, FileReader reader) {
         CodedInputStream input = bytes.newCodedInput();
-        List<DataFile> files = new ArrayList<>();
+        List<ScanFile> files = new ArrayList<>();
         try {
             while (!input.isAtEnd()) {
-                files.add(new DataFile(
-                        input.readFixed64(),
-                        input.readUInt64(),
-                        input.readUInt64(),
-                        input.readFixed32(),
-                        input.readUInt32(),
-                        input.readUInt32(),
-                        new ArrayList<>((List<?>) Objects.requireNonNull(ValueCodec.readValue(input)))));
+                files.add(reader.readFile(input));
             }
         } catch (IOException e) {
             throw new NyalaException(SqlState.PROTOCOL_VIOLATION, "malformed file list: " + e.getMessage(), e);
         }
         return files;
+    }
+
+    static void writeDataFile(CodedOutputStream output, DataFile file) throws IOException {
+        output.writeFixed64NoTag(file.fileId());
+        output.writeUInt64NoTag(file.sizeBytes());
+        output.writeUInt64NoTag(file.rowCount());
+        output.writeFixed32NoTag(file.checksum());
+        output.writeUInt32NoTag(file.replicaSetId());
+        output.writeUInt32NoTag(file.columnMappingId());
+        ValueCodec.writeValue(output, file.partitionValues());
+    }
+
+    static DataFile readDataFile(CodedInputStream input) throws IOException {
+        return new DataFile(
+                input.readFixed64(),
+                input.readUInt64(),
+                input.readUInt64(),
+                input.readFixed32(),
+                input.readUInt32(),
+                input.readUInt32(),
+                new ArrayList<>((List<?>) Objects.requireNonNull(ValueCodec.readValue(input))));
     }
 }

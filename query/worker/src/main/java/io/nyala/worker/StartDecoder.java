@@ -4,7 +4,7 @@ import io.nyala.execution.scan.ScanSplit;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
 import io.nyala.metadata.column.ColumnMapping;
-import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.plan.PlanCodec;
 import io.nyala.worker.NodeAssignment.FragmentWork;
 import io.nyala.worker.exchange.Endpoint;
@@ -67,7 +67,7 @@ public final class StartDecoder {
     }
 
     public static ScanSplit createSplit(
-            DataFile file, ColumnMapping mapping, List<String> workerNames, String localName) {
+            ScanFile file, ColumnMapping mapping, List<String> workerNames, String localName) {
         return new ScanSplit(file, mapping, workerNames.contains(localName) ? List.of() : workerNames);
     }
 
@@ -76,7 +76,10 @@ public final class StartDecoder {
         scan.getMappingsMap()
                 .forEach((mappingId, spec) -> mappings.put(mappingId, new ColumnMapping(spec.getNamesByColumnIdMap())));
         List<ScanSplit> splits = new ArrayList<>();
-        for (DataFile file : FileListCodec.decodeFiles(scan.getFiles())) {
+        List<ScanFile> files = scan.getTaggedFiles().isEmpty()
+                ? FileListCodec.decodeFiles(scan.getFiles())
+                : ScanFileCodec.decodeFiles(scan.getTaggedFiles());
+        for (ScanFile file : files) {
             List<String> workerNames = scan.getReplicasCount() == 0
                     ? List.of()
                     : scan.getReplicas(splits.size()).getWorkerNamesList();

@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * One manifest entry: an immutable Parquet file of one partition.
  *
+ * @param rowCount the rows that the file stores
  * @param checksum the CRC32C of the whole file
  * @param replicaSetId an argument for MetadataSnapshot.getReplicaSet
  * @param columnMappingId an argument for TableMetadata.getColumnMapping
@@ -17,7 +18,18 @@ public record DataFile(
         int checksum,
         int replicaSetId,
         int columnMappingId,
-        List<Object> partitionValues) {
+        List<Object> partitionValues)
+        implements ScanFile {
+    @Override
+    public long getPhysicalRowCount() {
+        return rowCount;
+    }
+
+    @Override
+    public long getLiveRowCount() {
+        return rowCount;
+    }
+
     public DataFile withReplicaSetId(int newSetId) {
         return new DataFile(fileId, sizeBytes, rowCount, checksum, newSetId, columnMappingId, partitionValues);
     }

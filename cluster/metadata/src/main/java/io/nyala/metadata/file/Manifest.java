@@ -12,6 +12,11 @@ public interface Manifest {
 
     long getTotalRowCount();
 
+    /** Returns the sum of getLiveRowCount over all files. */
+    default long getTotalLiveRowCount() {
+        return getTotalRowCount();
+    }
+
     long getTotalSizeBytes();
 
     /** Returns the least non-NULL value of the partition key column at keyIndex, or null if all are NULL. */
@@ -30,7 +35,13 @@ public interface Manifest {
 
     long getSizeBytes(int fileIndex);
 
+    /** As ScanFile.getPhysicalRowCount. */
     long getRowCount(int fileIndex);
+
+    /** As ScanFile.getLiveRowCount. */
+    default long getLiveRowCount(int fileIndex) {
+        return getRowCount(fileIndex);
+    }
 
     int getReplicaSetId(int fileIndex);
 

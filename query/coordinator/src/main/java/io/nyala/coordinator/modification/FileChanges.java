@@ -63,7 +63,7 @@ record FileChanges(
     }
 
     long countRemainingRows(DataFile file) {
-        return file.rowCount() - deletedCountsByFileId.getOrDefault(file.fileId(), 0L);
+        return file.getLiveRowCount() - deletedCountsByFileId.getOrDefault(file.fileId(), 0L);
     }
 
     private static AggregateCall createCount(

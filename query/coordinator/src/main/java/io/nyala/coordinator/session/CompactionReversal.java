@@ -102,7 +102,7 @@ final class CompactionReversal {
 
     private static long countRows(TableMetadata table, List<Long> fileIds) {
         return table.findFilesById(fileIds).stream()
-                .mapToLong(DataFile::rowCount)
+                .mapToLong(DataFile::getLiveRowCount)
                 .sum();
     }
 

@@ -136,7 +136,7 @@ final class ClusterTables {
                                 : formatPartition(
                                         catalog, row.table(), row.file().partitionValues()))
                 .addColumns("file_id int8", row -> row.file().fileId())
-                .addColumns("row_count int8", row -> row.file().rowCount())
+                .addColumns("row_count int8", row -> row.file().getLiveRowCount())
                 .addColumns("size_bytes int8", row -> row.file().sizeBytes())
                 .addLookups(
                         "replica_count int4",

@@ -36,7 +36,7 @@ public record Partition(List<Object> values, long fileCount, long rowCount, long
             total = new Partition(
                     total.values,
                     total.fileCount + 1,
-                    total.rowCount + cursor.file().rowCount(),
+                    total.rowCount + cursor.file().getLiveRowCount(),
                     total.sizeBytes + cursor.file().sizeBytes());
             addCursor(cursors, cursor.manifest(), cursor.fileIndex() + 1);
         }

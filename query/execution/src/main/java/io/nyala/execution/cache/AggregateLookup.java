@@ -120,7 +120,7 @@ public final class AggregateLookup {
             } else {
                 addMissingGroup(List.of(split), states -> {
                     history.rowBalance.addAndGet(
-                            (states == null ? -1 : 1) * split.file().rowCount());
+                            (states == null ? -1 : 1) * split.file().getPhysicalRowCount());
                     if (states != null) {
                         cache.putEntry(key, states);
                     }
@@ -144,7 +144,7 @@ public final class AggregateLookup {
         double maxBytes = BASE_BYTES;
         for (ScanSplit split : splits) {
             maxBytes += (splits.size() == 1 ? FILE_BYTES_PER_ROW : GROUP_BYTES_PER_ROW)
-                    * (double) split.file().rowCount();
+                    * (double) split.file().getPhysicalRowCount();
         }
         missingGroups.add(new FileGroup(
                 splits, new StateRecorder(Math.min((long) maxBytes, cache.getMaxEntryBytes()), states -> {

@@ -3,6 +3,7 @@ package io.nyala.execution.cache;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.codec.ValueCodec;
 import java.security.MessageDigest;
@@ -31,9 +32,17 @@ public final class CacheKeyBuilder {
      * Adds all that determines the rows that scan reads from file. The id alone would not: a catalog that has been
      * recovered from an old state may issue an id again.
      */
-    public CacheKeyBuilder addFile(PlanNode.TableScan scan, DataFile file, ColumnMapping mapping) {
-        values.add(List.of(
-                file.fileId(), file.sizeBytes(), file.rowCount(), (long) file.checksum(), file.partitionValues()));
+    public CacheKeyBuilder addFile(PlanNode.TableScan scan, ScanFile file, ColumnMapping mapping) {
+        values.add(
+                switch (file) {
+                    case DataFile data ->
+                        List.of(
+                                data.fileId(),
+                                data.sizeBytes(),
+                                data.rowCount(),
+                                (long) data.checksum(),
+                                data.partitionValues());
+                });
         boolean isMappingRepeated = scan == lastScan && mapping == lastMapping;
         List<@Nullable String> names = isMappingRepeated ? lastNames : listStoredNames(scan, mapping);
         values.add(names.equals(lastNames) ? true : names);

@@ -76,8 +76,8 @@ final class CachedAggregateCompiler {
             throttle.addPipeline(
                     scanPipelines.getLast(),
                     group.splits().stream()
-                            .mapToLong(
-                                    split -> Math.ceilDiv(split.file().rowCount(), BatchFileWriter.ROW_GROUP_ROW_COUNT))
+                            .mapToLong(split -> Math.ceilDiv(
+                                    split.file().getPhysicalRowCount(), BatchFileWriter.ROW_GROUP_ROW_COUNT))
                             .sum());
         }
         return new RowStream(List.copyOf(scanPipelines), columns, false);

@@ -59,8 +59,8 @@ final class ScanQueue implements SourceFactory {
         long pieceCount = 0;
         long costRows = 0;
         for (ScanSplit split : splits) {
-            pieceCount += Math.ceilDiv(split.file().rowCount(), PIECE_ROW_COUNT);
-            costRows += split.file().rowCount() + FILE_COST_ROWS;
+            pieceCount += Math.ceilDiv(split.file().getPhysicalRowCount(), PIECE_ROW_COUNT);
+            costRows += split.file().getPhysicalRowCount() + FILE_COST_ROWS;
         }
         return Math.clamp(Math.min(pieceCount, costRows / ROWS_PER_INSTANCE), 1, Integer.MAX_VALUE);
     }
@@ -87,7 +87,7 @@ final class ScanQueue implements SourceFactory {
 
     synchronized @Nullable Piece takePiece() {
         while (splitIndex < splits.size()
-                && nextRow >= splits.get(splitIndex).file().rowCount()) {
+                && nextRow >= splits.get(splitIndex).file().getPhysicalRowCount()) {
             splitIndex++;
             nextRow = 0;
         }
@@ -97,7 +97,7 @@ final class ScanQueue implements SourceFactory {
         prefetchFiles();
         ScanSplit split = splits.get(splitIndex);
         long firstRow = nextRow;
-        nextRow = Math.min(split.file().rowCount(), firstRow + PIECE_ROW_COUNT);
+        nextRow = Math.min(split.file().getPhysicalRowCount(), firstRow + PIECE_ROW_COUNT);
         return new Piece(split, firstRow, nextRow);
     }
 
@@ -106,10 +106,7 @@ final class ScanQueue implements SourceFactory {
         for (;
                 readsFiles && prefetchIndex < Math.min(splits.size(), splitIndex + PREFETCH_FILE_COUNT);
                 prefetchIndex++) {
-            ScanSplit split = splits.get(prefetchIndex);
-            if (!split.remoteWorkerNames().isEmpty()) {
-                store.prefetchFile(split.file(), split.remoteWorkerNames());
-            }
+            splits.get(prefetchIndex).prefetchRemoteFile(store);
         }
     }
 }

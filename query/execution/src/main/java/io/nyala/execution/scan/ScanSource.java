@@ -146,9 +146,7 @@ final class ScanSource implements Source {
     private @Nullable OpenFile openFile(ScanSplit split) {
         closeFile();
         if (pendingFile == null) {
-            pendingFile = split.remoteWorkerNames().isEmpty()
-                    ? store.openNonblocking(split.file())
-                    : store.openRemoteFile(split.file(), split.remoteWorkerNames());
+            pendingFile = split.openFile(store);
         }
         if (!pendingFile.isDone()) {
             return null;

@@ -2,7 +2,11 @@ package io.nyala.execution.scan;
 
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
+import io.nyala.storage.FileStore;
+import io.nyala.storage.local.OpenFile;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One whole file of a scan. The scan divides a large file among its instances.
@@ -10,4 +14,19 @@ import java.util.List;
  * @param mapping splits with equal mappings should share one instance
  * @param remoteWorkerNames the workers to fetch the file from, or empty if this worker holds a replica
  */
-public record ScanSplit(DataFile file, ColumnMapping mapping, List<String> remoteWorkerNames) {}
+public record ScanSplit(ScanFile file, ColumnMapping mapping, List<String> remoteWorkerNames) {
+    CompletableFuture<OpenFile> openFile(FileStore store) {
+        return switch (file) {
+            case DataFile data ->
+                remoteWorkerNames.isEmpty()
+                        ? store.openNonblocking(data)
+                        : store.openRemoteFile(data, remoteWorkerNames);
+        };
+    }
+
+    void prefetchRemoteFile(FileStore store) {
+        if (file instanceof DataFile data && !remoteWorkerNames.isEmpty()) {
+            store.prefetchFile(data, remoteWorkerNames);
+        }
+    }
+}

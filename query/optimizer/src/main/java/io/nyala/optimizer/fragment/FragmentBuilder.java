@@ -6,7 +6,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
-import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.ScanFiles;
@@ -72,7 +72,7 @@ final class FragmentBuilder {
     Branch createScan(TableScan scan, boolean isReplicated, long minRowCount) {
         PrunedScan pruned = pruner.pruneScan(scan);
         Expression filter = combineConjuncts(pruned.getRowConjuncts(scan));
-        List<DataFile> files = pruner.listFiles(scan, filter.equals(Literal.TRUE) ? minRowCount : Long.MAX_VALUE);
+        List<ScanFile> files = pruner.listFiles(scan, filter.equals(Literal.TRUE) ? minRowCount : Long.MAX_VALUE);
         if (files.isEmpty()) {
             return Branch.createOnCoordinator(Plans.createEmpty(scan.outputs()));
         }
@@ -161,7 +161,7 @@ final class FragmentBuilder {
         Map<Long, KeyRange> ranges = getRanges(origin).getRangesByFileId();
         ScanRanges otherRanges = getRanges(other);
         ScanFiles scan = scans.get(origin.scan().scanId());
-        List<DataFile> files = Plans.filterList(scan.files(), file -> {
+        List<ScanFile> files = Plans.filterList(scan.files(), file -> {
             KeyRange range = ranges.get(file.fileId());
             return range != null && otherRanges.countOverlaps(range) > 0;
         });

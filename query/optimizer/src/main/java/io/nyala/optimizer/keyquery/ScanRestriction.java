@@ -5,7 +5,7 @@ import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
-import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.ScanFiles;
@@ -70,7 +70,7 @@ record ScanRestriction(
             Set<Long> fileIds = added.contains(Literal.FALSE)
                     ? Set.of()
                     : new HashSet<>(
-                            Plans.mapList(state.pruner().listFiles(restricted, Long.MAX_VALUE), DataFile::fileId));
+                            Plans.mapList(state.pruner().listFiles(restricted, Long.MAX_VALUE), ScanFile::fileId));
             ScanFiles original = scans.get(scan.scanId());
             scans.set(
                     scan.scanId(),

@@ -13,8 +13,8 @@ import io.nyala.function.expression.Expression.Or;
 import io.nyala.function.expression.Expressions;
 import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.bounds.ColumnBounds;
-import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
@@ -50,7 +50,7 @@ public final class PartitionPruner {
 
     private record RangesKey(PrunedScan files, Column column) {}
 
-    private record OrderedFile(DataFile file, @Nullable Object bound) {}
+    private record OrderedFile(ScanFile file, @Nullable Object bound) {}
 
     private final PlanningContext context;
     private final Map<Long, TableMetadata> tablesById = new HashMap<>();
@@ -86,7 +86,7 @@ public final class PartitionPruner {
      * Returns the first files of scan that together hold at least minRowCount rows, or else all. For a TopN they ascend by
      * the bound that comes first in its order; a worker reads its files backward for a descending one.
      */
-    public List<DataFile> listFiles(TableScan scan, long minRowCount) {
+    public List<ScanFile> listFiles(TableScan scan, long minRowCount) {
         PrunedScan pruned = pruneScan(scan);
         SortKey key = scan.outputs().stream()
                 .map(preferredOrders::get)

@@ -3,8 +3,8 @@ package io.nyala.optimizer.partition;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.expression.Expression;
-import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode.TableScan;
@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The files of a table that can hold rows of a scan. The totals are exact. */
+/** The files of a table that can hold rows of a scan. The totals are exact, and count live rows. */
 public final class PrunedScan {
     private final TableMetadata table;
     private final List<Expression> keyConjuncts;
@@ -90,13 +90,13 @@ public final class PrunedScan {
     }
 
     /** Returns the first files that together hold at least minRowCount rows, or else all. */
-    List<DataFile> listFiles(long minRowCount) {
-        List<DataFile> files = new ArrayList<>();
+    List<ScanFile> listFiles(long minRowCount) {
+        List<ScanFile> files = new ArrayList<>();
         long listedRowCount = 0;
         for (FileSelection selection : selections) {
             for (int index = 0; index < selection.fileCount() && listedRowCount < minRowCount; index++) {
                 files.add(selection.manifest().getFile(selection.getFileIndex(index)));
-                listedRowCount += files.getLast().rowCount();
+                listedRowCount += files.getLast().getLiveRowCount();
             }
         }
         return files;
@@ -106,12 +106,12 @@ public final class PrunedScan {
         Manifest manifest = selection.manifest();
         fileCount += selection.fileCount();
         if (selection.isWholeManifest()) {
-            rowCount += manifest.getTotalRowCount();
+            rowCount += manifest.getTotalLiveRowCount();
             sizeBytes += manifest.getTotalSizeBytes();
             return;
         }
         for (int index = 0; index < selection.fileCount(); index++) {
-            rowCount += manifest.getRowCount(selection.getFileIndex(index));
+            rowCount += manifest.getLiveRowCount(selection.getFileIndex(index));
             sizeBytes += manifest.getSizeBytes(selection.getFileIndex(index));
         }
     }

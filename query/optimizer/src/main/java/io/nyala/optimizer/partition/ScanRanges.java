@@ -33,7 +33,7 @@ public final class ScanRanges {
                 int fileIndex = selection.getFileIndex(index);
                 addFile(
                         selection.manifest().getFileId(fileIndex),
-                        selection.manifest().getRowCount(fileIndex),
+                        selection.manifest().getLiveRowCount(fileIndex),
                         column.getFileBounds(fileIndex));
             }
         }

@@ -8,6 +8,7 @@ import io.nyala.function.expression.Expression.IsNull;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Or;
 import io.nyala.metadata.bounds.ColumnBounds;
+import io.nyala.metadata.file.Manifest;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Values;
@@ -117,7 +118,8 @@ final class TopThreshold {
 
     private void addFile(Candidate candidate, int fileIndex) {
         ValueBounds bounds = candidate.bounds().getFileBounds(fileIndex);
-        long rowCount = candidate.selection().manifest().getRowCount(fileIndex);
+        Manifest manifest = candidate.selection().manifest();
+        long rowCount = manifest.getLiveRowCount(fileIndex);
         if (!bounds.mayHaveValue() || rowCount == 0) {
             return;
         }
@@ -129,7 +131,9 @@ final class TopThreshold {
         }
         firstBound = firstBound == null || order.compare(first, firstBound) < 0 ? first : firstBound;
         if (candidate.selection().isMatching().test(fileIndex)) {
-            int exactRowCount = candidate.bounds().isExact(fileIndex) ? 1 : 0;
+            // A bound of a file with deleted rows may be the value of one of them.
+            int exactRowCount =
+                    candidate.bounds().isExact(fileIndex) && rowCount == manifest.getRowCount(fileIndex) ? 1 : 0;
             addGuarantee(first, exactRowCount);
             addGuarantee(last, bounds.mayHaveNull() && !key.isNullsFirst() ? 0 : rowCount - exactRowCount);
         }

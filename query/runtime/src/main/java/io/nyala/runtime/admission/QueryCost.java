@@ -1,7 +1,7 @@
 package io.nyala.runtime.admission;
 
 import io.nyala.metadata.access.Role;
-import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.ScanFiles;
 import io.nyala.plan.Fragment;
@@ -145,8 +145,8 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
 
     private static double countRows(ScanFiles scan) {
         double rowCount = 0;
-        for (DataFile file : scan.files()) {
-            rowCount += (double) file.rowCount();
+        for (ScanFile file : scan.files()) {
+            rowCount += (double) file.getPhysicalRowCount();
         }
         return rowCount;
     }

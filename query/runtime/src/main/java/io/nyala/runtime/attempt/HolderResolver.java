@@ -5,8 +5,8 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
-import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.runtime.schedule.ReplicaSets;
 import java.util.HashMap;
 import java.util.List;
@@ -38,9 +38,9 @@ final class HolderResolver implements ReplicaSets {
     }
 
     @Override
-    public int getSetKey(DataFile file) {
+    public int getSetKey(ScanFile file) {
         Integer splitSetId = splitSetIdsByFileId.isEmpty() ? null : splitSetIdsByFileId.get(file.fileId());
-        return splitSetId == null ? file.replicaSetId() : ~splitSetId;
+        return splitSetId == null ? ReplicaSets.getReplicaSetId(file) : ~splitSetId;
     }
 
     @Override
@@ -69,8 +69,8 @@ final class HolderResolver implements ReplicaSets {
         Map<Integer, Boolean> lossBySetId = new HashMap<>();
         Set<Long> fileIds = request.query().scans().stream()
                 .flatMap(scan -> scan.files().stream())
-                .filter(file -> lossBySetId.computeIfAbsent(file.replicaSetId(), this::isLost))
-                .map(DataFile::fileId)
+                .filter(file -> lossBySetId.computeIfAbsent(ReplicaSets.getReplicaSetId(file), this::isLost))
+                .map(ScanFile::fileId)
                 .collect(Collectors.toSet());
         if (fileIds.isEmpty()) {
             return;

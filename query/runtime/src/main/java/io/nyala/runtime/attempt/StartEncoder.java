@@ -5,7 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.column.ColumnMapping;
-import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanCodec;
 import io.nyala.plan.PlanNode;
@@ -156,9 +156,9 @@ final class StartEncoder {
         return routes.build();
     }
 
-    private static FileTally addFiles(FileTally tally, TableScan scan, List<DataFile> files) {
+    private static FileTally addFiles(FileTally tally, TableScan scan, List<ScanFile> files) {
         FileTally sum = tally;
-        for (DataFile file : files) {
+        for (ScanFile file : files) {
             sum = sum.add(FileTally.of(scan.scanId(), file.fileId()));
         }
         return sum;
@@ -223,10 +223,10 @@ final class StartEncoder {
         return start.build();
     }
 
-    private ScanSpec.Builder createScanSpec(int scanId, List<DataFile> files) {
+    private ScanSpec.Builder createScanSpec(int scanId, List<ScanFile> files) {
         ScanSpec.Builder scan = ScanSpec.newBuilder().setScanId(scanId).setFiles(FileListCodec.encodeFiles(files));
         int previousMappingId = -1;
-        for (DataFile file : files) {
+        for (ScanFile file : files) {
             if (file.columnMappingId() != previousMappingId) {
                 previousMappingId = file.columnMappingId();
                 scan.putMappings(
@@ -239,7 +239,7 @@ final class StartEncoder {
     }
 
     /** Keeps only the columns that the scan reads. */
-    private MappingSpec createMappingSpec(int scanId, DataFile file) {
+    private MappingSpec createMappingSpec(int scanId, ScanFile file) {
         ColumnMapping mapping = getMapping(scanId, file);
         MappingSpec.Builder spec = MappingSpec.newBuilder();
         for (PlanNode.ScanColumn column :
@@ -256,7 +256,7 @@ final class StartEncoder {
         return spec.build();
     }
 
-    private ColumnMapping getMapping(int scanId, DataFile file) {
+    private ColumnMapping getMapping(int scanId, ScanFile file) {
         return request.query().scans().get(scanId).table().getColumnMapping(file.columnMappingId());
     }
 }

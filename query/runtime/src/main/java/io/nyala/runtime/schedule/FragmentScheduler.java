@@ -1,7 +1,7 @@
 package io.nyala.runtime.schedule;
 
 import io.nyala.common.NyalaException;
-import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
@@ -40,14 +40,14 @@ public final class FragmentScheduler {
     private static final double ROUTED_ROW_NANOS = 20;
 
     private final List<Fragment> fragments;
-    private final IntFunction<List<DataFile>> scanFiles;
+    private final IntFunction<List<ScanFile>> scanFiles;
     private final SchedulingInput input;
     private final int fileCount;
     private final ReplicaChooser chooser;
     private final Map<Integer, List<ReplicatedFile>> replicatedFiles = new HashMap<>();
     private final Map<Integer, Map<Participant, Double>> workByFragmentId = new HashMap<>();
 
-    private FragmentScheduler(DistributedPlan plan, IntFunction<List<DataFile>> scanFiles, SchedulingInput input) {
+    private FragmentScheduler(DistributedPlan plan, IntFunction<List<ScanFile>> scanFiles, SchedulingInput input) {
         this.fragments = plan.fragments();
         this.scanFiles = scanFiles;
         this.input = input;
@@ -68,7 +68,7 @@ public final class FragmentScheduler {
      * @param scanFiles the pruned files of a scan id
      */
     public static Schedule createSchedule(
-            DistributedPlan plan, IntFunction<List<DataFile>> scanFiles, SchedulingInput input) {
+            DistributedPlan plan, IntFunction<List<ScanFile>> scanFiles, SchedulingInput input) {
         return new FragmentScheduler(plan, scanFiles, input).placeFragments();
     }
 
@@ -181,7 +181,7 @@ public final class FragmentScheduler {
         Map<Participant, Double> nodes = new LinkedHashMap<>();
         workByFragmentId.put(fragment.id(), nodes);
         for (TableScan scan : PlanTraversal.findNodes(fragment.root(), TableScan.class)) {
-            List<DataFile> files = scanFiles.apply(scan.scanId());
+            List<ScanFile> files = scanFiles.apply(scan.scanId());
             if (scan.isReplicated()) {
                 replicatedFiles.put(
                         scan.scanId(),
@@ -196,10 +196,12 @@ public final class FragmentScheduler {
                     && input.exclusions().isEmpty();
             double routedRowNanos = estimateRoutedRowNanos(scan, files);
             FileAffinity affinity = input.affinitiesByScanId().get(scan.scanId());
-            for (DataFile file : files) {
+            for (ScanFile file : files) {
                 double workNanos = (ScanCost.estimateNanos(
-                                        1, file.rowCount(), scan.columns().size())
-                                + routedRowNanos * (double) file.rowCount())
+                                        1,
+                                        file.getPhysicalRowCount(),
+                                        scan.columns().size())
+                                + routedRowNanos * (double) file.getLiveRowCount())
                         / input.processorCount();
                 Participant node = affinity == null ? null : chooser.findStateHolder(file, affinity);
                 if (node == null) {
@@ -221,7 +223,7 @@ public final class FragmentScheduler {
     }
 
     /** Returns the time per row of files that their nodes spend on the rows that are routed to them. */
-    private double estimateRoutedRowNanos(TableScan scan, List<DataFile> files) {
+    private double estimateRoutedRowNanos(TableScan scan, List<ScanFile> files) {
         double routedRowCount = 0;
         for (Fragment fragment : fragments) {
             BoundsRouting routing = fragment.routing();
@@ -234,7 +236,9 @@ public final class FragmentScheduler {
                 : ROUTED_ROW_NANOS
                         * routedRowCount
                         / (double) (1
-                                + files.stream().mapToLong(DataFile::rowCount).sum());
+                                + files.stream()
+                                        .mapToLong(ScanFile::getLiveRowCount)
+                                        .sum());
     }
 
     private int countFiles() {

@@ -1,7 +1,7 @@
 package io.nyala.runtime.schedule;
 
 import io.nyala.health.WorkerInfo;
-import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +11,7 @@ import java.util.Map;
 public final class Participant {
     final WorkerInfo worker;
     final List<Integer> fragmentIds = new ArrayList<>(2);
-    final Map<Integer, List<DataFile>> filesByScanId = new HashMap<>(4);
+    final Map<Integer, List<ScanFile>> filesByScanId = new HashMap<>(4);
     /** For the files that this worker scans without holding a replica, the workers that supply them. */
     final Map<Long, List<String>> sourceNamesByFileId = new HashMap<>(0);
     /** The estimated time that it spends on the rows of shuffles, and so lacks for scans. */
@@ -42,7 +42,7 @@ public final class Participant {
     }
 
     /** Returns the files that this worker reads for each scan that is not replicated. */
-    public Map<Integer, List<DataFile>> getFilesByScanId() {
+    public Map<Integer, List<ScanFile>> getFilesByScanId() {
         return filesByScanId;
     }
 
@@ -51,7 +51,7 @@ public final class Participant {
     }
 
     /** Returns the workers that may supply file, or none if this worker holds it. */
-    public List<String> getSourceNames(DataFile file) {
+    public List<String> getSourceNames(ScanFile file) {
         return sourceNamesByFileId.getOrDefault(file.fileId(), List.of());
     }
 

@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.runtime.cache.FileAffinity;
 import java.util.ArrayList;
@@ -88,7 +89,7 @@ final class ReplicaChooser {
     }
 
     /** @param mayCopy whether a hot file may be scanned from the cache of a worker that has no replica */
-    Participant chooseReplica(String tableName, DataFile file, double workNanos, boolean mayCopy) {
+    Participant chooseReplica(String tableName, ScanFile file, double workNanos, boolean mayCopy) {
         Participant best = null;
         double bestCost = Double.POSITIVE_INFINITY;
         for (Participant candidate : getReplicaCandidates(file)) {
@@ -113,7 +114,7 @@ final class ReplicaChooser {
 
     /** Returns the replica that has cached aggregate states of file, unless another replica is much faster. */
     @Nullable
-    Participant findStateHolder(DataFile file, FileAffinity affinity) {
+    Participant findStateHolder(ScanFile file, FileAffinity affinity) {
         String holderName = affinity.findWorkerName(file.fileId());
         if (holderName == null) {
             return null;
@@ -136,7 +137,7 @@ final class ReplicaChooser {
     }
 
     /** Returns the workers that may supply a copy of file, best first. */
-    List<String> rankReplicas(String tableName, DataFile file) {
+    List<String> rankReplicas(String tableName, ScanFile file) {
         List<String> names = getReplicaCandidates(file).stream()
                 .filter(candidate -> !input.exclusions().isReplicaExcluded(candidate.worker.name(), file.fileId()))
                 .sorted(Comparator.comparingDouble(
@@ -183,7 +184,7 @@ final class ReplicaChooser {
      * replica. The candidates follow from the file id, so all coordinators use the same few copies.
      */
     private @Nullable Participant findCachingWorker(
-            DataFile file, double workNanos, Participant replica, double replicaCost) {
+            ScanFile file, double workNanos, Participant replica, double replicaCost) {
         if (workNanos < MIN_CACHED_WORK_NANOS || file.sizeBytes() > MAX_CACHED_FILE_BYTES) {
             return null;
         }
@@ -219,7 +220,7 @@ final class ReplicaChooser {
                 * input.random().nextExponential();
     }
 
-    private List<Participant> getReplicaCandidates(DataFile file) {
+    private List<Participant> getReplicaCandidates(ScanFile file) {
         return candidatesByReplicaSetId.computeIfAbsent(input.replicaSets().getSetKey(file), setKey -> {
             List<Participant> candidates = new ArrayList<>(3);
             for (String workerName : input.replicaSets().listHolders(setKey)) {
@@ -256,11 +257,13 @@ final class ReplicaChooser {
                 * (1 + jitter * input.random().nextDouble());
     }
 
-    private double getReplicaPenalty(Participant candidate, DataFile file) {
+    private double getReplicaPenalty(Participant candidate, ScanFile file) {
         if (input.exclusions().isReplicaExcluded(candidate.worker.name(), file.fileId())) {
             return Double.POSITIVE_INFINITY;
         }
-        return input.replicaConfirmations().test(candidate.worker, file) ? 1 : UNCONFIRMED_PENALTY;
+        return switch (file) {
+            case DataFile data -> input.replicaConfirmations().test(candidate.worker, data) ? 1 : UNCONFIRMED_PENALTY;
+        };
     }
 
     private double getPenalty(WorkerInfo worker) {
@@ -279,7 +282,7 @@ final class ReplicaChooser {
         }
     }
 
-    private NyalaException createUnavailableError(String tableName, DataFile file) {
+    private NyalaException createUnavailableError(String tableName, ScanFile file) {
         List<String> workerNames = input.replicaSets().listFileHolders(file).stream()
                 .filter(name -> !name.equals(RestoredState.BACKUP_MEMBER_NAME))
                 .toList();

@@ -1,6 +1,6 @@
 package io.nyala.runtime.schedule;
 
-import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.plan.routing.BoundsRouting;
 import io.nyala.plan.routing.BoundsRouting.FileRanges;
 import io.nyala.plan.routing.KeyRange;
@@ -103,7 +103,7 @@ public final class RouteTable {
 
     private static List<KeyRange> mergeFileRanges(FileRanges files, Participant node) {
         List<KeyRange> ranges = new ArrayList<>();
-        for (DataFile file : node.filesByScanId.getOrDefault(files.scanId(), List.of())) {
+        for (ScanFile file : node.filesByScanId.getOrDefault(files.scanId(), List.of())) {
             KeyRange range = files.rangesByFileId().get(file.fileId());
             if (range != null) {
                 ranges.add(range);

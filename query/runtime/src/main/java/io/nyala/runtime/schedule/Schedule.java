@@ -1,6 +1,6 @@
 package io.nyala.runtime.schedule;
 
-import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.worker.exchange.Endpoint;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,7 @@ public record Schedule(
         Map<Integer, List<ReplicatedFile>> replicatedFiles,
         Set<Integer> replaceableFragmentIds,
         Map<Integer, RouteTable> routeTables) {
-    public record ReplicatedFile(DataFile file, List<String> workerNames) {}
+    public record ReplicatedFile(ScanFile file, List<String> workerNames) {}
 
     /** Returns the receivers of a fragment's output; none for the root, or if it has a route table. */
     public List<Endpoint> getReceivers(int fragmentId) {

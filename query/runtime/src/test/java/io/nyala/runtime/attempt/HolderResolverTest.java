@@ -61,7 +61,9 @@ class HolderResolverTest {
         TableMetadata table = snapshot.findTable(TABLE_ID).orElseThrow();
         List<DataFile> files = table.streamFiles().toList();
         PlannedQuery query = new PlannedQuery(
-                new DistributedPlan(List.of()), List.of(new ScanFiles(table, files)), new IdentityHashMap<>());
+                new DistributedPlan(List.of()),
+                List.of(new ScanFiles(table, List.copyOf(files))),
+                new IdentityHashMap<>());
         EvaluationContext context = new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE);
         HolderResolver resolver = new HolderResolver(
                 new QueryRequest(query, snapshot, () -> state, (_, _) -> true, context, RunOptions.DEFAULT, () -> 0),

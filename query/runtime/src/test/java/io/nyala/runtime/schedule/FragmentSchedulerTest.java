@@ -322,7 +322,7 @@ class FragmentSchedulerTest {
                 true,
                 new SplittableRandom(seed),
                 Map.of());
-        return FragmentScheduler.createSchedule(plan, _ -> files, input);
+        return FragmentScheduler.createSchedule(plan, _ -> List.copyOf(files), input);
     }
 
     private void setWorker(int index, WorkerState state, boolean isSlow) {

@@ -7,7 +7,7 @@ import io.nyala.execution.compile.FragmentAssignment;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.execution.scan.ScanSplit;
-import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.plan.Fragment;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.vector.Batch;
@@ -33,13 +33,13 @@ final class ModelExecution implements QueryHandle {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
     private final ControlLoop controlLoop;
-    private final ToLongFunction<DataFile> scanNanos;
+    private final ToLongFunction<ScanFile> scanNanos;
     private final CompletableFuture<Void> completionFuture = new CompletableFuture<>();
     private final List<FragmentRun> runs = new ArrayList<>();
     private final long startNanos;
 
     /** @param scanNanos returns the time that a file takes, or throws the error of its scan */
-    ModelExecution(ControlLoop controlLoop, ToLongFunction<DataFile> scanNanos, List<FragmentAssignment> fragments) {
+    ModelExecution(ControlLoop controlLoop, ToLongFunction<ScanFile> scanNanos, List<FragmentAssignment> fragments) {
         this.controlLoop = controlLoop;
         this.scanNanos = scanNanos;
         this.startNanos = controlLoop.getNanos();
@@ -48,8 +48,8 @@ final class ModelExecution implements QueryHandle {
     }
 
     /** Returns the rows of file. They do not compress, so that a large file fills several frames. */
-    static long[] createRows(DataFile file) {
-        return new SplittableRandom(file.fileId()).longs(file.rowCount()).toArray();
+    static long[] createRows(ScanFile file) {
+        return new SplittableRandom(file.fileId()).longs(file.getLiveRowCount()).toArray();
     }
 
     static LongStream readRows(Batch batch) {
@@ -107,7 +107,7 @@ final class ModelExecution implements QueryHandle {
                 } else if (!sources.isEmpty()) {
                     readSource(sources.element());
                 } else {
-                    DataFile file = splits.remove().file();
+                    ScanFile file = splits.remove().file();
                     controlLoop.schedule(Duration.ofNanos(scanNanos.applyAsLong(file)), () -> {
                         if (!completionFuture.isDone()) {
                             emitRows(createRows(file));

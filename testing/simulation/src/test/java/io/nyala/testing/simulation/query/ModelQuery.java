@@ -93,7 +93,8 @@ record ModelQuery(Shape shape, List<DataFile> files, int workerCount) {
                                         .mapToObj(setFactory)
                                         .toList()));
         return new QueryRequest(
-                new PlannedQuery(createPlan(), List.of(new ScanFiles(table, files)), new IdentityHashMap<>()),
+                new PlannedQuery(
+                        createPlan(), List.of(new ScanFiles(table, List.copyOf(files))), new IdentityHashMap<>()),
                 snapshot,
                 () -> snapshot,
                 (_, _) -> true,

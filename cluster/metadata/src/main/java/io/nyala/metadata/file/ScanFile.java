@@ -1,0 +1,27 @@
+package io.nyala.metadata.file;
+
+import java.util.List;
+
+/**
+ * The unit that a plan lists, the scheduler assigns to a worker, and a scan reads: immutable rows of one Parquet file.
+ * Code that depends on where or how they are stored switches over the variants without a default, so the compiler lists
+ * what a new variant must define: its encoding, cache key, holders and input.
+ */
+public sealed interface ScanFile permits DataFile {
+    /** Identifies the rows within a snapshot. */
+    long fileId();
+
+    long sizeBytes();
+
+    /** An argument for TableMetadata.getColumnMapping. */
+    int columnMappingId();
+
+    /** Nullable boxed values, in partition key order. */
+    List<Object> partitionValues();
+
+    /** Returns the number of stored rows, deleted ones included. Row indexes and the cost of a scan refer to these. */
+    long getPhysicalRowCount();
+
+    /** Returns the number of rows that a scan without a filter returns. Results and row estimates refer to these. */
+    long getLiveRowCount();
+}

@@ -1,0 +1,41 @@
+package io.nyala.worker;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
+import java.io.IOException;
+import java.util.List;
+
+/** The encoding of ScanSpec.tagged_files: for each file, the tag of its variant and then its fields. Tags are never reused. */
+public final class ScanFileCodec {
+    private static final int DATA_FILE_TAG = 1;
+
+    private ScanFileCodec() {}
+
+    public static ByteString encodeFiles(List<ScanFile> files) {
+        return FileListCodec.encodeList(files, ScanFileCodec::writeFile);
+    }
+
+    static List<ScanFile> decodeFiles(ByteString bytes) {
+        return FileListCodec.decodeList(bytes, ScanFileCodec::readFile);
+    }
+
+    private static void writeFile(CodedOutputStream output, ScanFile file) throws IOException {
+        switch (file) {
+            case DataFile dataFile -> {
+                output.writeUInt32NoTag(DATA_FILE_TAG);
+                FileListCodec.writeDataFile(output, dataFile);
+            }
+        }
+    }
+
+    private static ScanFile readFile(CodedInputStream input) throws IOException {
+        int tag = input.readUInt32();
+        return switch (tag) {
+            case DATA_FILE_TAG -> FileListCodec.readDataFile(input);
+            default -> throw new IOException("unknown scan file tag " + tag);
+        };
+    }
+}
