@@ -103,8 +103,9 @@ final class LogVerifier {
                 runtime.rules());
         MetadataState chosen = choice.chooseState().orElse(null);
         status = chosen == null ? choice.describeWait() : RecoveryStatus.getDefaultInstance();
-        Optional<RestoreRecovery> restore = findRestore(chosen == null ? state : chosen, reports)
-                .filter(recovery -> chosen == null || choice.mayLackCommits(chosen) || hasOlderDisks(recovery));
+        Optional<RestoreRecovery> anyRestore = findRestore(chosen == null ? state : chosen, reports);
+        Optional<RestoreRecovery> restore = anyRestore.filter(
+                recovery -> chosen == null || choice.mayLackCommits(chosen) || hasOlderDisks(recovery));
         List<String> awaitedNames =
                 restore.map(RestoreRecovery::findAwaitedWorkers).orElse(List.of());
         if (!awaitedNames.isEmpty()
@@ -136,7 +137,13 @@ final class LogVerifier {
         if (listedWorkerWait.isPresent()) {
             status = listedWorkerWait.get();
         } else if (chosen == state) {
-            startEpoch(state, restore.isPresent() || choice.mayLackCommits(chosen), restore);
+            startEpoch(
+                    state,
+                    restore.isPresent() || choice.mayLackCommits(chosen),
+                    restore,
+                    restore.map(RestoreRecovery::planFileRecovery)
+                            .or(() -> anyRestore.map(RestoreRecovery::planFileVerification))
+                            .orElse(List.of()));
         } else if (restore.isPresent() && !checkLaterFiles(state, restore.get(), reports)) {
             return;
         } else if (!Histories.containsCommits(chosen, state)) {
@@ -236,7 +243,8 @@ final class LogVerifier {
     }
 
     /** @param forced whether files that the state does not know may be of lost commits, and must be kept */
-    private void startEpoch(MetadataState state, boolean forced, Optional<RestoreRecovery> restore) {
+    private void startEpoch(
+            MetadataState state, boolean forced, Optional<RestoreRecovery> restore, List<Change> fileChanges) {
         if (!workers.getAbandonedNames().isEmpty()) {
             LOG.warn("Going on without {}, by an operator's command", workers.getAbandonedNames());
         }
@@ -255,7 +263,7 @@ final class LogVerifier {
         }
         ForkHoldPlanner.planForRecovery(state, workers.getAbandonedNames()).ifPresent(changes::add);
         restore.map(RestoreRecovery::planWitnesses).ifPresent(changes::addAll);
-        restore.map(RestoreRecovery::planFileRecovery).ifPresent(changes::addAll);
+        changes.addAll(fileChanges);
         runStep(runtime.log()
                 .appendOperations(changes)
                 .thenRunAsync(() -> verified.complete(null), runtime.transport().getControlLoop()));

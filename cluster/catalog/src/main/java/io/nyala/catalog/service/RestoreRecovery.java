@@ -16,12 +16,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What a leader does in addition when all replicas were restored from a backup of their own cluster, and the witnesses do
- * not prove that chosen has every commit. No I/O.
+ * What a leader does in addition when all replicas were restored from a backup of their own cluster. If the witnesses
+ * prove that chosen has every commit, only planFileVerification applies. No I/O.
  *
  * @param chosen the backup's state, or a later one from a worker
  * @param workers those that have reported to this leader, without the abandoned ones
@@ -90,29 +91,45 @@ record RestoreRecovery(
     }
 
     /**
-     * Adds the backup to every replica set, in place of the abandoned members, so that repair fetches or verifies all files.
-     * A set without a running member gets one at once, because repair cannot commit while the witnesses are lost.
-     * Ends the undo history unless a worker has kept it, since a backup lacks the files of earlier versions.
+     * Adds the backup to every replica set, so that repair fetches or verifies all files before the restore is complete.
+     * Current metadata, even on all workers, does not show that they have their files.
+     */
+    List<Change> planFileVerification() {
+        return addBackupMember(ReplicaSet::workerNames);
+    }
+
+    /**
+     * As planFileVerification, without the abandoned members. A set without a running member gets one at once, because
+     * repair cannot commit while the witnesses are lost. Ends the undo history unless a worker has kept it, since a backup
+     * lacks the files of earlier versions.
      */
     List<Change> planFileRecovery() {
-        List<Change> changes = new ArrayList<>();
-        if (!RestoredState.isCopyWithSourceId(chosen)) {
-            changes.addAll(RestoredState.registerBackupMember());
-        }
         List<String> activeNames = listActiveWorkers();
-        for (ReplicaSet set : chosen.getReplicaSets()) {
+        List<Change> changes = addBackupMember(set -> {
             List<String> names = new ArrayList<>(set.workerNames());
             names.removeAll(abandonedNames);
             if (!activeNames.isEmpty() && Collections.disjoint(names, activeNames)) {
                 names.add(activeNames.get(set.id() % activeNames.size()));
             }
-            names.add(RestoredState.BACKUP_MEMBER_NAME);
-            changes.add(new Change.UpdateReplicaSet(set.id(), set.modifiedVersion(), names));
-        }
+            return names;
+        });
         if (chosen.getPosition().equals(backup.getPosition())
                 && workers.stream()
                         .allMatch(worker -> worker.report().getApplied().getVersion() < backup.getVersion())) {
             changes.add(new Operation.PurgeRetired(backup.getVersion()));
+        }
+        return changes;
+    }
+
+    private List<Change> addBackupMember(Function<ReplicaSet, List<String>> memberChooser) {
+        List<Change> changes = new ArrayList<>();
+        if (!RestoredState.isCopyWithSourceId(chosen)) {
+            changes.addAll(RestoredState.registerBackupMember());
+        }
+        for (ReplicaSet set : chosen.getReplicaSets()) {
+            List<String> names = new ArrayList<>(memberChooser.apply(set));
+            names.add(RestoredState.BACKUP_MEMBER_NAME);
+            changes.add(new Change.UpdateReplicaSet(set.id(), set.modifiedVersion(), names));
         }
         return changes;
     }

@@ -139,6 +139,11 @@ public record BackupDirectory(Path root) {
         return getArchiveDirectory().resolve(Integer.toString(backupNumber));
     }
 
+    /** Returns the path of the empty file that exists if the last verification of the backup has failed. */
+    public Path getDamageMarker(int backupNumber) {
+        return root.resolve("damaged-" + backupNumber);
+    }
+
     public Path getArchiveDirectory() {
         return root.resolve("metadata");
     }

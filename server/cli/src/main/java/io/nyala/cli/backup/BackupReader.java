@@ -69,10 +69,10 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
         checkFiles((backup, file) -> fileIds.contains(file.fileId()) && !backup.hasReadableCopy(file), RESTORE_HINT);
     }
 
-    /** As checkFileContents, for the files that are not in verifiedFiles. It adds them to that set. */
-    void checkOtherFiles(Set<FileIdentity> verifiedFiles) {
+    /** Throws, naming the tables, if verifier finds a file of this older backup damaged. */
+    void checkOtherFiles(BackupVerifier verifier) {
         checkFiles(
-                (backup, file) -> verifiedFiles.add(file) && !backup.hasReadableCopy(file),
+                (_, file) -> !verifier.isFileIntact(file),
                 "The new backup is complete. The cluster's tables no longer have these files, so they were not replaced.");
     }
 

@@ -51,10 +51,10 @@ record BackupRetention(BackupDirectory directory) {
     }
 
     /**
-     * Keeps the newest keptCount readable backups whose commits state has, and every backup of another history. The
-     * archives go first, so that an interruption leaves no backup that lacks files.
+     * Keeps the newest keptCount complete backups whose commits state has, the damaged ones among them, and every backup
+     * of another history. The archives go first, so that an interruption leaves no backup that lacks files.
      */
-    void deleteOldBackups(MetadataState state, int keptCount) throws IOException {
+    void deleteOldBackups(MetadataState state, int keptCount, BackupVerifier verifier) throws IOException {
         Set<FileIdentity> keptFiles = new HashSet<>();
         boolean areKeptFilesKnown = true;
         int ownCount = 0;
@@ -69,11 +69,17 @@ record BackupRetention(BackupDirectory directory) {
                 collectFiles(backup, keptFiles);
             } else if (ownCount >= keptCount) {
                 Files.delete(archive);
+                Files.deleteIfExists(directory.getDamageMarker(number));
                 deletedCount++;
             } else if (backup == null) {
                 areKeptFilesKnown = false;
             } else {
-                ownCount++;
+                if (verifier.isBackupComplete(number, backup)) {
+                    ownCount++;
+                } else {
+                    System.err.printf(
+                            "warning: backup %d has missing or corrupt files, so --keep does not count it%n", number);
+                }
                 collectFiles(backup, keptFiles);
             }
         }

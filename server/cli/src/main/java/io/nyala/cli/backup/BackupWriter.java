@@ -17,17 +17,14 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.backup.BackupCopier;
 import io.nyala.storage.local.BackupDirectory;
-import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.transfer.RestoreSource;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Adds one backup of a running cluster to a backup directory. */
@@ -45,6 +42,8 @@ record BackupWriter(Settings settings, BackupDirectory directory) {
             BackupCopier.Result result = copyFiles(verifiesExistingFiles);
             List<Integer> numbers = directory.listBackupNumbers();
             int number = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
+            // An operator may have deleted a damaged archive with this number.
+            Files.deleteIfExists(directory.getDamageMarker(number));
             StateArchive.writeArchive(directory.getArchivePath(number), result.state());
             System.out.printf(
                     "Wrote backup %d, of metadata version %d, to %s: %s %d data files with %d bytes.%n",
@@ -56,24 +55,28 @@ record BackupWriter(Settings settings, BackupDirectory directory) {
                     result.copiedBytes());
             // This precedes the retention, since older backups may have intact versions of the damaged tables.
             new BackupReader(result.state(), directory, number).checkOmittedFiles(result.lostFiles());
+            BackupVerifier verifier = new BackupVerifier(directory, result.state(), verifiesExistingFiles);
             if (keptCount != null) {
-                new BackupRetention(directory).deleteOldBackups(result.state(), keptCount);
+                new BackupRetention(directory).deleteOldBackups(result.state(), keptCount, verifier);
             }
             if (verifiesExistingFiles) {
-                verifyOlderBackups(result.state(), number);
+                verifyBackups(verifier);
             }
         }
     }
 
-    /** The workers have verified the files of newState. Throws for the newest other backup that has a damaged file. */
-    private void verifyOlderBackups(MetadataState newState, int newNumber) throws IOException {
-        Set<FileIdentity> verifiedFiles =
-                BackupCopier.streamFiles(newState).map(FileIdentity::of).collect(Collectors.toCollection(HashSet::new));
-        for (int number : directory.listBackupNumbers().reversed()) {
-            if (number != newNumber) {
-                BackupRetention.tryReadArchive(directory.getArchivePath(number))
-                        .ifPresent(state -> new BackupReader(state, directory, number).checkOtherFiles(verifiedFiles));
+    /** Verifies every backup, and then throws for the newest that has a damaged file. */
+    private void verifyBackups(BackupVerifier verifier) throws IOException {
+        BackupReader damagedBackup = null;
+        for (int number : directory.listBackupNumbers()) {
+            MetadataState state = BackupRetention.tryReadArchive(directory.getArchivePath(number))
+                    .orElse(null);
+            if (state != null && !verifier.isBackupComplete(number, state)) {
+                damagedBackup = new BackupReader(state, directory, number);
             }
+        }
+        if (damagedBackup != null) {
+            damagedBackup.checkOtherFiles(verifier);
         }
     }
 

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups of one source cluster, and the clusters that are restored from them as new ones. */
 @Timeout(240)
@@ -163,6 +165,36 @@ class BackupDirectoryTest {
                     "the copy has the intact table",
                     () -> copy.query("SELECT id FROM lines").equals(List.of("9")));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepDoesNotCountADamagedBackup(boolean isFileMissing) throws Exception {
+        source.query(CREATE_TABLE);
+        backups.createBackup(source).checkSuccess();
+        source.query("UPDATE orders SET id = 8");
+        backups.createBackup(source).checkSuccess();
+        List<Path> files = backups.listFiles("files");
+        source.query("TRUNCATE orders");
+        Path firstArchive = backups.directory().resolve("metadata/1");
+
+        if (isFileMissing) {
+            Files.delete(files.getLast());
+            backups.createBackup(source, "--keep", 2).checkSuccess();
+        } else {
+            Files.write(files.getLast(), new byte[(int) Files.size(files.getLast())]);
+            assertThat(backups.createBackup(source, "--keep", 2, "--verify").errorText())
+                    .contains("backup 2 is damaged");
+        }
+        assertThat(firstArchive).exists();
+
+        // A run without --verify uses the result of the last verification.
+        backups.createBackup(source, "--keep", 3).checkSuccess();
+        assertThat(firstArchive).exists();
+        assertThat(files.getFirst()).exists();
+
+        backups.createBackup(source, "--keep", 1).checkSuccess();
+        assertThat(backups.listFiles("metadata")).containsExactly(firstArchive.resolveSibling("5"));
     }
 
     @Test

@@ -105,6 +105,34 @@ class SameClusterRestoreTest {
         }
     }
 
+    /** The witnesses prove that no commit is lost, which says nothing about the data files. */
+    @Test
+    void isIncompleteWhileWorkersWithCurrentMetadataLackAFile() throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(clusterRoot, 4, Map.of())) {
+            waitUntil(
+                    "all workers are witnesses",
+                    () -> cluster.query("SELECT count(*) FROM system.nodes WHERE is_witness")
+                            .equals(List.of("4")));
+            cluster.query("CREATE TABLE orders AS SELECT 7 AS id");
+            backups.createBackup(cluster).checkSuccess();
+            backups.restoreSameCluster(cluster, List.of());
+            cluster.nodes().getWorkerNames().forEach(name -> FileTrees.deleteTree(cluster.getFileDirectory(name)));
+            Path files = backups.directory().resolve("files");
+            Path hiddenFiles = Files.move(files, backups.directory().resolveSibling("hidden"));
+            cluster.nodes().startAllNodes();
+            cluster.query("CREATE TABLE later (id integer)");
+
+            assertThat(cluster.query("SELECT table_name FROM system.files WHERE '(backup)' = ANY (replicas)"))
+                    .containsExactly("orders");
+            Files.move(hiddenFiles, files);
+            waitUntil(
+                    "the restore has released its pin",
+                    () -> backups.listFiles("restores").isEmpty());
+            FileTrees.deleteTree(files);
+            assertThat(cluster.query("SELECT id FROM orders")).containsExactly("7");
+        }
+    }
+
     @Test
     void twoRestoresOfOneBackupShareNoFileId() throws Exception {
         try (StorageCluster cluster = StorageCluster.start(clusterRoot, 1, Map.of())) {

@@ -16,7 +16,8 @@ class RestoreSimulationTest {
     /** The disks satisfy the recovery rule in every case. The workers may also verify each other before the catalog starts. */
     @ParameterizedTest
     @CsvSource({"4, OLD, 0", "4, OLD, 15", "7, OLD, 0", "7, OLD, 15", "4, INTACT, 0", "7, INTACT, 15"})
-    void filesAreRecoveredFromTheBackupIfTheDisksAreOlder(int workerCount, Disk workerDisk, int catalogDelaySeconds) {
+    void everyReplicaSetNeedsTheBackupUntilItsFilesAreVerified(
+            int workerCount, Disk workerDisk, int catalogDelaySeconds) {
         RecoveryRun.assertNoViolation(1, workerCount, run -> {
             assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isTrue();
             run.simulator.runFor(Duration.ofSeconds(1));
@@ -33,7 +34,7 @@ class RestoreSimulationTest {
                     .isNotEmpty()
                     .allSatisfy(set -> assertThat(set.workerNames().contains(RestoredState.BACKUP_MEMBER_NAME))
                             .as("the backup is a member of %s", set)
-                            .isEqualTo(workerDisk == Disk.OLD));
+                            .isTrue());
         });
     }
 
