@@ -2,6 +2,7 @@ package io.nyala.daemon;
 
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
+import io.nyala.daemon.http.HttpRequest;
 import io.nyala.daemon.http.HttpResponse;
 import io.nyala.daemon.http.Json;
 import io.nyala.daemon.proto.NodeStatus;
@@ -23,14 +24,16 @@ public final class Daemon implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Daemon.class);
 
     private final DaemonContext context;
+    private final MetricsAccess metricsAccess;
     private volatile @Nullable Node node;
     private volatile boolean draining;
 
     /** Opens the node's port for peers and its HTTP port. */
     public Daemon(Settings settings) {
+        metricsAccess = new MetricsAccess(settings);
         context = new DaemonContext(settings);
         context.httpServer.addRoute("GET", "/health", _ -> getHealthResponse());
-        context.httpServer.addRoute("GET", "/metrics", _ -> getMetricsResponse());
+        context.httpServer.addRoute("GET", "/metrics", this::getMetricsResponse);
         TransportConfig transportConfig = context.network.transport();
         TlsConfig tls = transportConfig.tls();
         context.httpServer.start(
@@ -142,7 +145,7 @@ public final class Daemon implements AutoCloseable {
                 status.equals("serving") ? 200 : 503, "application/json", Json.format(fields) + "\n");
     }
 
-    private HttpResponse getMetricsResponse() {
+    private HttpResponse getMetricsResponse(HttpRequest request) {
         Metrics metrics = new Metrics();
         metrics.addProcessMetrics(context.transport);
         if (context.certificateExpiry != null) {
@@ -162,6 +165,11 @@ public final class Daemon implements AutoCloseable {
             metrics.addWorkerCounts(startedNode.getView());
             startedNode.addMetrics(metrics);
         }
-        return metrics.createResponse();
+        boolean isWithheld = startedNode != null && !metricsAccess.hasToken(request) && startedNode.readsHiddenRows();
+        metrics.addGauge(
+                "nyala_metrics_withheld",
+                "1 if this response lacks the counters of work, which need the token of metrics-token-file",
+                isWithheld ? 1 : 0);
+        return metrics.createResponse(name -> !isWithheld || MetricsAccess.isPublic(name));
     }
 }

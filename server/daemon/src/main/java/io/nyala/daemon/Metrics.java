@@ -16,15 +16,18 @@ import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The samples of one scrape of /metrics. They are read from the modules on demand, so they cost nothing in between. */
 final class Metrics {
-    private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+    private final List<MetricSnapshot> snapshots = new ArrayList<>();
 
     void addGauge(String name, String help, Number value) {
         addGauge(name, help, Map.of(Labels.EMPTY, value.doubleValue()));
@@ -52,7 +55,7 @@ final class Metrics {
     }
 
     void addSnapshot(MetricSnapshot snapshot) {
-        snapshots.metricSnapshot(snapshot);
+        snapshots.add(snapshot);
     }
 
     void addMetadataVersion(long version) {
@@ -106,10 +109,11 @@ final class Metrics {
                         / 1e3);
     }
 
-    HttpResponse createResponse() {
+    HttpResponse createResponse(Predicate<String> isIncluded) {
+        snapshots.removeIf(snapshot -> !isIncluded.test(snapshot.getMetadata().getName()));
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try {
-            PrometheusTextFormatWriter.create().write(output, snapshots.build());
+            PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(snapshots));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -123,7 +127,7 @@ final class Metrics {
                 .labels(labels)
                 .value(value)
                 .build()));
-        snapshots.metricSnapshot(gauge.build());
+        snapshots.add(gauge.build());
     }
 
     private void addCounter(String name, String help, Map<Labels, Double> values) {
@@ -132,7 +136,7 @@ final class Metrics {
                 .labels(labels)
                 .value(value)
                 .build()));
-        snapshots.metricSnapshot(counter.build());
+        snapshots.add(counter.build());
     }
 
     private static Map<Labels, Double> convertLabels(String labelName, Map<String, ? extends Number> valuesByLabel) {

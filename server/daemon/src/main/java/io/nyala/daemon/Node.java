@@ -40,6 +40,11 @@ interface Node {
 
     void addMetrics(Metrics metrics);
 
+    /** Returns whether a role can make this node read rows that the role may not see. */
+    default boolean readsHiddenRows() {
+        return false;
+    }
+
     /** Lets running work finish, within the configured bound. */
     default void drainWork() throws InterruptedException {}
 }

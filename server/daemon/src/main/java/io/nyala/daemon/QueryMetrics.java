@@ -24,7 +24,7 @@ final class QueryMetrics {
         latencyHistory.recordStatement(query.getElapsedNanos(), query.getState().equals("failed"));
         durations.labelValues(query.getState()).observe(query.getElapsedNanos() / 1e9);
         retryCount.add(Math.max(0, query.getAttemptCount() - 1));
-        // The metrics need no login, and a security barrier's count depends on the rows that it excludes.
+        // A security barrier's count depends on hidden rows, and the total becomes public once the view is revoked.
         scannedRowCount.add(query.getBarrierViewCount() > 0 ? 0 : query.getScannedRowCount());
     }
 

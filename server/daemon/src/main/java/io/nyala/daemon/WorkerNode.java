@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.Coordinator;
 import io.nyala.coordinator.security.Authenticator;
+import io.nyala.coordinator.security.HiddenRows;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.proto.NodeStatus;
@@ -260,6 +261,11 @@ final class WorkerNode implements Node {
         queryMetrics.addTo(metrics);
         WorkerMetrics.addLoad(metrics, coordinator, engine);
         WorkerMetrics.addStorage(metrics, storage.getStatistics());
+    }
+
+    @Override
+    public boolean readsHiddenRows() {
+        return HiddenRows.existIn(metadata.getSnapshot());
     }
 
     /** Ends client sessions as they become idle, and then waits for the fragments of other coordinators. */

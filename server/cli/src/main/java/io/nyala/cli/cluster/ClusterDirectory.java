@@ -77,6 +77,11 @@ public final class ClusterDirectory {
         return root.resolve("secret");
     }
 
+    /** The cluster of an earlier release has none until its next cluster start. */
+    Optional<Path> findMetricsTokenFile() {
+        return Optional.of(getMetricsTokenFile()).filter(Files::isRegularFile);
+    }
+
     public String readAdminPassword() throws IOException {
         return Files.readString(getAdminPasswordFile()).strip();
     }
@@ -120,14 +125,14 @@ public final class ClusterDirectory {
         return root.resolve("run").resolve(node.name() + "." + extension);
     }
 
-    /** Saves spec, after creating the directories, the cluster secret and the administrator's password. */
+    /** Saves spec, after creating the directories and the secrets. */
     public void writeSpec(ClusterSpec spec) throws IOException {
         Files.createDirectories(root.resolve("logs"));
         Files.createDirectories(root.resolve("run"));
         for (NodeSpec worker : spec.getNodes(NodeRole.WORKER)) {
             Files.createDirectories(getImportDirectory(worker));
         }
-        for (Path file : List.of(getSecretFile(), getAdminPasswordFile())) {
+        for (Path file : List.of(getSecretFile(), getAdminPasswordFile(), getMetricsTokenFile())) {
             if (!FileLookups.exists(file)) {
                 SecretFiles.writeRandomSecret(file);
             }
@@ -147,6 +152,7 @@ public final class ClusterDirectory {
         values.put(DaemonSetting.DATA_DIRECTORY, getDataDirectory(node));
         values.put(DaemonSetting.IMPORT_DIRECTORY, getImportDirectory(node));
         values.put(DaemonSetting.SECRET_FILE, getSecretFile());
+        findMetricsTokenFile().ifPresent(file -> values.put(DaemonSetting.METRICS_TOKEN_FILE, file));
         values.put(DaemonSetting.HEALTH_ADDRESS, formatAddresses(spec, NodeRole.HEALTH));
         values.put(DaemonSetting.CATALOG_ADDRESSES, formatAddresses(spec, NodeRole.CATALOG));
         // Workers that share a machine would warm up on each other's processors.
@@ -180,6 +186,10 @@ public final class ClusterDirectory {
 
     private Path getSpecFile() {
         return root.resolve("cluster.json");
+    }
+
+    private Path getMetricsTokenFile() {
+        return root.resolve("metrics-token");
     }
 
     private Path getAdminPasswordFile() {

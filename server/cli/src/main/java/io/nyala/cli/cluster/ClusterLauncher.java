@@ -217,6 +217,12 @@ public final class ClusterLauncher {
                     .createJdkClientContext()
                     .getSocketFactory());
         }
+        Optional<Path> tokenFile = path.equals("/metrics") ? directory.findMetricsTokenFile() : Optional.empty();
+        if (tokenFile.isPresent()) {
+            connection.setRequestProperty(
+                    "Authorization",
+                    "Bearer " + Files.readString(tokenFile.get()).strip());
+        }
         connection.setConnectTimeout((int) HTTP_TIMEOUT.toMillis());
         connection.setReadTimeout((int) HTTP_TIMEOUT.toMillis());
         try (InputStream body =

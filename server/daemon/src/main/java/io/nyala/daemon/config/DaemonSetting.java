@@ -105,6 +105,13 @@ public record DaemonSetting<T>(
             null,
             ALL,
             "A file with the cluster secret: at least 16 characters, the same on every node. Required.");
+    public static final DaemonSetting<Path> METRICS_TOKEN_FILE = define(
+            "metrics-token-file",
+            "FILE",
+            Path::of,
+            null,
+            EnumSet.of(WORKER),
+            "A file with the bearer token that /metrics requires for the counters of work once a view hides rows from a role.");
     public static final DaemonSetting<Boolean> BOOTSTRAP = define(
             "bootstrap",
             "BOOLEAN",

@@ -1,5 +1,6 @@
 package io.nyala.daemon.web;
 
+import io.nyala.coordinator.security.HiddenRows;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
@@ -62,7 +63,7 @@ public final class ClusterOverview {
     }
 
     /** Blocks until all nodes have answered or timed out. */
-    Map<String, Object> collectOverview() {
+    Map<String, Object> collectOverview(boolean isSuperuser) {
         MetadataSnapshot snapshot = metadata.getSnapshot();
         CompletableFuture<String> readProblem = metadata.getFencedSnapshot(0, false)
                 .orTimeout(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
@@ -105,6 +106,9 @@ public final class ClusterOverview {
                 row.put("load", worker.load());
             }
             workerRows.add(row);
+        }
+        if (!isSuperuser && HiddenRows.existIn(snapshot)) {
+            workerRows.forEach(row -> row.remove("query_memory_bytes"));
         }
         List<LatencySlot> slots = statuses.values().stream()
                 .flatMap(status -> status.getLatencySlotsList().stream())

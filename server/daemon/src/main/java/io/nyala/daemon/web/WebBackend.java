@@ -122,7 +122,7 @@ public final class WebBackend {
         }
         VisibleQueries queries = new VisibleQueries(coordinator.getQueryHistory(), visibleRoleId, userName);
         Object content = switch (request.getPage()) {
-            case "overview" -> overview.collectOverview();
+            case "overview" -> overview.collectOverview(visibleRoleId == VisibleQueries.ALL_ROLES);
             case "query" -> QueryPage.describeQuery(queries, argument);
             case "cancel" -> queries.cancelQuery(argument);
             default -> computeSqlPage(request);

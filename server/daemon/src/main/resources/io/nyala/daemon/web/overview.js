@@ -59,11 +59,12 @@ export function renderOverview(overview) {
     (left, right) => getRank(left) - getRank(right) || (getLag(right) ?? 0) - (getLag(left) ?? 0),
   );
   const sumField = (field) => workers.reduce((sum, worker) => sum + (worker[field] ?? 0), 0);
+  const hasMemory = workers.some((worker) => "query_memory_bytes" in worker);
   const figures = dom.createFigures({
     "Workers alive": `${workers.filter((worker) => worker.state === "alive").length} of ${workers.length}`,
     "Running queries": dom.formatCount(sumField("running_query_count")),
     Connections: dom.formatCount(sumField("connection_count")),
-    "Query memory": dom.formatBytes(sumField("query_memory_bytes")),
+    "Query memory": hasMemory ? dom.formatBytes(sumField("query_memory_bytes")) : "Superusers only",
     "Metadata version": dom.formatCount(version),
     "Largest metadata lag": dom.formatCount(Math.max(0, ...workers.map((worker) => getLag(worker) ?? 0))),
   });

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.URLConnection;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -121,45 +121,45 @@ class ViewSecurityTest extends ClientTestBase {
 
     @Test
     void metricsCountNoRowThatTheViewScans() throws Exception {
-        String expectedCount = readScannedRowMetric();
+        double expectedCount = cluster.readMetric("worker-2", "nyala_query_scanned_rows_total");
         assertThat(query(reader, "SELECT count(*) FROM joined WHERE code = 'secret'"))
                 .containsExactly("0");
         assertThat(query(reader, "SELECT 1")).containsExactly("1");
-        assertThat(readScannedRowMetric()).isEqualTo(expectedCount);
-    }
-
-    @Test
-    @KnownBug(id = "security-10", failure = "the started fragments with the excluded row", isIntermittent = true)
-    void metricsDoNotDependOnThePartitionsOfExcludedRows() throws Exception {
-        long expectedCount = countStartedFragments("SELECT id FROM filtered WHERE part = 7");
-
-        execute("INSERT INTO t VALUES (7001, 1, 'secret', 7)");
-
-        assertThat(countStartedFragments("SELECT id FROM filtered WHERE part = 7"))
-                .as("the started fragments with the excluded row")
+        assertThat(cluster.readMetric("worker-2", "nyala_query_scanned_rows_total"))
                 .isEqualTo(expectedCount);
     }
 
-    private long countStartedFragments(String sql) throws Exception {
-        long initialCount = sumReceivedStarts();
-        query(reader, sql);
-        return sumReceivedStarts() - initialCount;
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Bearer", "Bearer wrong-token"})
+    void metricsWithoutTheTokenCountNoWork(String authorization) throws IOException {
+        assertThat(fetchMetrics("worker-1", authorization)).contains("nyala_query_duration_seconds_count");
+        for (String workerName : cluster.getWorkerNames()) {
+            assertThat(fetchMetrics(workerName, authorization))
+                    .contains("nyala_metrics_withheld 1", "nyala_topic_received_bytes_total", "nyala_damaged_replicas")
+                    .doesNotContain(
+                            "nyala_received_starts",
+                            "nyala_rpc_received_bytes",
+                            "nyala_query_cache_bytes",
+                            "nyala_query_scanned_rows",
+                            "nyala_heap_used_bytes",
+                            "nyala_query_memory_bytes",
+                            "process_cpu_seconds");
+            assertThat(cluster.readMetric(workerName, "nyala_metrics_withheld")).isZero();
+            assertThat(cluster.readMetric(workerName, "nyala_rpc_received_bytes_total"))
+                    .isPositive();
+        }
     }
 
-    private static long sumReceivedStarts() {
-        return cluster.getWorkerNames().stream()
-                .mapToLong(name -> (long) cluster.readMetric(name, "nyala_received_starts_total"))
-                .sum();
-    }
-
-    private static String readScannedRowMetric() throws IOException {
-        URI url = URI.create("http://127.0.0.1:" + cluster.getNode("worker-2").getHttpPort() + "/metrics");
-        try (InputStream metrics = url.toURL().openStream()) {
-            return new String(metrics.readAllBytes(), UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith("nyala_query_scanned_rows_total"))
-                    .findFirst()
-                    .orElseThrow();
+    private static String fetchMetrics(String workerName, String authorization) throws IOException {
+        URLConnection connection = URI.create(
+                        "http://127.0.0.1:" + cluster.getNode(workerName).getHttpPort() + "/metrics")
+                .toURL()
+                .openConnection();
+        if (!authorization.isEmpty()) {
+            connection.setRequestProperty("Authorization", authorization);
+        }
+        try (InputStream metrics = connection.getInputStream()) {
+            return new String(metrics.readAllBytes(), UTF_8);
         }
     }
 
