@@ -9,7 +9,7 @@ import io.nyala.execution.spill.SpillManager;
 import io.nyala.execution.spill.SpillSpace;
 import io.nyala.execution.task.TaskScheduler;
 import io.nyala.function.EvaluationContext;
-import io.nyala.storage.transfer.DiskWatchdog;
+import io.nyala.storage.disk.DiskWatchdog;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -2,7 +2,7 @@ package io.nyala.daemon;
 
 import io.nyala.coordinator.Coordinator;
 import io.nyala.execution.ExecutionEngine;
-import io.nyala.storage.maintenance.StorageStatistics;
+import io.nyala.storage.service.StorageStatistics;
 
 /** The metrics that are read from a worker's modules. */
 final class WorkerMetrics {

@@ -15,7 +15,7 @@ import io.nyala.metadata.file.ImportedFiles;
 import io.nyala.metadata.state.Lineage;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.NodeIdentity;
-import io.nyala.storage.local.StorageErrors;
+import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.Throttle;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

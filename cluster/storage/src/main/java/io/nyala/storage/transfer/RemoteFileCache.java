@@ -6,6 +6,7 @@ import io.nyala.common.SqlState;
 import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.MemoryInput;
 import io.nyala.parquet.ParquetInput;
+import io.nyala.storage.disk.DiskWatchdog;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.FileOpener;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nyala.common.FileTrees;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.storage.TestWorkers;
+import io.nyala.storage.disk.DiskWatchdog;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.FileOpener;
 import io.nyala.storage.local.OpenFile;

@@ -3,7 +3,7 @@ package io.nyala.execution.spill;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.storage.transfer.DiskWatchdog;
+import io.nyala.storage.disk.DiskWatchdog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;

@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.rpc.Registration;
-import io.nyala.storage.local.StorageErrors;
+import io.nyala.storage.disk.StorageErrors;
 import io.nyala.vector.Batch;
 import io.nyala.vector.codec.BatchCodec;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.nyala.cli.load;
 
 import com.github.luben.zstd.ZstdInputStream;
 import io.nyala.common.NyalaException;
-import io.nyala.storage.local.StorageErrors;
+import io.nyala.storage.disk.StorageErrors;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;

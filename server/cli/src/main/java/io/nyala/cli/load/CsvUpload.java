@@ -5,7 +5,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.format.OutputBuffer;
 import io.nyala.metadata.column.Column;
-import io.nyala.storage.local.StorageErrors;
+import io.nyala.storage.disk.StorageErrors;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

@@ -1,0 +1,280 @@
+package io.nyala.storage.deletion;
+
+import io.nyala.common.Futures;
+import io.nyala.common.MonotonicClock;
+import io.nyala.common.NyalaException;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.FileDeletion;
+import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.state.ForkHolds;
+import io.nyala.metadata.state.MetadataState;
+import io.nyala.storage.disk.StorageErrors;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.references.FileLists;
+import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.storage.transfer.ReplicaCopier;
+import io.nyala.storage.transfer.ReplicaPins;
+import io.nyala.storage.transfer.ReplicaPlacement;
+import io.nyala.storage.transfer.Throttle;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the deletion records of the metadata log, including those that this worker has missed. Nothing else deletes a committed replica. A copy of a file that is
+ * still in a table is deleted only after the members of its replica set have verified theirs.
+ */
+public final class FileDeleter {
+    private static final Logger LOG = LoggerFactory.getLogger(FileDeleter.class);
+    static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+
+    public final LongAdder deletedCount = new LongAdder();
+
+    private final ClusterServices services;
+    private final ReplicaDirectory directory;
+    private final ReplicaCopier copier;
+    private final ReplicaPins pins;
+    private final Executor executor;
+    private final MonotonicClock clock;
+    private final Map<Integer, Long> dueNanosByReleasedSetId = new ConcurrentHashMap<>();
+    private volatile long unknownCount;
+
+    /** The files whose deletion ForkHolds has postponed. After a restart, reclaimFiles finds them again. */
+    private final Set<Long> heldFileIds = ConcurrentHashMap.newKeySet();
+
+    public FileDeleter(
+            ClusterServices services,
+            ReplicaDirectory directory,
+            ReplicaCopier copier,
+            ReplicaPins pins,
+            Executor executor,
+            MonotonicClock clock) {
+        this.services = services;
+        this.directory = directory;
+        this.copier = copier;
+        this.pins = pins;
+        this.executor = executor;
+        this.clock = clock;
+    }
+
+    /** Does not block. Every worker receives every record, and most do not concern it. */
+    public void submitDeletion(FileDeletion deletion) {
+        switch (deletion) {
+            case FileDeletion.ClosedWrite write -> {
+                if (directory.containsWrite(write.writeId())) {
+                    MetadataSnapshot snapshot = services.metadata().getSnapshot();
+                    executor.execute(() -> deleteWhenDurable(
+                            snapshot,
+                            LongStream.of(directory.listFileIds(write.writeId()))
+                                    .filter(write.isCommitted().negate())));
+                }
+            }
+            case FileDeletion.RemovedFiles removed -> {
+                MetadataSnapshot snapshot = services.metadata().getSnapshot();
+                executor.execute(() -> deleteWhenDurable(snapshot, streamLocalFileIds(removed.manifests())));
+            }
+            case FileDeletion.ReleasedReplicas released -> {
+                if (released.workerName().equals(services.getLocalName())) {
+                    dueNanosByReleasedSetId.put(released.replicaSetId(), clock.getNanos());
+                }
+            }
+        }
+    }
+
+    /**
+     * Deletes the files whose deletion records this worker never saw, as after the loss of its metadata. A file of a closed
+     * write that is neither in a table nor retired has had such a record. Files that another history or another cluster
+     * may have committed are kept.
+     */
+    public void reclaimFiles() {
+        long firstWriteId = claimDirectory();
+        LongSet unreferencedIds = directory.copyFileIds();
+        MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
+        IntSet storedSetIds = new IntOpenHashSet();
+        for (Manifest manifest : FileLists.listManifests(snapshot)) {
+            for (int index = 0; index < manifest.getFileCount(); index++) {
+                long fileId = manifest.getFileId(index);
+                if (unreferencedIds.remove(fileId) && FileIds.getWriteId(fileId) >= firstWriteId) {
+                    storedSetIds.add(manifest.getReplicaSetId(index));
+                }
+            }
+            FileLists.yieldCarrier();
+        }
+        for (Manifest manifest : snapshot.getRetiredManifests()) {
+            IntStream.range(0, manifest.getFileCount())
+                    .forEach(index -> unreferencedIds.remove(manifest.getFileId(index)));
+        }
+        storedSetIds
+                .intStream()
+                .filter(setId -> !isSetRetained(snapshot, setId))
+                .forEach(setId -> dueNanosByReleasedSetId.putIfAbsent(setId, clock.getNanos()));
+        long keptCount = 0;
+        LongStream.Builder closedFileIds = LongStream.builder();
+        for (long fileId : unreferencedIds) {
+            long writeId = FileIds.getWriteId(fileId);
+            if (writeId >= firstWriteId && snapshot.isWriteClosed(writeId)) {
+                closedFileIds.add(fileId);
+            } else if (!snapshot.getOpenWriteIds().contains(writeId)) {
+                keptCount++;
+            }
+        }
+        unknownCount = keptCount;
+        deleteWhenDurable(snapshot, closedFileIds.build());
+    }
+
+    /** Returns the number of files that the last call of reclaimFiles kept, although the metadata does not know them. */
+    public long getUnknownCount() {
+        return unknownCount;
+    }
+
+    /** Deletes this worker's copies of the sets that it has been released from, and retries those that it must keep for now. */
+    public void deleteReleasedSets() {
+        dueNanosByReleasedSetId.forEach((setId, dueNanos) -> {
+            if (clock.getNanos() - dueNanos >= 0
+                    && dueNanosByReleasedSetId.remove(setId, dueNanos)
+                    && !deleteReleasedFiles(setId)) {
+                dueNanosByReleasedSetId.putIfAbsent(setId, clock.getNanos() + RETRY_DELAY.toNanos());
+            }
+        });
+    }
+
+    /** Deletes the postponed files once no fork is unresolved. */
+    public void deleteHeldFiles() {
+        if (!heldFileIds.isEmpty() && readHolds().getWorkerNames().isEmpty()) {
+            deleteWhenDurable(
+                    services.awaitCurrentSnapshot(),
+                    List.copyOf(heldFileIds).stream()
+                            .filter(heldFileIds::remove)
+                            .mapToLong(Long::longValue));
+        }
+    }
+
+    private ForkHolds readHolds() {
+        return ForkHolds.readFrom(services.metadata().getSnapshot());
+    }
+
+    /** Waits until the cluster has an id. Returns the least write id from which all local files are of this cluster. */
+    private long claimDirectory() {
+        while (true) {
+            long clusterId = ((MetadataState) services.awaitCurrentSnapshot())
+                    .getLineage()
+                    .getClusterId();
+            try {
+                if (clusterId != 0) {
+                    return directory.claimForCluster(clusterId);
+                }
+            } catch (IOException e) {
+                throw StorageErrors.createWriteError(e);
+            }
+            Throttle.sleepFor(RETRY_DELAY);
+        }
+    }
+
+    /** Until snapshot is durable, a recovery may undo a deletion record in it, and a commit or UNDROP may then use the file. */
+    private void deleteWhenDurable(MetadataSnapshot snapshot, LongStream fileIds) {
+        long[] pendingIds = fileIds.toArray();
+        if (pendingIds.length > 0) {
+            services.metadata()
+                    .waitUntilDurable(snapshot)
+                    .thenRunAsync(() -> LongStream.of(pendingIds).forEach(this::deleteUnlessHeld), executor);
+        }
+    }
+
+    private void deleteUnlessHeld(long fileId) {
+        if (readHolds().holdsFile(fileId)) {
+            heldFileIds.add(fileId);
+        } else {
+            deleteFile(fileId);
+        }
+    }
+
+    /** Ignores the replica sets, so that copies from an unfinished repair go too. */
+    private LongStream streamLocalFileIds(List<Manifest> manifests) {
+        return manifests.stream()
+                .flatMapToLong(
+                        manifest -> IntStream.range(0, manifest.getFileCount()).mapToLong(manifest::getFileId))
+                .filter(directory::containsFile);
+    }
+
+    /** Returns false if it has to be called again. */
+    private boolean deleteReleasedFiles(int setId) {
+        // The record may be a replay from before a restart, since when this worker may have rejoined the set.
+        MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
+        if (isSetRetained(snapshot, setId)) {
+            return true;
+        }
+        List<FileIdentity> files = FileLists.findFiles(snapshot, IntSet.of(setId), directory::containsFile).stream()
+                .map(FileIdentity::of)
+                .toList();
+        ForkHolds holds = readHolds();
+        if (files.stream().anyMatch(file -> holds.holdsFile(file.fileId()))
+                || !handOverFiles(files, snapshot.getReplicaSet(setId))) {
+            return false;
+        }
+        for (FileIdentity file : files) {
+            MetadataSnapshot latest = services.metadata().getSnapshot();
+            if (isSetRetained(latest, setId)) {
+                return true;
+            }
+            // A split may have given file to a new set, which this worker may join.
+            if (latest.getReplicaSets().size() != snapshot.getReplicaSets().size()
+                    || !pins.runUnlessPinned(latest.getReplicaSet(setId), () -> deleteFile(file.fileId()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isSetRetained(MetadataSnapshot snapshot, int setId) {
+        return snapshot.getReplicaSet(setId).workerNames().contains(services.getLocalName())
+                || snapshot.listReleasedWorkers(setId).contains(services.getLocalName());
+    }
+
+    /** Returns whether enough members of set verify files. One that lacks a file may fetch it from this worker. */
+    private boolean handOverFiles(List<FileIdentity> files, ReplicaSet set) {
+        List<String> sourceNames = new ArrayList<>(set.workerNames());
+        sourceNames.add(services.getLocalName());
+        int confirmedCount = 0;
+        for (String name : set.workerNames()) {
+            try {
+                Futures.awaitResult(copier.requestVerification(name, files, sourceNames, false));
+                confirmedCount++;
+            } catch (NyalaException e) {
+                LOG.info(
+                        "Worker {} does not confirm the files of replica set {}: {}",
+                        name,
+                        set.workerNames(),
+                        e.getMessage());
+            }
+        }
+        return confirmedCount >= Math.min(set.workerNames().size(), ReplicaPlacement.REPLICA_COUNT - 1);
+    }
+
+    private void deleteFile(long fileId) {
+        try {
+            if (directory.containsFile(fileId)) {
+                directory.deleteFile(fileId);
+                deletedCount.increment();
+                FileLists.yieldCarrier();
+            }
+        } catch (IOException e) {
+            LOG.warn("Could not delete {}: {}", directory.getPath(fileId), e.toString());
+        }
+    }
+}

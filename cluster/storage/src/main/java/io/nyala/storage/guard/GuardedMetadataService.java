@@ -1,0 +1,217 @@
+package io.nyala.storage.guard;
+
+import io.nyala.health.MembershipView;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitResult;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.file.FileDeletion;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.storage.references.AnnouncedFiles;
+import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.storage.transfer.ReplicaCopier;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** The metadata service for everything that commits data files or removes workers: commits pass the guards first. */
+public final class GuardedMetadataService implements MetadataService {
+    /** The copies and the confirmations may each take this fraction of a commit's timeout. */
+    private static final int CONFIRMATION_TIMEOUT_DIVISOR = 3;
+
+    private final ClusterServices services;
+    private final MetadataService delegate;
+    private final CommitGuard guard;
+    private final RemovalGuard removalGuard;
+    private final Map<Long, MembershipView> initialViewsByWriteId = new ConcurrentHashMap<>();
+    private final AnnouncedFiles announcedFiles = new AnnouncedFiles();
+
+    /** The incarnation of each holder that has confirmed the announced files of a write, by write id. */
+    private final Map<Long, Map<String, Long>> confirmationsByWriteId = new HashMap<>();
+
+    public GuardedMetadataService(ClusterServices services, ReplicaCopier copier) {
+        this.services = services;
+        delegate = services.metadata();
+        guard = new CommitGuard(services, copier);
+        removalGuard = new RemovalGuard(services, copier);
+    }
+
+    @Override
+    public CompletableFuture<Void> waitUntilDurable(MetadataSnapshot snapshot) {
+        return delegate.waitUntilDurable(snapshot);
+    }
+
+    @Override
+    public CompletableFuture<Long> waitForOverdueCommits(Duration timeout) {
+        return delegate.waitForOverdueCommits(timeout);
+    }
+
+    @Override
+    public long beginWrite(boolean sync, Duration timeout) {
+        MembershipView view = services.membership().getView();
+        long writeId = delegate.beginWrite(sync, timeout);
+        initialViewsByWriteId.put(writeId, view);
+        return writeId;
+    }
+
+    @Override
+    public void announceChanges(List<? extends Change> changes) {
+        listAllNewFiles(changes).forEach(announcedFiles::addFile);
+    }
+
+    @Override
+    public Optional<List<String>> findHolders(long fileId) {
+        return announcedFiles.findHolders(fileId);
+    }
+
+    public AnnouncedFiles getAnnouncedFiles() {
+        return announcedFiles;
+    }
+
+    /**
+     * Has each holder that restarted during an open transaction fetch the files of it that it has lost. It cannot find them
+     * missing by itself, since the metadata does not list them yet. For one thread.
+     */
+    public void restoreAnnouncedFiles() {
+        announcedFiles.removeOtherWrites(initialViewsByWriteId.keySet());
+        confirmationsByWriteId.keySet().retainAll(initialViewsByWriteId.keySet());
+        announcedFiles.forEachWrite((writeId, files) -> {
+            MembershipView initialView = initialViewsByWriteId.get(writeId);
+            if (initialView != null) {
+                guard.restoreFiles(
+                        files, initialView, confirmationsByWriteId.computeIfAbsent(writeId, _ -> new HashMap<>()));
+            }
+        });
+    }
+
+    @Override
+    public CommitResult commitChanges(
+            List<? extends Change> changes, List<Long> writeIds, boolean sync, Duration timeout) {
+        return commitChanges(changes, writeIds, sync, () -> {}, timeout);
+    }
+
+    @Override
+    public CommitResult commitChanges(
+            List<? extends Change> changes,
+            List<Long> writeIds,
+            boolean sync,
+            Runnable cancellationCheck,
+            Duration timeout) {
+        long startNanos = System.nanoTime();
+        Duration remainingTimeout;
+        List<Change> guardedChanges;
+        try {
+            Duration stepTimeout = timeout.dividedBy(CONFIRMATION_TIMEOUT_DIVISOR);
+            UnaryOperator<NewFile> addHolder = guard.addHolders(listAllNewFiles(changes), stepTimeout);
+            guardedChanges = changes.stream()
+                    .map(change -> mapNewFiles(change, addHolder))
+                    .toList();
+            guard.checkNewFiles(listAllNewFiles(guardedChanges), initialViewsByWriteId, stepTimeout);
+            remainingTimeout = timeout.minusMillis((System.nanoTime() - startNanos) / 1_000_000);
+            List<String> removedNames = listRemovedWorkers(changes);
+            if (!removedNames.isEmpty()) {
+                guardedChanges = Stream.concat(
+                                removalGuard.checkRemoval(removedNames, cancellationCheck).stream(),
+                                guardedChanges.stream())
+                        .toList();
+            }
+        } catch (RuntimeException e) {
+            writeIds.forEach(this::abortWrite);
+            throw e;
+        }
+        writeIds.forEach(initialViewsByWriteId::remove);
+        return delegate.commitChanges(renewTime(guardedChanges), writeIds, sync, remainingTimeout);
+    }
+
+    @Override
+    public void retainWrite(long writeId) {
+        announcedFiles.retainWrite(writeId);
+        delegate.retainWrite(writeId);
+    }
+
+    @Override
+    public void abortWrite(long writeId) {
+        initialViewsByWriteId.remove(writeId);
+        announcedFiles.releaseWrite(writeId);
+        delegate.abortWrite(writeId);
+    }
+
+    @Override
+    public MetadataSnapshot getSnapshot() {
+        return delegate.getSnapshot();
+    }
+
+    @Override
+    public CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale) {
+        return delegate.getFencedSnapshot(minVersion, allowStale);
+    }
+
+    @Override
+    public void addSnapshotListener(Consumer<MetadataSnapshot> listener) {
+        delegate.addSnapshotListener(listener);
+    }
+
+    @Override
+    public void setDeletionListener(Consumer<FileDeletion> listener) {
+        delegate.setDeletionListener(listener);
+    }
+
+    @Override
+    public int allocateObjectId(Duration timeout) {
+        return delegate.allocateObjectId(timeout);
+    }
+
+    private static List<NewFile> listAllNewFiles(List<? extends Change> changes) {
+        return changes.stream().flatMap(change -> listNewFiles(change).stream()).toList();
+    }
+
+    private static Change mapNewFiles(Change change, UnaryOperator<NewFile> mapper) {
+        List<NewFile> files = listNewFiles(change).stream().map(mapper).toList();
+        return switch (change) {
+            case Change.AddFiles add -> new Change.AddFiles(add.tableId(), files, add.statistics());
+            case Change.OverwritePartitions overwrite ->
+                new Change.OverwritePartitions(overwrite.tableId(), files, overwrite.statistics());
+            case Change.ReplaceFiles replace ->
+                new Change.ReplaceFiles(replace.tableId(), replace.removedFileIds(), files);
+            default -> change;
+        };
+    }
+
+    private static List<NewFile> listNewFiles(Change change) {
+        return switch (change) {
+            case Change.AddFiles add -> add.files();
+            case Change.OverwritePartitions overwrite -> overwrite.files();
+            case Change.ReplaceFiles replace -> replace.addedFiles();
+            default -> List.of();
+        };
+    }
+
+    private static List<String> listRemovedWorkers(List<? extends Change> changes) {
+        List<String> names = new ArrayList<>();
+        for (Change change : changes) {
+            if (change instanceof Change.SetWorkerLifecycle set && set.lifecycle() == WorkerLifecycle.REMOVED) {
+                names.add(set.workerName());
+            }
+        }
+        return names;
+    }
+
+    /** The checks can take minutes, and a commit that enters the log long after its time looks like one from a wrong clock. */
+    private static List<Change> renewTime(List<Change> changes) {
+        Change time = new Change.RecordTime(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+        return changes.stream()
+                .map(change -> change instanceof Change.RecordTime ? time : change)
+                .toList();
+    }
+}

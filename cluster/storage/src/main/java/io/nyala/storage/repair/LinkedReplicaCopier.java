@@ -1,0 +1,106 @@
+package io.nyala.storage.repair;
+
+import io.nyala.common.DurableFiles;
+import io.nyala.common.FileLookups;
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.storage.disk.StorageErrors;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.references.FileLists;
+import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.storage.transfer.CopyMode;
+import io.nyala.storage.transfer.ReplicaCopier;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An import by an earlier release may have linked a replica to a source that the user can overwrite. This replaces such
+ * links with copies, until it finds none.
+ */
+public final class LinkedReplicaCopier {
+    private static final Logger LOG = LoggerFactory.getLogger(LinkedReplicaCopier.class);
+    private static final int BATCH_FILE_COUNT = 16;
+
+    private final ClusterServices services;
+    private final ReplicaDirectory directory;
+    private final ReplicaCopier copier;
+
+    /** Whether no link is left, and the marker has yet to be written. */
+    private volatile boolean isMarkerPending;
+
+    public LinkedReplicaCopier(ClusterServices services, ReplicaDirectory directory, ReplicaCopier copier) {
+        this.services = services;
+        this.directory = directory;
+        this.copier = copier;
+    }
+
+    public void copyLinkedReplicas() {
+        try {
+            if (!isMarkerPending && !FileLookups.exists(directory.getLinksCopiedMarker())) {
+                copyCommittedFiles();
+                isMarkerPending = directory.copyFileIds().longStream().noneMatch(this::mayBeHardLinked);
+            }
+        } catch (IOException e) {
+            throw StorageErrors.createWriteError(e);
+        }
+    }
+
+    /** Writes the marker once the feature level rules out a rollback, after which the earlier release could make new links. */
+    public void recordCompletion() {
+        if (isMarkerPending && services.metadata().getSnapshot().getFeatureLevel() > FeatureLevel.EXTENSIBLE_FORMATS) {
+            // After an error, the next call of copyLinkedReplicas starts over.
+            isMarkerPending = false;
+            try {
+                DurableFiles.replaceFile(directory.getLinksCopiedMarker(), new byte[0]);
+            } catch (IOException e) {
+                throw StorageErrors.createWriteError(e);
+            }
+        }
+    }
+
+    private void copyCommittedFiles() {
+        MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
+        IntSet setIds = FileLists.findSetIds(snapshot, services.getLocalName());
+        List<Manifest> manifests = new ArrayList<>(FileLists.listManifests(snapshot));
+        manifests.addAll(snapshot.getRetiredManifests());
+        for (Manifest manifest : manifests) {
+            List<DataFile> files = FileLists.findFiles(manifest, setIds, this::mayBeHardLinked);
+            FileLists.groupBySetId(files)
+                    .forEach((setId, setFiles) -> setFiles.stream()
+                            .gather(Gatherers.windowFixed(BATCH_FILE_COUNT))
+                            .forEach(batch -> copyFiles(batch, snapshot.getReplicaSet(setId))));
+        }
+    }
+
+    private boolean mayBeHardLinked(long fileId) {
+        try {
+            return directory.isHardLinked(fileId);
+        } catch (NoSuchFileException _) {
+            // The inventory restores a missing replica as a copy.
+            return false;
+        } catch (IOException _) {
+            return true;
+        }
+    }
+
+    /** A repair replaces an intact link with a copy, and fetches a changed one from another member. */
+    private void copyFiles(List<FileIdentity> files, ReplicaSet set) {
+        try {
+            Futures.awaitResult(copier.requestSetCopies(services.getLocalName(), files, set, CopyMode.REPAIR));
+        } catch (NyalaException e) {
+            LOG.warn("Could not copy replicas that are hard links to the sources of an import: {}", e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package io.nyala.storage.repair;
+
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.references.FileLists;
+import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.storage.transfer.Throttle;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+
+/** Finds the replicas that this worker should hold and does not, including those that no query reads. */
+public final class ReplicaAuditor {
+    /** Long enough for this worker to learn of every write that began before its start, though none was a sync commit. */
+    private static final Duration SECOND_SEARCH_DELAY = Duration.ofSeconds(20);
+
+    public final LongAdder scrubbedCount = new LongAdder();
+
+    private final ClusterServices services;
+    private final ReplicaDirectory directory;
+    private final SuspectReplicas suspects;
+    private final Throttle throttle;
+
+    /** Writes that may have stored files here before this process started, and that may yet commit them. */
+    private final Set<Long> earlierWriteIds = new HashSet<>();
+
+    private IntSet knownSetIds = IntSet.of();
+    private int knownSetCount;
+    private long checkedVersion = -1;
+    private long searchedIncarnation = -1;
+    private long firstSearchNanos;
+    private boolean isSecondSearchDone;
+
+    /** @param throttle limits the inventory and the scrub together */
+    public ReplicaAuditor(
+            ClusterServices services, ReplicaDirectory directory, SuspectReplicas suspects, Throttle throttle) {
+        this.services = services;
+        this.directory = directory;
+        this.suspects = suspects;
+        this.throttle = throttle;
+    }
+
+    /**
+     * Finds the replicas that were absent when this process listed its directory. The first call waits for the current
+     * metadata and searches all of it. Later calls follow the writes that were open then, and the sets that this worker joins.
+     * A new incarnation searches again, because another process may have had the name meanwhile.
+     */
+    public void findMissingReplicas() {
+        long incarnation = services.transport().getLocalIdentity().incarnation();
+        boolean isFirstSearch = incarnation != searchedIncarnation;
+        boolean isSecondSearch = !isFirstSearch
+                && !isSecondSearchDone
+                && System.nanoTime() - firstSearchNanos >= SECOND_SEARCH_DELAY.toNanos();
+        MetadataSnapshot snapshot = isFirstSearch
+                ? services.awaitCurrentSnapshot()
+                : services.metadata().getSnapshot();
+        firstSearchNanos = isFirstSearch ? System.nanoTime() : firstSearchNanos;
+        if (earlierWriteIds.removeIf(snapshot::isWriteClosed) || isFirstSearch || isSecondSearch) {
+            IntSet setIds = FileLists.findSetIds(snapshot, services.getLocalName());
+            FileLists.findFiles(snapshot, setIds, fileId -> !directory.containsFile(fileId))
+                    .forEach(file -> suspects.addFile(file.fileId()));
+        }
+        if (isFirstSearch || isSecondSearch) {
+            findMissingRetiredFiles(snapshot);
+            earlierWriteIds.addAll(snapshot.getOpenWriteIds());
+            isSecondSearchDone = isSecondSearch;
+        }
+        checkJoinedSets(snapshot);
+        searchedIncarnation = incarnation;
+    }
+
+    /** Compares the names and sizes on disk with the current metadata, slowly. */
+    public void takeInventory() {
+        findMissingRetiredFiles(services.awaitCurrentSnapshot());
+        checkAllReplicas(file -> {
+            throttle.acquireBytes(Throttle.FILE_OVERHEAD_BYTES);
+            return directory.hasRightSize(file);
+        });
+    }
+
+    /** Verifies the checksum of every replica, slowly. */
+    public void scrubReplicas() {
+        checkAllReplicas(file -> {
+            scrubbedCount.increment();
+            return directory.hasIntactCopy(file, throttle::acquireBytes);
+        });
+    }
+
+    /**
+     * Takes the inventory of the existing sets that this worker has joined: it may have lost its copies between their
+     * confirmation and the commit. Set ids are consecutive, so a new set has one of at least knownSetCount.
+     */
+    private void checkJoinedSets(MetadataSnapshot snapshot) {
+        if (snapshot.getVersion() == checkedVersion) {
+            return;
+        }
+        IntSet setIds = FileLists.findSetIds(snapshot, services.getLocalName());
+        IntSet joinedIds = new IntOpenHashSet(setIds);
+        joinedIds.removeIf(setId -> setId >= knownSetCount || knownSetIds.contains(setId));
+        if (!joinedIds.isEmpty()) {
+            checkReplicas(snapshot, joinedIds, directory::hasRightSize);
+        }
+        checkedVersion = snapshot.getVersion();
+        knownSetIds = setIds;
+        knownSetCount = snapshot.getReplicaSets().size();
+    }
+
+    private void findMissingRetiredFiles(MetadataSnapshot snapshot) {
+        IntSet setIds = FileLists.findSetIds(snapshot, services.getLocalName());
+        FileLists.findRetiredFiles(snapshot, setIds, fileId -> !directory.containsFile(fileId))
+                .forEach(file -> suspects.addFile(file.fileId()));
+    }
+
+    private void checkAllReplicas(Predicate<FileIdentity> isIntact) {
+        MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
+        checkReplicas(snapshot, FileLists.findSetIds(snapshot, services.getLocalName()), isIntact);
+    }
+
+    private void checkReplicas(MetadataSnapshot snapshot, IntSet setIds, Predicate<FileIdentity> isIntact) {
+        List<Manifest> manifests = new ArrayList<>(FileLists.listManifests(snapshot));
+        manifests.addAll(snapshot.getRetiredManifests());
+        // A worker that restarts before each pass ends must still reach every file.
+        Collections.shuffle(manifests);
+        for (Manifest manifest : manifests) {
+            for (DataFile file : FileLists.findFiles(manifest, setIds, _ -> true)) {
+                if (!isIntact.test(FileIdentity.of(file))) {
+                    suspects.addFile(file.fileId());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package io.nyala.storage.repair;
+
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.references.FileLists;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Requests copies of files that may reach the end of their grace period, and so be deleted, before their turn. */
+public final class RetainedFiles {
+    /** Bounds the files that are verified again when one of them has expired. */
+    static final int BATCH_FILE_COUNT = 256;
+
+    private RetainedFiles() {}
+
+    /** Calls sender for one batch of files after the other. A batch that fails is repeated without its expired files. */
+    public static CompletableFuture<?> requestBatches(
+            MetadataService metadata,
+            List<FileIdentity> files,
+            Function<List<FileIdentity>, CompletableFuture<?>> sender) {
+        CompletableFuture<?> result = CompletableFuture.completedFuture(null);
+        for (List<FileIdentity> batch :
+                files.stream().gather(Gatherers.windowFixed(BATCH_FILE_COUNT)).toList()) {
+            result = result.thenCompose(_ -> requestBatch(metadata, batch, sender));
+        }
+        return result;
+    }
+
+    static CompletableFuture<Boolean> requestBatch(
+            MetadataService metadata,
+            List<FileIdentity> batch,
+            Function<List<FileIdentity>, CompletableFuture<?>> sender) {
+        return sender.apply(batch)
+                .thenApply(_ -> true)
+                .exceptionallyComposeAsync(
+                        error -> {
+                            List<FileIdentity> retainedFiles = selectRetainedFiles(metadata.getSnapshot(), batch);
+                            return retainedFiles.size() < batch.size()
+                                    ? requestBatch(metadata, retainedFiles, sender)
+                                    : CompletableFuture.failedFuture(error);
+                        },
+                        Thread::startVirtualThread);
+    }
+
+    private static List<FileIdentity> selectRetainedFiles(MetadataSnapshot snapshot, List<FileIdentity> files) {
+        LongSet expiredIds = LongOpenHashSet.toSet(files.stream().mapToLong(FileIdentity::fileId));
+        Stream.concat(FileLists.listManifests(snapshot).stream(), snapshot.getRetiredManifests().stream())
+                .forEach(manifest -> {
+                    for (int index = 0; index < manifest.getFileCount(); index++) {
+                        expiredIds.remove(manifest.getFileId(index));
+                    }
+                    FileLists.yieldCarrier();
+                });
+        return files.stream()
+                .filter(file -> !expiredIds.contains(file.fileId()))
+                .toList();
+    }
+}

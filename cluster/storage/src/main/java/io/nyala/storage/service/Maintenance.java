@@ -1,0 +1,189 @@
+package io.nyala.storage.service;
+
+import io.nyala.common.MonotonicClock;
+import io.nyala.common.NyalaException;
+import io.nyala.storage.FileStore;
+import io.nyala.storage.compaction.BoundsMaintainer;
+import io.nyala.storage.compaction.Compactor;
+import io.nyala.storage.compaction.FooterBounds;
+import io.nyala.storage.config.StorageConfig;
+import io.nyala.storage.deletion.FileDeleter;
+import io.nyala.storage.guard.GuardedMetadataService;
+import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.repair.LinkedReplicaCopier;
+import io.nyala.storage.repair.OpenWriteHandover;
+import io.nyala.storage.repair.ReplicaAuditor;
+import io.nyala.storage.repair.ReplicaRestorer;
+import io.nyala.storage.repair.ReplicaSetMover;
+import io.nyala.storage.repair.TemporaryFileMover;
+import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.storage.transfer.ReplicaCopier;
+import io.nyala.storage.transfer.ReplicaPins;
+import io.nyala.storage.transfer.ReplicaReports;
+import io.nyala.storage.transfer.Throttle;
+import io.nyala.storage.write.SortingWriter;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BinaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The background work of one worker's store. Each kind is a loop on a virtual thread of its own. */
+public final class Maintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
+
+    /** Lets reports accumulate, because each restoration round passes over all manifests. */
+    private static final Duration RESTORE_PAUSE = Duration.ofMillis(100);
+
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    private static final Duration INVENTORY_INTERVAL = Duration.ofMinutes(15);
+    private static final Duration MAX_FIRST_SCRUB_DELAY = Duration.ofMinutes(10);
+
+    @FunctionalInterface
+    private interface Task {
+        void run() throws InterruptedException;
+    }
+
+    private final StorageConfig config;
+    private final ClusterServices services;
+    private final ReplicaDirectory directory;
+    private final ReplicaCopier copier;
+    private final ExecutorService executor;
+    private final SuspectReplicas suspects;
+    private final ReplicaReports reports;
+    private final ReplicaRestorer restorer;
+    private final ReplicaAuditor auditor;
+    private final ReplicaSetMover mover;
+    private final DiskMonitor diskMonitor;
+    private final FileDeleter deleter;
+    private final LinkedReplicaCopier linkCopier;
+    private final LongAdder mergedFileCount = new LongAdder();
+
+    /** @param executor starts a thread per task; shutting it down ends the loops */
+    public Maintenance(
+            StorageConfig config,
+            ClusterServices services,
+            ReplicaDirectory directory,
+            ReplicaCopier copier,
+            SuspectReplicas suspects,
+            ReplicaReports reports,
+            ReplicaPins pins,
+            ExecutorService executor) {
+        this.suspects = suspects;
+        this.reports = reports;
+        this.config = config;
+        this.services = services;
+        this.directory = directory;
+        this.copier = copier;
+        this.executor = executor;
+        linkCopier = new LinkedReplicaCopier(services, directory, copier);
+        restorer = new ReplicaRestorer(services, copier, suspects);
+        auditor = new ReplicaAuditor(services, directory, suspects, new Throttle(config.scrubBytesPerSecond()));
+        mover = new ReplicaSetMover(
+                services, copier, reports::getRepairView, config.repairDelay(), MonotonicClock.SYSTEM);
+        diskMonitor = new DiskMonitor(directory, suspects);
+        deleter = new FileDeleter(services, directory, copier, pins, executor, MonotonicClock.SYSTEM);
+    }
+
+    public void start(GuardedMetadataService committer) {
+        services.metadata().setDeletionListener(deletion -> {
+            if (!executor.isShutdown()) {
+                deleter.submitDeletion(deletion);
+            }
+        });
+        Duration firstScrubDelay = BinaryOperator.<Duration>minBy(Comparator.naturalOrder())
+                .apply(config.scrubInterval(), MAX_FIRST_SCRUB_DELAY);
+        startLoop("restoration", Duration.ZERO, RESTORE_PAUSE, () -> {
+            restorer.restoreReplicas();
+            reports.schedulePublication();
+        });
+        startLoop("search for missing replicas", Duration.ZERO, POLL_INTERVAL, () -> {
+            auditor.findMissingReplicas();
+            reports.markDiskChecked();
+        });
+        startLoop("inventory", Duration.ZERO, INVENTORY_INTERVAL, auditor::takeInventory);
+        startLoop("copying of linked replicas", Duration.ZERO, INVENTORY_INTERVAL, linkCopier::copyLinkedReplicas);
+        startPolling("recording of copied links", linkCopier::recordCompletion);
+        startLoop("reclamation", Duration.ZERO, INVENTORY_INTERVAL, deleter::reclaimFiles);
+        startLoop("scrub", firstScrubDelay, config.scrubInterval(), auditor::scrubReplicas);
+        startPolling("check of the disk", () -> {
+            diskMonitor.checkDisk(services.metadata().hasStorageFailed());
+            reports.setDiskFailed(diskMonitor.findFailure().isPresent());
+        });
+        startPolling("repair", mover::moveReplicaSets);
+        startPolling("restoration of uncommitted files", committer::restoreAnnouncedFiles);
+        TemporaryFileMover temporaryMover = new TemporaryFileMover(
+                services, copier, committer.getAnnouncedFiles(), reports::getRepairView, config.repairDelay());
+        temporaryMover.registerHandler(executor);
+        new OpenWriteHandover(services, directory, copier, reports::getRepairView).registerHandler(executor);
+        startPolling("repair of temporary tables", temporaryMover::moveFiles);
+        startPolling("deletion", deleter::deleteReleasedSets);
+        startPolling("deletion after a fork", deleter::deleteHeldFiles);
+    }
+
+    public void startCompaction(FileStore store, GuardedMetadataService committer, SortingWriter sortingWriter) {
+        FooterBounds footers = new FooterBounds(services, store);
+        footers.registerHandler(executor);
+        startLoop(
+                "update of file bounds",
+                config.compactionDelay(),
+                config.compactionDelay(),
+                new BoundsMaintainer(services, footers)::runRound);
+        startLoop(
+                "compaction",
+                config.compactionDelay(),
+                config.compactionDelay(),
+                new Compactor(
+                        new ClusterServices(services.transport(), services.membership(), committer),
+                        store,
+                        sortingWriter,
+                        mergedFileCount)::runRound);
+    }
+
+    /** Runs task every POLL_INTERVAL on a thread of its own. */
+    public void startPolling(String name, Runnable task) {
+        startLoop(name, POLL_INTERVAL, POLL_INTERVAL, task::run);
+    }
+
+    /** Returns the cause while the disk of the data files has failed. */
+    public Optional<String> findDiskFailure() {
+        return diskMonitor.findFailure();
+    }
+
+    public StorageStatistics getStatistics() {
+        return new StorageStatistics(
+                directory.getFileCount(),
+                directory.getUsableBytes(),
+                suspects.getFileCount(),
+                deleter.getUnknownCount(),
+                restorer.restoredCount.sum(),
+                auditor.scrubbedCount.sum(),
+                mover.movedSetCount.sum(),
+                mergedFileCount.sum(),
+                deleter.deletedCount.sum());
+    }
+
+    private void startLoop(String name, Duration firstDelay, Duration pause, Task task) {
+        executor.submit(() -> {
+            for (Thread.sleep(firstDelay); !executor.isShutdown(); Thread.sleep(pause)) {
+                runTask(name, task);
+            }
+            return null;
+        });
+    }
+
+    private void runTask(String name, Task task) throws InterruptedException {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            if (!executor.isShutdown()) {
+                LOG.error("A round of storage {} failed", name, NyalaException.from(e));
+            }
+        }
+    }
+}
