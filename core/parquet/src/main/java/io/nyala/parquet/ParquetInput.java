@@ -1,5 +1,6 @@
 package io.nyala.parquet;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Random access to the bytes of one file. Failures are NyalaExceptions. */
@@ -12,8 +13,8 @@ public interface ParquetInput extends AutoCloseable {
      */
     void loadWindow(ByteWindow window, long position, int length);
 
-    /** Returns a future, which never fails, after which loadWindow throws no PendingReadException within the range. */
-    default CompletableFuture<?> fetchRange(long position, long length) {
+    /** Returns a future, which never fails, after which loadWindow throws no PendingReadException within ranges. */
+    default CompletableFuture<?> readRanges(List<ByteRange> ranges) {
         return CompletableFuture.completedFuture(null);
     }
 

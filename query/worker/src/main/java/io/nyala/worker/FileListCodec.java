@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** The encoding of ScanSpec.files, for clusters below feature level 6: the fields of each DataFile, untagged. */
+/** The encoding of ScanSpec.files, for clusters without Feature.TAGGED_SCAN_FILES: the fields of each DataFile, untagged. */
 public final class FileListCodec {
     private static final int BUFFER_BYTES = 1024;
 

@@ -18,7 +18,7 @@ record BlockingReader(ChannelInput input) implements RangeReader {
 
     @Override
     public CompletableFuture<?> fetchRange(long position, long length) {
-        return input.fetchRange(position, length);
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override

@@ -10,7 +10,7 @@ interface RangeReader extends AutoCloseable {
     /** Fills the first length bytes of target. A nonblocking reader may throw PendingReadException. */
     void readBytes(long position, byte[] target, int length) throws IOException;
 
-    /** As ParquetInput.fetchRange. */
+    /** As ParquetInput.readRanges, for one range. */
     CompletableFuture<?> fetchRange(long position, long length);
 
     @Override

@@ -1,10 +1,12 @@
 package io.nyala.storage.local;
 
 import io.nyala.common.NyalaException;
+import io.nyala.parquet.ByteRange;
 import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.PendingReadException;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -35,9 +37,11 @@ record VerifiedInput(RangeReader file, BlockChecksums checksums, Function<IOExce
     }
 
     @Override
-    public CompletableFuture<?> fetchRange(long position, long length) {
-        long start = checksums.getBlockStart(position);
-        return file.fetchRange(start, checksums.getBlockEnd(position + length) - start);
+    public CompletableFuture<?> readRanges(List<ByteRange> ranges) {
+        return CompletableFuture.allOf(ranges.stream()
+                .map(range -> new ByteRange(checksums.getBlockStart(range.start()), checksums.getBlockEnd(range.end())))
+                .map(range -> file.fetchRange(range.start(), range.getLength()))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     @Override

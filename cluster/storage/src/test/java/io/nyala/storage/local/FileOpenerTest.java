@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
+import io.nyala.parquet.ByteRange;
 import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.PendingReadException;
 import io.nyala.parquet.write.BatchFileWriter;
@@ -66,7 +67,7 @@ class FileOpenerTest {
             } catch (PendingReadException e) {
                 e.getFuture().join();
             }
-            file.input().fetchRange(9000, 12_000).join();
+            file.input().readRanges(List.of(ByteRange.ofLength(9000, 12_000))).join();
             evictFile();
             ByteWindow window = new ByteWindow();
             file.input().loadWindow(window, 9000, 12_000);

@@ -4,6 +4,7 @@ import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.parquet.ByteRange;
 import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.ParquetFormatException;
 import io.nyala.parquet.ParquetInput;
@@ -17,6 +18,7 @@ import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.ThriftReader;
 import io.nyala.parquet.read.PageDecompressor.Range;
 import io.nyala.vector.FlatVector;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.CompressionCodec;
@@ -74,8 +76,8 @@ final class PageReader {
     }
 
     CompletableFuture<?> fetchNextPages() {
-        return input.fetchRange(
-                bodyPosition, Math.min(MAX_FETCH_BYTES, chunk.position() + chunk.length() - bodyPosition));
+        return input.readRanges(List.of(ByteRange.ofLength(
+                bodyPosition, Math.min(MAX_FETCH_BYTES, chunk.position() + chunk.length() - bodyPosition))));
     }
 
     /** Moves to the next data page, and returns its value count including NULLs. */

@@ -6,6 +6,7 @@ import io.nyala.execution.scan.ScanSplit;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.ScanFile;
+import io.nyala.metadata.format.Feature;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanCodec;
 import io.nyala.plan.PlanNode;
@@ -17,6 +18,7 @@ import io.nyala.runtime.schedule.Schedule.ReplicatedFile;
 import io.nyala.worker.FileListCodec;
 import io.nyala.worker.NodeAssignment;
 import io.nyala.worker.NodeAssignment.FragmentWork;
+import io.nyala.worker.ScanFileCodec;
 import io.nyala.worker.StartDecoder;
 import io.nyala.worker.exchange.Endpoint;
 import io.nyala.worker.exchange.FileTally;
@@ -224,7 +226,12 @@ final class StartEncoder {
     }
 
     private ScanSpec.Builder createScanSpec(int scanId, List<ScanFile> files) {
-        ScanSpec.Builder scan = ScanSpec.newBuilder().setScanId(scanId).setFiles(FileListCodec.encodeFiles(files));
+        ScanSpec.Builder scan = ScanSpec.newBuilder().setScanId(scanId);
+        if (request.snapshot().hasFeature(Feature.TAGGED_SCAN_FILES)) {
+            scan.setTaggedFiles(ScanFileCodec.encodeFiles(files));
+        } else {
+            scan.setFiles(FileListCodec.encodeFiles(files));
+        }
         int previousMappingId = -1;
         for (ScanFile file : files) {
             if (file.columnMappingId() != previousMappingId) {

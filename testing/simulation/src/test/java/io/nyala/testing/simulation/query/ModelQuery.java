@@ -85,13 +85,18 @@ record ModelQuery(Shape shape, List<DataFile> files, int workerCount) {
         MetadataSnapshot snapshot = createFake(
                 MetadataSnapshot.class,
                 Map.of(
-                        "getVersion", _ -> 1L,
-                        "getWorkerLifecycle", _ -> WorkerLifecycle.ACTIVE,
-                        "getReplicaSet", arguments -> setFactory.apply((Integer) arguments[0]),
+                        "getVersion",
+                        _ -> 1L,
+                        "hasFeature",
+                        _ -> true,
+                        "getWorkerLifecycle",
+                        _ -> WorkerLifecycle.ACTIVE,
+                        "getReplicaSet",
+                        arguments -> setFactory.apply((Integer) arguments[0]),
                         "getReplicaSets",
-                                _ -> IntStream.range(0, workerCount)
-                                        .mapToObj(setFactory)
-                                        .toList()));
+                        _ -> IntStream.range(0, workerCount)
+                                .mapToObj(setFactory)
+                                .toList()));
         return new QueryRequest(
                 new PlannedQuery(
                         createPlan(), List.of(new ScanFiles(table, List.copyOf(files))), new IdentityHashMap<>()),
