@@ -30,7 +30,9 @@ public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String
         /** The version of the last drop of the table objectId, or of any table with name in the schema secondaryId. */
         LAST_DROP(9),
         /** The comments on the relation objectId and on its columns. */
-        COMMENTS(10);
+        COMMENTS(10),
+        /** Whether the role objectId has the privileges of the role secondaryId. Needs Feature.MEMBERSHIP_KEYS. */
+        MEMBERSHIP(11);
 
         private final int tag;
 
@@ -66,6 +68,10 @@ public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String
 
     public static DefinitionKey ofColumn(int relationId, int columnId) {
         return new DefinitionKey(Aspect.COLUMN, relationId, columnId, "");
+    }
+
+    public static DefinitionKey ofMembership(int memberId, int groupId) {
+        return new DefinitionKey(Aspect.MEMBERSHIP, memberId, groupId, "");
     }
 
     public static DefinitionKey ofRights(int objectId, int roleId) {

@@ -72,6 +72,13 @@ public interface MetadataSnapshot {
         return findSchema(relation.getSchemaId()).orElseThrow().name();
     }
 
+    /** @param objectId a schema or relation */
+    default Optional<Integer> findOwnerId(int objectId) {
+        return findRelation(objectId)
+                .map(Relation::getOwnerId)
+                .or(() -> findSchema(objectId).map(Schema::ownerId));
+    }
+
     Collection<Role> getRoles();
 
     Optional<Role> findRole(String name);
@@ -80,6 +87,9 @@ public interface MetadataSnapshot {
 
     /** Returns the explicit grants on a schema or relation. */
     List<Grant> getGrants(int objectId);
+
+    /** Returns roleId and every role that it is a direct or indirect member of. */
+    Set<Integer> collectInheritedRoleIds(int roleId);
 
     /** Whether roleId is a superuser, is groupId, or inherits from it. With an owner as groupId this checks ownership. */
     boolean hasRole(int roleId, int groupId);

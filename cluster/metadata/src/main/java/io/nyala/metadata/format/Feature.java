@@ -19,6 +19,8 @@ public enum Feature {
     VIEW_SCALE_CHANGES(4),
     /** Replacing a view may change the scale of a numeric within a nested column. */
     NESTED_VIEW_SCALE_CHANGES(5),
+    /** A commit may verify DefinitionKey.Aspect.MEMBERSHIP. */
+    MEMBERSHIP_KEYS(6),
     /** Plans may call the aggregates $wide_sum and $wide_avg. */
     WIDE_SUMS(6),
     /** The file lists of start messages have tagged fields. */

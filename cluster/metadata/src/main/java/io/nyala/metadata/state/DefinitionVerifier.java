@@ -120,11 +120,10 @@ public final class DefinitionVerifier {
                         .map(relation -> hashFields(
                                 new TreeMap<>(relation.getExtensions().valuesByTag()).headMap(0)));
             case RIGHTS ->
-                snapshot.findRelation(objectId)
-                        .map(Relation::getOwnerId)
-                        .or(() -> snapshot.findSchema(objectId).map(Schema::ownerId))
+                snapshot.findOwnerId(objectId)
                         .map(ownerId -> computeRights(snapshot, key.secondaryId(), objectId, ownerId));
             case ROLE -> snapshot.findRole(objectId).map(role -> role.superuser() ? 1 : hashGroups(snapshot, role));
+            case MEMBERSHIP -> Optional.of(snapshot.hasRole(objectId, key.secondaryId()) ? 1 : 0);
             case DEFAULT_PRIVILEGES ->
                 snapshot.findRole(objectId)
                         .map(role -> hashFields(role.extensions().getValue(Extension.ROLE_DEFAULT_PRIVILEGES)));
@@ -182,7 +181,7 @@ public final class DefinitionVerifier {
             case RELATION_DEFINITION -> "the definition of " + object;
             case COMMENTS -> "the comments on " + object;
             case RIGHTS -> "the owner or the privileges of " + object;
-            case ROLE -> "the attributes or the memberships of " + object;
+            case ROLE, MEMBERSHIP -> "the attributes or the memberships of " + object;
             case DEFAULT_PRIVILEGES -> "the default privileges of " + object;
             case LAST_DROP -> "the dropped table \"" + key.name() + "\"";
         };

@@ -321,9 +321,7 @@ public final class MetadataState implements MetadataSnapshot {
 
     @Override
     public boolean hasPrivilege(int roleId, int objectId, Privilege privilege) {
-        Optional<Integer> ownerId = findRelation(objectId)
-                .map(Relation::getOwnerId)
-                .or(() -> findSchema(objectId).map(Schema::ownerId));
+        Optional<Integer> ownerId = findOwnerId(objectId);
         if (ownerId.isEmpty() || !roles.containsKey(roleId)) {
             return false;
         }
@@ -405,8 +403,8 @@ public final class MetadataState implements MetadataSnapshot {
         return new WriteHorizon(nextWriteId, openWrites.keySet());
     }
 
-    /** Returns roleId and every role that it is a direct or indirect member of. */
-    Set<Integer> collectInheritedRoleIds(int roleId) {
+    @Override
+    public Set<Integer> collectInheritedRoleIds(int roleId) {
         Set<Integer> roleIds = new HashSet<>();
         Deque<Integer> pendingIds = new ArrayDeque<>(List.of(roleId));
         while (!pendingIds.isEmpty()) {

@@ -7,6 +7,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.DefinitionVerifier;
 import io.nyala.metadata.statistics.ColumnSketch;
@@ -63,8 +64,8 @@ final class DefinitionChecks {
             return;
         }
         addObject(targetId);
-        addKey(DefinitionKey.ofObject(Aspect.ROLE, roles.sessionRoleId()));
-        addKey(DefinitionKey.ofObject(Aspect.ROLE, roles.currentRoleId()));
+        addRole(roles.sessionRoleId());
+        addRole(roles.currentRoleId());
         switch (change) {
             case Change.AddColumn _,
                     Change.DeleteFiles _,
@@ -116,6 +117,17 @@ final class DefinitionChecks {
             addKey(DefinitionKey.ofSchemaName(schema.name()));
             addKey(DefinitionKey.ofRights(objectId, roles.currentRoleId()));
         });
+    }
+
+    /** Verifies that the role stays a superuser, or keeps each of its memberships. */
+    private void addRole(int roleId) {
+        if (base.hasFeature(Feature.MEMBERSHIP_KEYS)
+                && base.findRole(roleId).filter(role -> !role.superuser()).isPresent()) {
+            base.collectInheritedRoleIds(roleId)
+                    .forEach(groupId -> addKey(DefinitionKey.ofMembership(roleId, groupId)));
+        } else {
+            addKey(DefinitionKey.ofObject(Aspect.ROLE, roleId));
+        }
     }
 
     private void addDefinition(int relationId) {

@@ -3,24 +3,30 @@ package io.nyala.coordinator.session;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
-import java.util.Optional;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.runtime.setting.RoleLimit;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Finds out whether a snapshot that a transaction has pinned is more permissive than the current one. */
 final class Revocations {
     private Revocations() {}
 
-    /**
-     * Returns false if roleId could read relationId in earlier and cannot in later. The grants of a dropped relation are
-     * gone, so a revocation before the drop cannot be ruled out, and only its owner and superusers can still read it.
-     */
+    /** Returns false if roleId has lost SELECT on relationId, or that is a view whose new owner cannot read its sources. */
     static boolean isReadable(int roleId, int relationId, MetadataSnapshot earlier, MetadataSnapshot later) {
-        return earlier.findRelation(relationId).isEmpty()
-                || !earlier.hasPrivilege(roleId, relationId, Privilege.SELECT)
-                || (later.findRelation(relationId).isPresent()
-                        ? later.hasPrivilege(roleId, relationId, Privilege.SELECT)
-                        : later.hasRole(
-                                roleId,
-                                earlier.findRelation(relationId).orElseThrow().getOwnerId()));
+        Relation relation = earlier.findRelation(relationId).orElse(null);
+        if (relation == null || !earlier.hasPrivilege(roleId, relationId, Privilege.SELECT)) {
+            return true;
+        }
+        int ownerId = later.findRelation(relationId).orElse(relation).getOwnerId();
+        boolean hasLostSource = relation instanceof ViewMetadata view
+                && ownerId != view.getOwnerId()
+                && view.getDefinition().dependencies().stream()
+                        .flatMap(dependency -> earlier.findRelation(dependency.relationId()).stream())
+                        .anyMatch(source -> !canRead(ownerId, source, later));
+        return !hasLostSource && canRead(roleId, relation, later);
     }
 
     /** Ignores dropped objects: isReadable covers a read of them, and a write to them cannot commit. */
@@ -28,21 +34,44 @@ final class Revocations {
         if (later.findRole(roleId).filter(Role::superuser).isPresent()) {
             return false;
         }
-        if (earlier.getRoles().stream()
-                .anyMatch(role -> earlier.hasRole(roleId, role.id())
-                        && !later.findRole(role.id()).equals(Optional.of(role)))) {
-            return true;
-        }
-        return earlier.getSchemas().stream()
-                        .anyMatch(schema -> later.findSchema(schema.id())
-                                .filter(current -> current.ownerId() != schema.ownerId()
-                                        || hasLostGrant(roleId, schema.id(), earlier, later))
-                                .isPresent())
-                || earlier.getRelations().stream()
-                        .anyMatch(relation -> later.findRelation(relation.getId())
-                                .filter(current -> current.getOwnerId() != relation.getOwnerId()
-                                        || hasLostGrant(roleId, relation.getId(), earlier, later))
-                                .isPresent());
+        Set<Integer> laterRoleIds = later.collectInheritedRoleIds(roleId);
+        return earlier.collectInheritedRoleIds(roleId).stream()
+                        .flatMap(groupId -> earlier.findRole(groupId).stream())
+                        .anyMatch(role -> !laterRoleIds.contains(role.id())
+                                || later.findRole(role.id())
+                                        .map(current -> isRestricted(role, current))
+                                        .orElse(true))
+                || Stream.concat(
+                                earlier.getSchemas().stream().map(Schema::id),
+                                earlier.getRelations().stream().map(Relation::getId))
+                        .anyMatch(objectId -> hasLostRight(roleId, objectId, earlier, later));
+    }
+
+    /**
+     * The grants of a dropped relation are gone, so a revocation before the drop cannot be ruled out, and only its owner and
+     * superusers can still read it.
+     */
+    private static boolean canRead(int roleId, Relation relation, MetadataSnapshot snapshot) {
+        return snapshot.findRelation(relation.getId()).isPresent()
+                ? snapshot.hasPrivilege(roleId, relation.getId(), Privilege.SELECT)
+                : snapshot.hasRole(roleId, relation.getOwnerId());
+    }
+
+    /** A statement takes its limits from the pinned snapshot, so a lowered limit counts too. */
+    private static boolean isRestricted(Role earlier, Role later) {
+        return (earlier.superuser() && !later.superuser())
+                || (earlier.canLogin() && !later.canLogin())
+                || Stream.of(RoleLimit.values()).anyMatch(limit -> limit.getValue(later) < limit.getValue(earlier));
+    }
+
+    private static boolean hasLostRight(int roleId, int objectId, MetadataSnapshot earlier, MetadataSnapshot later) {
+        int earlierOwnerId = earlier.findOwnerId(objectId).orElseThrow();
+        return later.findOwnerId(objectId)
+                .filter(ownerId -> (ownerId != earlierOwnerId
+                                && earlier.hasRole(roleId, earlierOwnerId)
+                                && !later.hasRole(roleId, ownerId))
+                        || hasLostGrant(roleId, objectId, earlier, later))
+                .isPresent();
     }
 
     private static boolean hasLostGrant(int roleId, int objectId, MetadataSnapshot earlier, MetadataSnapshot later) {
