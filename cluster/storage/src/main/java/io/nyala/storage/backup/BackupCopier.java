@@ -6,10 +6,7 @@ import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
-import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
-import io.nyala.metadata.file.DataFile;
-import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.rpc.Lane;
@@ -19,6 +16,7 @@ import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.proto.BackupRequest;
 import io.nyala.storage.proto.BackupResponse;
+import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.RestoreSource;
 import io.nyala.storage.transfer.Throttle;
@@ -35,7 +33,7 @@ import java.util.StringJoiner;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 
 /**
  * Has the workers copy all data files of one metadata version into a backup directory, in parallel. It pins nothing in the
@@ -100,10 +98,6 @@ public final class BackupCopier {
         this.verifiesExistingFiles = verifiesExistingFiles;
     }
 
-    public static Stream<DataFile> streamFiles(MetadataSnapshot snapshot) {
-        return snapshot.getTables().flatMap(TableMetadata::streamFiles);
-    }
-
     /** Returns once every file of one result of stateSource is durable in the directory, or lost. */
     public Result copyFiles(Supplier<MetadataState> stateSource, ProgressListener listener) throws IOException {
         MetadataState state = stateSource.get();
@@ -150,11 +144,11 @@ public final class BackupCopier {
 
     private List<FileBatch> planBatches(MetadataState state) {
         Map<Integer, List<FileIdentity>> filesBySetId = new HashMap<>();
-        streamFiles(state).forEach(dataFile -> {
-            FileIdentity file = FileIdentity.of(dataFile);
+        FileReferences.ofLiveFiles(state).streamFiles().forEach(storedFile -> {
+            FileIdentity file = storedFile.identity();
             if (!doneFiles.contains(file) && (verifiesExistingFiles || !directory.containsFile(file))) {
                 filesBySetId
-                        .computeIfAbsent(dataFile.replicaSetId(), _ -> new ArrayList<>())
+                        .computeIfAbsent(storedFile.replicaSetId(), _ -> new ArrayList<>())
                         .add(file);
             }
         });
@@ -252,7 +246,9 @@ public final class BackupCopier {
 
     private static NyalaException createCopyError(MetadataState state, FileIdentity file, String problem) {
         String tableNames = state.getTables()
-                .filter(table -> !table.findFilesById(List.of(file.fileId())).isEmpty())
+                .filter(table -> FileReferences.ofTable(table)
+                        .findUnreferencedIds(LongStream.of(file.fileId()))
+                        .isEmpty())
                 .map(table -> state.getSchemaName(table) + "." + table.getName())
                 .collect(Collectors.joining(", "));
         return new NyalaException(

@@ -4,7 +4,7 @@ import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.storage.layout.SortOrder;
-import io.nyala.storage.references.FileLists;
+import io.nyala.storage.references.FileReferences;
 import io.nyala.vector.Values;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -149,7 +149,7 @@ final class CompactionPlanner {
                     current.add(new Candidate(file, isUnsorted));
                 }
             }
-            FileLists.yieldCarrier();
+            FileReferences.yieldCarrier();
         }
         addIfWorthwhile(partitions, current);
         return partitions;

@@ -6,14 +6,14 @@ import io.nyala.common.NyalaException;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.FileIds;
-import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.state.ForkHolds;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
-import io.nyala.storage.references.FileLists;
+import io.nyala.storage.references.FileReferences;
+import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import io.nyala.storage.transfer.ReplicaPins;
@@ -31,7 +31,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,7 +86,7 @@ public final class FileDeleter {
             }
             case FileDeletion.RemovedFiles removed -> {
                 MetadataSnapshot snapshot = services.metadata().getSnapshot();
-                executor.execute(() -> deleteWhenDurable(snapshot, streamLocalFileIds(removed.manifests())));
+                executor.execute(() -> deleteWhenDurable(snapshot, streamLocalFileIds(removed)));
             }
             case FileDeletion.ReleasedReplicas released -> {
                 if (released.workerName().equals(services.getLocalName())) {
@@ -107,19 +106,11 @@ public final class FileDeleter {
         LongSet unreferencedIds = directory.copyFileIds();
         MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
         IntSet storedSetIds = new IntOpenHashSet();
-        for (Manifest manifest : FileLists.listManifests(snapshot)) {
-            for (int index = 0; index < manifest.getFileCount(); index++) {
-                long fileId = manifest.getFileId(index);
-                if (unreferencedIds.remove(fileId) && FileIds.getWriteId(fileId) >= firstWriteId) {
-                    storedSetIds.add(manifest.getReplicaSetId(index));
-                }
+        FileReferences.ofSnapshot(snapshot).forEachFile((fileId, setId) -> {
+            if (unreferencedIds.remove(fileId) && FileIds.getWriteId(fileId) >= firstWriteId) {
+                storedSetIds.add(setId);
             }
-            FileLists.yieldCarrier();
-        }
-        for (Manifest manifest : snapshot.getRetiredManifests()) {
-            IntStream.range(0, manifest.getFileCount())
-                    .forEach(index -> unreferencedIds.remove(manifest.getFileId(index)));
-        }
+        });
         storedSetIds
                 .intStream()
                 .filter(setId -> !isSetRetained(snapshot, setId))
@@ -205,11 +196,8 @@ public final class FileDeleter {
     }
 
     /** Ignores the replica sets, so that copies from an unfinished repair go too. */
-    private LongStream streamLocalFileIds(List<Manifest> manifests) {
-        return manifests.stream()
-                .flatMapToLong(
-                        manifest -> IntStream.range(0, manifest.getFileCount()).mapToLong(manifest::getFileId))
-                .filter(directory::containsFile);
+    private LongStream streamLocalFileIds(FileDeletion.RemovedFiles deletion) {
+        return FileReferences.streamFreedFileIds(deletion).filter(directory::containsFile);
     }
 
     /** Returns false if it has to be called again. */
@@ -219,9 +207,10 @@ public final class FileDeleter {
         if (isSetRetained(snapshot, setId)) {
             return true;
         }
-        List<FileIdentity> files = FileLists.findFiles(snapshot, IntSet.of(setId), directory::containsFile).stream()
-                .map(FileIdentity::of)
-                .toList();
+        List<FileIdentity> files =
+                FileReferences.ofLiveFiles(snapshot).findFiles(IntSet.of(setId), directory::containsFile).stream()
+                        .map(StoredFile::identity)
+                        .toList();
         ForkHolds holds = readHolds();
         if (files.stream().anyMatch(file -> holds.holdsFile(file.fileId()))
                 || !handOverFiles(files, snapshot.getReplicaSet(setId))) {
@@ -271,7 +260,7 @@ public final class FileDeleter {
             if (directory.containsFile(fileId)) {
                 directory.deleteFile(fileId);
                 deletedCount.increment();
-                FileLists.yieldCarrier();
+                FileReferences.yieldCarrier();
             }
         } catch (IOException e) {
             LOG.warn("Could not delete {}: {}", directory.getPath(fileId), e.toString());

@@ -8,13 +8,14 @@ import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
-import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.state.ReplicaVerifier;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.storage.proto.TemporaryFilesRequest;
 import io.nyala.storage.proto.TemporaryFilesResponse;
-import io.nyala.storage.references.FileLists;
+import io.nyala.storage.references.FileReferences;
+import io.nyala.storage.references.FileState;
+import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.repair.OpenWriteHandover;
 import io.nyala.storage.repair.RetainedFiles;
 import io.nyala.storage.transfer.ClusterServices;
@@ -54,11 +55,16 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
                 : checkLastTemporaryReplicas(snapshot, removedNames, cancellationCheck);
         List<Long> unreportedWriteIds = listUnreportedWrites(reports, removedNames);
         IntSet setIds = new IntOpenHashSet();
-        removedNames.forEach(name -> setIds.addAll(FileLists.findSetIds(snapshot, name)));
+        removedNames.forEach(name -> setIds.addAll(FileReferences.findSetIds(snapshot, name)));
         Removal removal = new Removal(snapshot, removedNames, isDraining, cancellationCheck);
         Set<String> keeperNames = new TreeSet<>(reports.keeperNames);
-        keeperNames.addAll(verifySets(removal, FileLists.findFiles(snapshot, setIds, _ -> true), false));
-        keeperNames.addAll(verifySets(removal, FileLists.findRetiredFiles(snapshot, setIds, _ -> true), true));
+        List<StoredFile> files = FileReferences.ofSnapshot(snapshot).findFiles(setIds, _ -> true);
+        for (FileState state : List.of(FileState.LIVE, FileState.RETIRED)) {
+            keeperNames.addAll(verifySets(
+                    removal,
+                    files.stream().filter(file -> file.state() == state).toList(),
+                    state == FileState.RETIRED));
+        }
         for (String name : unreportedWriteIds.isEmpty() ? List.<String>of() : removedNames) {
             if (isDraining || services.membership().getView().isAlive(name)) {
                 keeperNames.addAll(OpenWriteHandover.requestHandover(
@@ -81,10 +87,10 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
     private record TemporaryReports(Collection<String> coordinatorNames, Collection<String> keeperNames) {}
 
     /** Returns the members that have verified the files. */
-    private List<String> verifySets(Removal removal, List<DataFile> files, boolean areRetired) {
+    private List<String> verifySets(Removal removal, List<StoredFile> files, boolean areRetired) {
         int requiredCount = removal.isDraining ? services.createPlacement().getMinimumCount() : 1;
         Map<ReplicaSet, CompletableFuture<List<String>>> verifications = new LinkedHashMap<>();
-        FileLists.groupBySetId(files).forEach((setId, setFiles) -> {
+        StoredFile.groupBySetId(files).forEach((setId, setFiles) -> {
             ReplicaSet set = removal.snapshot.getReplicaSet(setId);
             verifications.put(
                     set,
@@ -93,7 +99,7 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
                             requiredCount,
                             name -> RetainedFiles.requestBatches(
                                     services.metadata(),
-                                    setFiles,
+                                    setFiles.stream().map(StoredFile::identity).toList(),
                                     batch -> copier.requestVerification(name, batch, set.workerNames(), areRetired))));
         });
         List<String> keeperNames = new ArrayList<>();

@@ -4,17 +4,16 @@ import io.nyala.common.Futures;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.storage.HandoverEstimate;
-import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.proto.TemporaryFilesRequest;
 import io.nyala.storage.proto.TemporaryFilesResponse;
-import io.nyala.storage.references.FileLists;
+import io.nyala.storage.references.FileReferences;
+import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** Computes a HandoverEstimate from the metadata and from the workers that answer. */
 public record HandoverEstimator(ClusterServices services, ReplicaCopier copier) {
@@ -23,12 +22,9 @@ public record HandoverEstimator(ClusterServices services, ReplicaCopier copier) 
     /** Blocks. */
     public HandoverEstimate estimateHandover(String workerName, Runnable cancellationCheck) {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        IntSet setIds = FileLists.findSetIds(snapshot, workerName);
-        long sizeBytes = Stream.concat(
-                        FileLists.findFiles(snapshot, setIds, _ -> true).stream(),
-                        FileLists.findRetiredFiles(snapshot, setIds, _ -> true).stream())
-                .map(FileIdentity::of)
-                .distinct()
+        IntSet setIds = FileReferences.findSetIds(snapshot, workerName);
+        long sizeBytes = FileReferences.ofSnapshot(snapshot).findFiles(setIds, _ -> true).stream()
+                .map(StoredFile::identity)
                 .mapToLong(ReplicaCopier::getRepairCostBytes)
                 .sum();
         long bytesPerSecond = copier.getRepairBytesPerSecond();

@@ -5,21 +5,19 @@ import io.nyala.common.FileLookups;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.file.DataFile;
-import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
-import io.nyala.storage.references.FileLists;
+import io.nyala.storage.references.FileReferences;
+import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.CopyMode;
 import io.nyala.storage.transfer.ReplicaCopier;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -72,16 +70,12 @@ public final class LinkedReplicaCopier {
 
     private void copyCommittedFiles() {
         MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
-        IntSet setIds = FileLists.findSetIds(snapshot, services.getLocalName());
-        List<Manifest> manifests = new ArrayList<>(FileLists.listManifests(snapshot));
-        manifests.addAll(snapshot.getRetiredManifests());
-        for (Manifest manifest : manifests) {
-            List<DataFile> files = FileLists.findFiles(manifest, setIds, this::mayBeHardLinked);
-            FileLists.groupBySetId(files)
-                    .forEach((setId, setFiles) -> setFiles.stream()
-                            .gather(Gatherers.windowFixed(BATCH_FILE_COUNT))
-                            .forEach(batch -> copyFiles(batch, snapshot.getReplicaSet(setId))));
-        }
+        IntSet setIds = FileReferences.findSetIds(snapshot, services.getLocalName());
+        StoredFile.groupBySetId(FileReferences.ofSnapshot(snapshot).findFiles(setIds, this::mayBeHardLinked))
+                .forEach((setId, files) -> files.stream()
+                        .map(StoredFile::identity)
+                        .gather(Gatherers.windowFixed(BATCH_FILE_COUNT))
+                        .forEach(batch -> copyFiles(batch, snapshot.getReplicaSet(setId))));
     }
 
     private boolean mayBeHardLinked(long fileId) {

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Hands over a leaving worker's files of open writes whose coordinator does not answer. It may be only paused, and the files
- * may be those of temporary tables, which its TemporaryFileMover then searches for. Only that coordinator knows their
+ * may be those of temporary tables, which its TemporarySets then searches for. Only that coordinator knows their
  * checksums, so each file goes to a worker that lacks it, and replaces no other copy.
  */
 public record OpenWriteHandover(

@@ -111,11 +111,7 @@ final class RepairPlanner {
         }
         for (ReplicaSet set : findLocalSets(snapshot)) {
             List<String> keptNames = absences.listKeptWorkers(set.workerNames(), snapshot, view, nowNanos);
-            if (keptNames.size()
-                            < Math.max(
-                                    ReplicaPlacement.REPLICA_COUNT,
-                                    set.workerNames().size())
-                    && isLeader(snapshot, view, set, nowNanos)) {
+            if (needsRepair(set.workerNames(), keptNames) && isLeader(snapshot, view, set, nowNanos)) {
                 placement = placement == null ? new ReplicaPlacement(view, snapshot) : placement;
                 List<String> workerNames =
                         chooseMembers(snapshot, view, placement, set, keptNames, failedNames.apply(set.id()));
@@ -204,6 +200,10 @@ final class RepairPlanner {
             workerNames.add(RestoredState.BACKUP_MEMBER_NAME);
         }
         return workerNames.stream().sorted().toList();
+    }
+
+    static boolean needsRepair(List<String> memberNames, List<String> keptNames) {
+        return keptNames.size() < Math.max(ReplicaPlacement.REPLICA_COUNT, memberNames.size());
     }
 
     /** Whether all members of set are active and running, so that it needs no repair. */

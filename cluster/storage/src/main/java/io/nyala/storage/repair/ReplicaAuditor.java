@@ -1,21 +1,16 @@
 package io.nyala.storage.repair;
 
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.file.DataFile;
-import io.nyala.metadata.file.Manifest;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.SuspectReplicas;
-import io.nyala.storage.references.FileLists;
+import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.Throttle;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
@@ -67,12 +62,10 @@ public final class ReplicaAuditor {
                 : services.metadata().getSnapshot();
         firstSearchNanos = isFirstSearch ? System.nanoTime() : firstSearchNanos;
         if (earlierWriteIds.removeIf(snapshot::isWriteClosed) || isFirstSearch || isSecondSearch) {
-            IntSet setIds = FileLists.findSetIds(snapshot, services.getLocalName());
-            FileLists.findFiles(snapshot, setIds, fileId -> !directory.containsFile(fileId))
-                    .forEach(file -> suspects.addFile(file.fileId()));
+            findMissingFiles(snapshot);
         }
         if (isFirstSearch || isSecondSearch) {
-            findMissingRetiredFiles(snapshot);
+
             earlierWriteIds.addAll(snapshot.getOpenWriteIds());
             isSecondSearchDone = isSecondSearch;
         }
@@ -82,7 +75,7 @@ public final class ReplicaAuditor {
 
     /** Compares the names and sizes on disk with the current metadata, slowly. */
     public void takeInventory() {
-        findMissingRetiredFiles(services.awaitCurrentSnapshot());
+        findMissingFiles(services.awaitCurrentSnapshot());
         checkAllReplicas(file -> {
             throttle.acquireBytes(Throttle.FILE_OVERHEAD_BYTES);
             return directory.hasRightSize(file);
@@ -105,7 +98,7 @@ public final class ReplicaAuditor {
         if (snapshot.getVersion() == checkedVersion) {
             return;
         }
-        IntSet setIds = FileLists.findSetIds(snapshot, services.getLocalName());
+        IntSet setIds = FileReferences.findSetIds(snapshot, services.getLocalName());
         IntSet joinedIds = new IntOpenHashSet(setIds);
         joinedIds.removeIf(setId -> setId >= knownSetCount || knownSetIds.contains(setId));
         if (!joinedIds.isEmpty()) {
@@ -116,28 +109,22 @@ public final class ReplicaAuditor {
         knownSetCount = snapshot.getReplicaSets().size();
     }
 
-    private void findMissingRetiredFiles(MetadataSnapshot snapshot) {
-        IntSet setIds = FileLists.findSetIds(snapshot, services.getLocalName());
-        FileLists.findRetiredFiles(snapshot, setIds, fileId -> !directory.containsFile(fileId))
-                .forEach(file -> suspects.addFile(file.fileId()));
+    private void findMissingFiles(MetadataSnapshot snapshot) {
+        IntSet setIds = FileReferences.findSetIds(snapshot, services.getLocalName());
+        FileReferences.ofSnapshot(snapshot)
+                .findFiles(setIds, fileId -> !directory.containsFile(fileId))
+                .forEach(file -> suspects.addFile(file.getFileId()));
     }
 
     private void checkAllReplicas(Predicate<FileIdentity> isIntact) {
         MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
-        checkReplicas(snapshot, FileLists.findSetIds(snapshot, services.getLocalName()), isIntact);
+        checkReplicas(snapshot, FileReferences.findSetIds(snapshot, services.getLocalName()), isIntact);
     }
 
     private void checkReplicas(MetadataSnapshot snapshot, IntSet setIds, Predicate<FileIdentity> isIntact) {
-        List<Manifest> manifests = new ArrayList<>(FileLists.listManifests(snapshot));
-        manifests.addAll(snapshot.getRetiredManifests());
-        // A worker that restarts before each pass ends must still reach every file.
-        Collections.shuffle(manifests);
-        for (Manifest manifest : manifests) {
-            for (DataFile file : FileLists.findFiles(manifest, setIds, _ -> true)) {
-                if (!isIntact.test(FileIdentity.of(file))) {
-                    suspects.addFile(file.fileId());
-                }
-            }
-        }
+        FileReferences.ofSnapshot(snapshot)
+                .streamShuffledFiles(setIds)
+                .filter(file -> !isIntact.test(file.identity()))
+                .forEach(file -> suspects.addFile(file.getFileId()));
     }
 }

@@ -6,17 +6,18 @@ import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
-import io.nyala.metadata.file.DataFile;
-import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.SuspectReplicas;
-import io.nyala.storage.references.FileLists;
+import io.nyala.storage.references.FileReferences;
+import io.nyala.storage.references.FileState;
+import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.CopyMode;
 import io.nyala.storage.transfer.ReplicaCopier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
@@ -58,9 +59,12 @@ public final class ReplicaRestorer {
         retrySeconds = hasReport ? 1 : Math.min(2 * retrySeconds, MAX_RETRY_SECONDS);
         Set<Long> fileIds = suspects.copyFileIds();
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        List<DataFile> files = FileLists.findFiles(
-                snapshot, FileLists.findSetIds(snapshot, services.getLocalName()), fileIds::contains);
-        fileIds.removeAll(files.stream().map(DataFile::fileId).collect(Collectors.toSet()));
+        Map<Boolean, List<StoredFile>> filesByIsLive = FileReferences.ofSnapshot(snapshot)
+                .findFiles(FileReferences.findSetIds(snapshot, services.getLocalName()), fileIds::contains)
+                .stream()
+                .collect(Collectors.partitioningBy(file -> file.state() == FileState.LIVE));
+        List<StoredFile> files = filesByIsLive.getOrDefault(true, List.of());
+        files.forEach(file -> fileIds.remove(file.getFileId()));
         List<Failure> errors = restoreInBatches(files, snapshot);
         if (!errors.isEmpty()) {
             LOG.error(
@@ -72,26 +76,22 @@ public final class ReplicaRestorer {
             LOG.warn(
                     "Restored {} missing or damaged replicas, such as {}",
                     files.size(),
-                    ReplicaDirectory.getFileName(files.getFirst().fileId()));
+                    ReplicaDirectory.getFileName(files.getFirst().getFileId()));
         }
-        if (!fileIds.isEmpty()) {
-            restoreRetiredFiles(fileIds, snapshot);
-        }
+        restoreRetiredFiles(filesByIsLive.getOrDefault(false, List.of()), fileIds, snapshot);
     }
 
     /**
      * Handles the suspect fileIds that no table has. The file of an earlier version or a dropped table is given up once all
      * members of its set run and answer that they lack it, so that dropping a lost file's partition ends the damage.
      */
-    private void restoreRetiredFiles(Set<Long> fileIds, MetadataSnapshot snapshot) {
-        List<DataFile> files = FileLists.findRetiredFiles(
-                snapshot, FileLists.findSetIds(snapshot, services.getLocalName()), fileIds::contains);
+    private void restoreRetiredFiles(List<StoredFile> files, Set<Long> fileIds, MetadataSnapshot snapshot) {
         MembershipView view = services.membership().getView();
         List<Failure> errors = restoreInBatches(files, snapshot);
         files.stream()
                 .filter(file -> !snapshot.getReplicaSet(file.replicaSetId()).workerNames().stream()
                         .allMatch(view::isAlive))
-                .forEach(file -> fileIds.remove(file.fileId()));
+                .forEach(file -> fileIds.remove(file.getFileId()));
         errors.stream()
                 .filter(failure -> !ReplicaCopier.isLostFileError(failure.error))
                 .forEach(failure -> fileIds.remove(failure.fileId));
@@ -104,8 +104,8 @@ public final class ReplicaRestorer {
         }
     }
 
-    private List<Failure> restoreInBatches(List<DataFile> files, MetadataSnapshot snapshot) {
-        return files.stream().collect(Collectors.groupingBy(DataFile::replicaSetId)).values().stream()
+    private List<Failure> restoreInBatches(List<StoredFile> files, MetadataSnapshot snapshot) {
+        return files.stream().collect(Collectors.groupingBy(StoredFile::replicaSetId)).values().stream()
                 .flatMap(setFiles -> setFiles.stream().gather(Gatherers.windowFixed(BATCH_FILE_COUNT)))
                 .gather(Gatherers.mapConcurrent(CONCURRENT_BATCH_COUNT, batch -> restoreFiles(batch, snapshot)))
                 .flatMap(List::stream)
@@ -113,7 +113,7 @@ public final class ReplicaRestorer {
     }
 
     /** Returns a failure for each of files, all of one replica set, that could not be restored. */
-    private List<Failure> restoreFiles(List<DataFile> files, MetadataSnapshot snapshot) {
+    private List<Failure> restoreFiles(List<StoredFile> files, MetadataSnapshot snapshot) {
         int setId = files.getFirst().replicaSetId();
         List<String> sourceNames = Stream.concat(
                         snapshot.getReplicaSet(setId).workerNames().stream(),
@@ -122,7 +122,7 @@ public final class ReplicaRestorer {
                 .distinct()
                 .toList();
         List<Failure> errors = copyFiles(files, sourceNames);
-        List<DataFile> remainingFiles = errors.isEmpty() ? List.of() : selectUnrestored(files);
+        List<StoredFile> remainingFiles = errors.isEmpty() ? List.of() : selectUnrestored(files);
         if (remainingFiles.isEmpty()) {
             return List.of();
         }
@@ -139,12 +139,12 @@ public final class ReplicaRestorer {
             return List.of();
         }
         return selectUnrestored(remainingFiles).stream()
-                .map(file -> new Failure(file.fileId(), errors.getFirst().error))
+                .map(file -> new Failure(file.getFileId(), errors.getFirst().error))
                 .toList();
     }
 
     /** The error of a batch does not say which of its files were restored. This asks no peer, which may take a timeout. */
-    private List<DataFile> selectUnrestored(List<DataFile> failedBatch) {
+    private List<StoredFile> selectUnrestored(List<StoredFile> failedBatch) {
         return failedBatch.size() == 1
                 ? failedBatch
                 : failedBatch.stream()
@@ -153,18 +153,18 @@ public final class ReplicaRestorer {
     }
 
     /** Returns a failure for each of files, or none. */
-    private List<Failure> copyFiles(List<DataFile> files, List<String> sourceNames) {
+    private List<Failure> copyFiles(List<StoredFile> files, List<String> sourceNames) {
         try {
             Futures.awaitResult(copier.requestCopies(
                     services.getLocalName(),
-                    files.stream().map(FileIdentity::of).toList(),
+                    files.stream().map(StoredFile::identity).toList(),
                     sourceNames,
                     CopyMode.REPAIR));
-            files.forEach(file -> suspects.removeFile(file.fileId()));
+            files.forEach(file -> suspects.removeFile(file.getFileId()));
             restoredCount.add(files.size());
             return List.of();
         } catch (NyalaException e) {
-            return files.stream().map(file -> new Failure(file.fileId(), e)).toList();
+            return files.stream().map(file -> new Failure(file.getFileId(), e)).toList();
         }
     }
 }

@@ -3,14 +3,12 @@ package io.nyala.storage.repair;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.references.FileLists;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import io.nyala.storage.references.FileReferences;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /** Requests copies of files that may reach the end of their grace period, and so be deleted, before their turn. */
 public final class RetainedFiles {
@@ -49,14 +47,8 @@ public final class RetainedFiles {
     }
 
     private static List<FileIdentity> selectRetainedFiles(MetadataSnapshot snapshot, List<FileIdentity> files) {
-        LongSet expiredIds = LongOpenHashSet.toSet(files.stream().mapToLong(FileIdentity::fileId));
-        Stream.concat(FileLists.listManifests(snapshot).stream(), snapshot.getRetiredManifests().stream())
-                .forEach(manifest -> {
-                    for (int index = 0; index < manifest.getFileCount(); index++) {
-                        expiredIds.remove(manifest.getFileId(index));
-                    }
-                    FileLists.yieldCarrier();
-                });
+        LongSet expiredIds = FileReferences.ofSnapshot(snapshot)
+                .findUnreferencedIds(files.stream().mapToLong(FileIdentity::fileId));
         return files.stream()
                 .filter(file -> !expiredIds.contains(file.fileId()))
                 .toList();

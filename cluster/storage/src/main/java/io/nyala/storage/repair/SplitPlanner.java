@@ -2,12 +2,10 @@ package io.nyala.storage.repair;
 
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.TableMetadata;
-import io.nyala.storage.references.FileLists;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import io.nyala.storage.references.FileReferences;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,21 +39,25 @@ final class SplitPlanner {
         for (TableMetadata table : snapshot.getTables().toList()) {
             for (Manifest manifest : table.getManifests()) {
                 int previousFileCount = fileCount;
-                for (DataFile file : FileLists.findFiles(manifest, IntSet.of(setId), _ -> true)) {
-                    requestedBytes += byteFraction * file.sizeBytes();
-                    if (selectedBytes + file.sizeBytes() > requestedBytes) {
+                for (int index = 0; index < manifest.getFileCount(); index++) {
+                    if (manifest.getReplicaSetId(index) != setId) {
                         continue;
                     }
-                    selectedBytes += file.sizeBytes();
+                    long sizeBytes = manifest.getSizeBytes(index);
+                    requestedBytes += byteFraction * sizeBytes;
+                    if (selectedBytes + sizeBytes > requestedBytes) {
+                        continue;
+                    }
+                    selectedBytes += sizeBytes;
                     if (fileCount < MAX_FILE_COUNT && manifestCount < MAX_MANIFEST_COUNT) {
                         fileCount++;
                         fileIdsByTableId
                                 .computeIfAbsent(table.getId(), _ -> new ArrayList<>())
-                                .add(file.fileId());
+                                .add(manifest.getFileId(index));
                     }
                 }
                 manifestCount += fileCount > previousFileCount ? 1 : 0;
-                FileLists.yieldCarrier();
+                FileReferences.yieldCarrier();
             }
         }
         return fileCount == 0 || selectedBytes < MIN_SELECTED_SHARE * requestedBytes

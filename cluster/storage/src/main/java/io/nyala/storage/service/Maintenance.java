@@ -14,9 +14,9 @@ import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.repair.LinkedReplicaCopier;
 import io.nyala.storage.repair.OpenWriteHandover;
 import io.nyala.storage.repair.ReplicaAuditor;
+import io.nyala.storage.repair.ReplicaReconciler;
 import io.nyala.storage.repair.ReplicaRestorer;
-import io.nyala.storage.repair.ReplicaSetMover;
-import io.nyala.storage.repair.TemporaryFileMover;
+import io.nyala.storage.repair.TemporaryFileReporter;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import io.nyala.storage.transfer.ReplicaPins;
@@ -58,7 +58,7 @@ public final class Maintenance {
     private final ReplicaReports reports;
     private final ReplicaRestorer restorer;
     private final ReplicaAuditor auditor;
-    private final ReplicaSetMover mover;
+    private final ReplicaReconciler reconciler;
     private final DiskMonitor diskMonitor;
     private final FileDeleter deleter;
     private final LinkedReplicaCopier linkCopier;
@@ -84,7 +84,7 @@ public final class Maintenance {
         linkCopier = new LinkedReplicaCopier(services, directory, copier);
         restorer = new ReplicaRestorer(services, copier, suspects);
         auditor = new ReplicaAuditor(services, directory, suspects, new Throttle(config.scrubBytesPerSecond()));
-        mover = new ReplicaSetMover(
+        reconciler = ReplicaReconciler.forCommittedFiles(
                 services, copier, reports::getRepairView, config.repairDelay(), MonotonicClock.SYSTEM);
         diskMonitor = new DiskMonitor(directory, suspects);
         deleter = new FileDeleter(services, directory, copier, pins, executor, MonotonicClock.SYSTEM);
@@ -115,13 +115,14 @@ public final class Maintenance {
             diskMonitor.checkDisk(services.metadata().hasStorageFailed());
             reports.setDiskFailed(diskMonitor.findFailure().isPresent());
         });
-        startPolling("repair", mover::moveReplicaSets);
+        startPolling("repair", reconciler::moveReplicaSets);
         startPolling("restoration of uncommitted files", committer::restoreAnnouncedFiles);
-        TemporaryFileMover temporaryMover = new TemporaryFileMover(
+        // A separate thread, since the move of a committed set can take hours.
+        ReplicaReconciler temporaryReconciler = ReplicaReconciler.forTemporaryTables(
                 services, copier, committer.getAnnouncedFiles(), reports::getRepairView, config.repairDelay());
-        temporaryMover.registerHandler(executor);
+        new TemporaryFileReporter(services, copier, committer.getAnnouncedFiles()).registerHandler(executor);
         new OpenWriteHandover(services, directory, copier, reports::getRepairView).registerHandler(executor);
-        startPolling("repair of temporary tables", temporaryMover::moveFiles);
+        startPolling("repair of temporary tables", temporaryReconciler::moveReplicaSets);
         startPolling("deletion", deleter::deleteReleasedSets);
         startPolling("deletion after a fork", deleter::deleteHeldFiles);
     }
@@ -163,7 +164,7 @@ public final class Maintenance {
                 deleter.getUnknownCount(),
                 restorer.restoredCount.sum(),
                 auditor.scrubbedCount.sum(),
-                mover.movedSetCount.sum(),
+                reconciler.movedSetCount.sum(),
                 mergedFileCount.sum(),
                 deleter.deletedCount.sum());
     }

@@ -18,6 +18,7 @@ import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.CopyRequest;
+import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.transfer.FileDownloader.Download;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,7 +30,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -225,11 +226,9 @@ public final class ReplicaCopier {
     }
 
     private static boolean isCommitted(MetadataSnapshot snapshot, long fileId) {
-        return snapshot.getTables()
-                        .anyMatch(table -> !table.findFilesById(List.of(fileId)).isEmpty())
-                || snapshot.getRetiredManifests().stream()
-                        .anyMatch(manifest -> IntStream.range(0, manifest.getFileCount())
-                                .anyMatch(index -> manifest.getFileId(index) == fileId));
+        return FileReferences.ofSnapshot(snapshot)
+                .findUnreferencedIds(LongStream.of(fileId))
+                .isEmpty();
     }
 
     private CompletableFuture<Acknowledgement> serveCopy(CopyRequest request) {

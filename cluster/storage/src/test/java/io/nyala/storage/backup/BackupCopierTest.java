@@ -13,6 +13,7 @@ import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.proto.BackupRequest;
 import io.nyala.storage.proto.BackupResponse;
+import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.CopyMode;
 import io.nyala.storage.transfer.RestoreSource;
@@ -65,8 +66,10 @@ class BackupCopierTest {
 
         assertThat(result.state()).isSameAs(workers.getState());
         assertThat(result.copiedCount()).isOne();
-        assertThat(backup.hasIntactCopy(FileIdentity.of(
-                        BackupCopier.streamFiles(result.state()).findFirst().orElseThrow())))
+        assertThat(backup.hasIntactCopy(FileReferences.ofLiveFiles(result.state())
+                        .streamIdentities()
+                        .findFirst()
+                        .orElseThrow()))
                 .isTrue();
     }
 
@@ -235,8 +238,10 @@ class BackupCopierTest {
     }
 
     private FileIdentity getFirstFile() {
-        return FileIdentity.of(
-                BackupCopier.streamFiles(workers.getState()).findFirst().orElseThrow());
+        return FileReferences.ofLiveFiles(workers.getState())
+                .streamIdentities()
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Replaces the file at path with a directory, so that each read fails, also for root. */

@@ -8,7 +8,8 @@ import io.nyala.metadata.state.ForkHolds;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.references.FileLists;
+import io.nyala.storage.references.FileReferences;
+import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.transfer.CopyMode;
 import io.nyala.storage.transfer.ReplicaPins;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -111,9 +112,10 @@ class FileDeleterTest {
         workers.moveSet(0, "a", "b");
         FileDeleter deleter = createDeleter();
         workers.purgeRetired().forEach(deleter::submitDeletion);
-        List<FileIdentity> files = FileLists.findFiles(workers.getState(), IntSet.of(0), _ -> true).stream()
-                .map(FileIdentity::of)
-                .toList();
+        List<FileIdentity> files =
+                FileReferences.ofLiveFiles(workers.getState()).findFiles(IntSet.of(0), _ -> true).stream()
+                        .map(StoredFile::identity)
+                        .toList();
         Futures.awaitResult(workers.getWorker("a")
                 .copier()
                 .requestSetCopies("c", files, workers.getState().getReplicaSet(0), CopyMode.CONFIRMATION));

@@ -20,12 +20,11 @@ import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.repair.OpenWriteHandover;
-import io.nyala.storage.repair.TemporaryFileMover;
+import io.nyala.storage.repair.TemporaryFileReporter;
 import io.nyala.storage.transfer.ClusterServices;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -280,12 +279,7 @@ class CommitGuardTest {
     /** Returns its write, which worker d retains. */
     private long createTemporaryFile(String... holderNames) {
         TestWorkers.Worker coordinator = workers.getWorker("d");
-        new TemporaryFileMover(
-                        coordinator.services(),
-                        coordinator.copier(),
-                        metadata.getAnnouncedFiles(),
-                        coordinator.services().membership()::getView,
-                        Duration.ZERO)
+        new TemporaryFileReporter(coordinator.services(), coordinator.copier(), metadata.getAnnouncedFiles())
                 .registerHandler(Thread::startVirtualThread);
         long writeId = beginWrite();
         metadata.getAnnouncedFiles().addFile(workers.storeFile(writeId, holderNames));

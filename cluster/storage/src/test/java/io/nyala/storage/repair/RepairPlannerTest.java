@@ -18,7 +18,7 @@ import io.nyala.metadata.state.RestoredState;
 import io.nyala.metadata.state.Snapshots;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.rpc.NodeAddress;
-import io.nyala.storage.references.FileLists;
+import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.repair.RepairPlanner.Move;
 import io.nyala.storage.transfer.ReplicaPlacement;
 import io.nyala.vector.type.DataType;
@@ -179,7 +179,8 @@ class RepairPlannerTest {
 
     private void checkBalance(int workerCount) {
         Map<String, Long> bytesByWorker = new HashMap<>();
-        FileLists.sumBytesBySetId(snapshot)
+        FileReferences.ofLiveFiles(snapshot)
+                .sumBytesBySetId()
                 .forEach((setId, byteCount) -> snapshot.getReplicaSet(setId)
                         .workerNames()
                         .forEach(name -> bytesByWorker.merge(name, byteCount, Long::sum)));
@@ -205,8 +206,8 @@ class RepairPlannerTest {
         RepairPlanner planner = new RepairPlanner("w0", DELAY, 0);
         int moveCount = 0;
         for (; moveCount < 100; moveCount++) {
-            Optional<Move> move =
-                    planner.planBalancing(snapshot, view, () -> FileLists.sumBytesBySetId(snapshot), DELAY.toNanos());
+            Optional<Move> move = planner.planBalancing(
+                    snapshot, view, () -> FileReferences.ofLiveFiles(snapshot).sumBytesBySetId(), DELAY.toNanos());
             if (move.isEmpty()) {
                 break;
             }

@@ -5,10 +5,10 @@ import io.nyala.common.SqlState;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
-import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.storage.backup.BackupCopier;
 import io.nyala.storage.local.BackupDirectory;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.references.FileReferences;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,8 +73,9 @@ public final class BackupCommand {
                 exitStatus = 1;
                 continue;
             }
-            LongSummaryStatistics sizes = BackupCopier.streamFiles(state)
-                    .mapToLong(DataFile::sizeBytes)
+            LongSummaryStatistics sizes = FileReferences.ofLiveFiles(state)
+                    .streamIdentities()
+                    .mapToLong(FileIdentity::sizeBytes)
                     .summaryStatistics();
             System.out.printf(
                     format,

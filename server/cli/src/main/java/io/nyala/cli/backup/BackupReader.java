@@ -16,6 +16,7 @@ import io.nyala.metadata.store.StateArchive;
 import io.nyala.storage.backup.RestorePin;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.transfer.RestoreSource;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -90,7 +91,8 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
         Set<String> tableNames = new TreeSet<>();
         List<Path> paths = new ArrayList<>();
         for (TableMetadata table : state.getTables().toList()) {
-            for (FileIdentity file : table.streamFiles().map(FileIdentity::of).toList()) {
+            for (FileIdentity file :
+                    FileReferences.ofTable(table).streamIdentities().toList()) {
                 if (isDamaged.test(directory, file)) {
                     tableNames.add(state.getSchemaName(table) + "." + table.getName());
                     paths.add(directory.getPath(file));

@@ -8,9 +8,9 @@ import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.metadata.store.StateArchive;
 import io.nyala.rpc.ClusterIdentity;
-import io.nyala.storage.backup.BackupCopier;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.references.FileReferences;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,6 +110,6 @@ record BackupRetention(BackupDirectory directory) {
     }
 
     private static void collectFiles(MetadataState backup, Set<FileIdentity> files) {
-        BackupCopier.streamFiles(backup).map(FileIdentity::of).forEach(files::add);
+        FileReferences.ofLiveFiles(backup).streamIdentities().forEach(files::add);
     }
 }

@@ -3,9 +3,9 @@ package io.nyala.cli.backup;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.storage.backup.BackupCopier;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.references.FileReferences;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +22,7 @@ final class BackupVerifier {
     BackupVerifier(BackupDirectory directory, MetadataState newState, boolean verifiesChecksums) {
         this.directory = directory;
         this.verifiesChecksums = verifiesChecksums;
-        BackupCopier.streamFiles(newState).forEach(file -> isIntactByFile.put(FileIdentity.of(file), true));
+        FileReferences.ofLiveFiles(newState).streamIdentities().forEach(file -> isIntactByFile.put(file, true));
     }
 
     boolean isFileIntact(FileIdentity file) {
@@ -33,7 +33,7 @@ final class BackupVerifier {
     /** A run that verifies checksums stores its result, since later runs may compare only sizes. */
     boolean isBackupComplete(int number, MetadataState backup) throws IOException {
         boolean hasAllFiles =
-                BackupCopier.streamFiles(backup).map(FileIdentity::of).allMatch(this::isFileIntact);
+                FileReferences.ofLiveFiles(backup).streamIdentities().allMatch(this::isFileIntact);
         Path marker = directory.getDamageMarker(number);
         if (verifiesChecksums && hasAllFiles) {
             Files.deleteIfExists(marker);

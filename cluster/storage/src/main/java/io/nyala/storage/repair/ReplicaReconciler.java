@@ -5,24 +5,22 @@ import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
-import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.ReplicaSet;
-import io.nyala.metadata.state.ReplicaVerifier;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.references.FileLists;
+import io.nyala.storage.references.AnnouncedFiles;
+import io.nyala.storage.references.FileState;
+import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.repair.RepairPlanner.Move;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.CopyMode;
 import io.nyala.storage.transfer.ReplicaCopier;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,9 +36,12 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries out the planner's moves: new members first copy every file of the set, and only then does the set change. */
-public final class ReplicaSetMover {
-    private static final Logger LOG = LoggerFactory.getLogger(ReplicaSetMover.class);
+/**
+ * Gives replica sets the members that they should have, for files of every FileState. New members first copy every file of
+ * a set, and only then does the set change. One thread calls moveReplicaSets.
+ */
+public final class ReplicaReconciler {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
     private static final int CONFIRMATION_FILE_COUNT = 1024;
     private static final int CONCURRENT_BATCH_COUNT = 2;
     private static final int CONCURRENT_MOVE_COUNT = 8;
@@ -52,7 +53,7 @@ public final class ReplicaSetMover {
     private final ClusterServices services;
     private final ReplicaCopier copier;
     private final Supplier<MembershipView> repairView;
-    private final RepairPlanner planner;
+    private final ReplicaSetStore store;
     private final MonotonicClock clock;
     private final Map<String, Long> workerFailureNanos = new ConcurrentHashMap<>();
     private final Map<Integer, Long> setFailureNanos = new HashMap<>();
@@ -60,17 +61,41 @@ public final class ReplicaSetMover {
     /** The targets that have failed in the repair of a set. They are tried again only when no other is left. */
     private final Map<Integer, Set<String>> failedTargetsBySetId = new ConcurrentHashMap<>();
 
-    public ReplicaSetMover(
+    private ReplicaReconciler(
             ClusterServices services,
             ReplicaCopier copier,
             Supplier<MembershipView> repairView,
-            Duration repairDelay,
+            ReplicaSetStore store,
             MonotonicClock clock) {
         this.repairView = repairView;
         this.clock = clock;
         this.services = services;
         this.copier = copier;
-        planner = new RepairPlanner(services.getLocalName(), repairDelay, clock.getNanos());
+        this.store = store;
+    }
+
+    public static ReplicaReconciler forCommittedFiles(
+            ClusterServices services,
+            ReplicaCopier copier,
+            Supplier<MembershipView> repairView,
+            Duration repairDelay,
+            MonotonicClock clock) {
+        RepairPlanner planner = new RepairPlanner(services.getLocalName(), repairDelay, clock.getNanos());
+        return new ReplicaReconciler(services, copier, repairView, new CommittedSets(services, copier, planner), clock);
+    }
+
+    public static ReplicaReconciler forTemporaryTables(
+            ClusterServices services,
+            ReplicaCopier copier,
+            AnnouncedFiles files,
+            Supplier<MembershipView> repairView,
+            Duration repairDelay) {
+        return new ReplicaReconciler(
+                services,
+                copier,
+                repairView,
+                new TemporarySets(services, copier, files, repairDelay),
+                MonotonicClock.SYSTEM);
     }
 
     /** Runs the moves that are due, several at a time, since they have different targets. */
@@ -107,12 +132,8 @@ public final class ReplicaSetMover {
         workerFailureNanos.values().removeIf(failureNanos -> nowNanos - failureNanos > 3 * RETRY_NANOS);
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         MembershipView view = repairView.get();
-        planner.setFailedDisks(services.membership().getView().getAvailableWorkers().stream()
-                .map(WorkerInfo::name)
-                .filter(name -> !view.isAlive(name))
-                .collect(Collectors.toSet()));
-        planner.excludeFromBalancing(setFailureNanos.keySet(), workerFailureNanos.keySet());
-        List<Move> plannedRepairs = planner.planRepairs(snapshot, view, this::listFailedTargets, nowNanos);
+        store.excludeFromBalancing(setFailureNanos.keySet(), workerFailureNanos.keySet());
+        List<Move> plannedRepairs = store.planRepairs(snapshot, view, this::listFailedTargets, nowNanos);
         failedTargetsBySetId
                 .keySet()
                 .retainAll(plannedRepairs.stream().map(move -> move.set().id()).collect(Collectors.toSet()));
@@ -121,8 +142,7 @@ public final class ReplicaSetMover {
                 .limit(CONCURRENT_MOVE_COUNT)
                 .toList();
         return repairs.isEmpty()
-                ? planner.planBalancing(snapshot, view, () -> FileLists.sumBytesBySetId(snapshot), nowNanos).stream()
-                        .toList()
+                ? store.planBalancing(snapshot, view, nowNanos).stream().toList()
                 : repairs;
     }
 
@@ -140,48 +160,24 @@ public final class ReplicaSetMover {
         List<String> targetNames = move.listTargetNames(repairView.get());
         LongSet copiedFileIds = new LongOpenHashSet();
         for (int attempt = 1; ; attempt++) {
-            MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
-            ReplicaSet set = snapshot.getReplicaSet(move.set().id());
+            ReplicaSetStore.SetContent content = store.readSet(move.set().id());
+            ReplicaSet set = content.set();
             if (!set.workerNames().equals(move.set().workerNames())) {
                 return;
             }
-            List<FileIdentity> files = FileLists.findFiles(snapshot, IntSet.of(set.id()), _ -> true).stream()
-                    .map(FileIdentity::of)
-                    .toList();
-            List<FileIdentity> newFiles = files.stream()
-                    .filter(file -> copiedFileIds.add(file.fileId()))
-                    .toList();
             if (targetNames.isEmpty()) {
                 throw new NyalaException(SqlState.CONNECTION_FAILURE, "none of the remaining workers is running");
             }
-            List<NyalaException> sourceErrors = copyFiles(newFiles, targetNames, set, CopyMode.REPAIR);
-            if (!sourceErrors.isEmpty()) {
-                addMembersBesideBackup(set, move.getAddedNames());
-                throwFirst(sourceErrors);
+            List<StoredFile> newFiles = content.files().stream()
+                    .filter(file -> copiedFileIds.add(file.getFileId()))
+                    .toList();
+            for (FileState state : FileState.values()) {
+                copyRequiredFiles(StoredFile.selectFiles(newFiles, state), state, targetNames, set, move);
             }
-            List<FileIdentity> retiredFiles =
-                    FileLists.findRetiredFiles(snapshot, IntSet.of(set.id()), copiedFileIds::add).stream()
-                            .map(FileIdentity::of)
-                            .toList();
-            // A retired file blocks the move only while a leaving member may have it, so dropping a lost file unblocks
-            // it.
-            boolean releasesWorker = set.workerNames().stream()
-                    .anyMatch(name -> !move.workerNames().contains(name)
-                            && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED);
-            List<NyalaException> retiredErrors = copyFiles(retiredFiles, targetNames, set, CopyMode.REPAIR);
-            if (!retiredErrors.isEmpty() && RestoredState.needsBackup(set)) {
-                copyIntactBackupFiles(retiredFiles, targetNames, set, move);
-            }
-            throwFirst(retiredErrors.stream()
-                    .filter(error -> releasesWorker && !ReplicaCopier.isLostFileError(error))
-                    .toList());
-            throwFirst(copyFiles(files, targetNames, set, CopyMode.CONFIRMATION));
+            throwFirst(copyFiles(
+                    StoredFile.selectFiles(content.files(), FileState.LIVE), targetNames, set, CopyMode.CONFIRMATION));
             try {
-                Change update = new Change.UpdateReplicaSet(set.id(), set.modifiedVersion(), move.workerNames());
-                List<Change> changes = new ArrayList<>(ReplicaVerifier.requireCondition(
-                        services.metadata().getSnapshot(), new Change.VerifyReplicas(List.of(), 0, targetNames)));
-                changes.add(update);
-                services.metadata().commitChanges(changes, List.of(), true);
+                store.replaceMembers(set, move.workerNames(), targetNames);
                 movedSetCount.increment();
                 LOG.info(
                         "Moved {} files from workers {} to {}",
@@ -198,6 +194,33 @@ public final class ReplicaSetMover {
                 }
             }
         }
+    }
+
+    /** Copies files, which all have state, and throws if one that could not be copied must block move. */
+    private void copyRequiredFiles(
+            List<FileIdentity> files, FileState state, List<String> targetNames, ReplicaSet set, Move move) {
+        List<NyalaException> errors = copyFiles(files, targetNames, set, CopyMode.REPAIR);
+        if (errors.isEmpty()) {
+            return;
+        } else if (state == FileState.LIVE) {
+            addMembersBesideBackup(set, move.getAddedNames());
+            throw errors.getFirst();
+        } else if (RestoredState.needsBackup(set)) {
+            copyIntactBackupFiles(files, targetNames, set, move);
+        }
+        // A retired file blocks the move only while a leaving member may have it, so dropping a lost file unblocks it.
+        if (state == FileState.UNCOMMITTED || releasesWorker(move)) {
+            throwFirst(errors.stream()
+                    .filter(error -> !ReplicaCopier.isLostFileError(error))
+                    .toList());
+        }
+    }
+
+    private boolean releasesWorker(Move move) {
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        return move.set().workerNames().stream()
+                .anyMatch(name -> !move.workerNames().contains(name)
+                        && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED);
     }
 
     /** A failed copy does not show that the backup lacks a file, so each of files that it may have must reach targetNames. */
@@ -268,8 +291,7 @@ public final class ReplicaSetMover {
     /** Throws an error of the target, and returns one of the sources. */
     private List<NyalaException> copyBatch(List<FileIdentity> batch, String targetName, ReplicaSet set, CopyMode mode) {
         try {
-            Futures.awaitResult(RetainedFiles.requestBatch(
-                    services.metadata(), batch, files -> copier.requestSetCopies(targetName, files, set, mode)));
+            Futures.awaitResult(store.requestCopies(targetName, batch, set, mode));
             return List.of();
         } catch (NyalaException e) {
             if (!ReplicaCopier.isSourceError(e)) {

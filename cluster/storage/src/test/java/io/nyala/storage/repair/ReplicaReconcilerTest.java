@@ -37,10 +37,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Worker a leads the moves of the replica set a, b, c. */
-class ReplicaSetMoverTest {
+class ReplicaReconcilerTest {
     private final TestWorkers workers;
 
-    ReplicaSetMoverTest(@TempDir Path root) {
+    ReplicaReconcilerTest(@TempDir Path root) {
         workers = new TestWorkers(root, "a", "b", "c", "d");
     }
 
@@ -52,7 +52,7 @@ class ReplicaSetMoverTest {
     @Test
     void replacesADeadMemberOnlyAfterTheRepairDelay() {
         long fileId = workers.addFile("a", "b", "c");
-        ReplicaSetMover mover = createMover(Duration.ofMinutes(5));
+        ReplicaReconciler mover = createMover(Duration.ofMinutes(5));
         workers.killWorker("c");
         mover.moveReplicaSets();
         workers.advanceClock(Duration.ofSeconds(299));
@@ -87,7 +87,7 @@ class ReplicaSetMoverTest {
         List.of("a", "b").forEach(workers::restartWithEmptyDisk);
         long otherId = workers.addFile("a", "b", "c");
         workers.killWorker("c");
-        ReplicaSetMover mover = createMover(Duration.ofSeconds(1));
+        ReplicaReconciler mover = createMover(Duration.ofSeconds(1));
         mover.moveReplicaSets();
         workers.advanceClock(Duration.ofSeconds(1));
         mover.moveReplicaSets();
@@ -171,7 +171,7 @@ class ReplicaSetMoverTest {
         TestWorkers.Worker worker = workers.getWorker("d");
         MembershipView repairView = worker.services().membership().getView();
         workers.startWorker("a");
-        ReplicaSetMover mover = new ReplicaSetMover(
+        ReplicaReconciler mover = ReplicaReconciler.forCommittedFiles(
                 worker.services(), worker.copier(), () -> repairView, Duration.ofMinutes(5), workers.getClock());
         mover.moveReplicaSets();
         assertThat(getMembers()).containsExactly("a", "b", "c");
@@ -280,7 +280,7 @@ class ReplicaSetMoverTest {
             fullNames.add(name);
         }
 
-        ReplicaSetMover mover = createMover(Duration.ZERO);
+        ReplicaReconciler mover = createMover(Duration.ZERO);
         for (int attempt = 0; attempt < 5; attempt++) {
             mover.moveReplicaSets();
             workers.advanceClock(Duration.ofSeconds(11));
@@ -323,7 +323,7 @@ class ReplicaSetMoverTest {
         long fileId = workers.addFile("a", "b", "c");
         List.of("b", "c").forEach(workers::killWorker);
         workers.commit(new Change.SetWorkerLifecycle("a", WorkerLifecycle.DRAINING));
-        ReplicaSetMover mover = createMover(Duration.ofMinutes(5));
+        ReplicaReconciler mover = createMover(Duration.ofMinutes(5));
         mover.moveReplicaSets();
         workers.commit(new Change.SetWorkerLifecycle("a", WorkerLifecycle.ACTIVE));
         workers.startWorker("b");
@@ -395,7 +395,7 @@ class ReplicaSetMoverTest {
     }
 
     private void runBalancingRounds() {
-        ReplicaSetMover mover = createMover(Duration.ofMinutes(5));
+        ReplicaReconciler mover = createMover(Duration.ofMinutes(5));
         for (int round = 0; round < 3; round++) {
             workers.advanceClock(Duration.ofMinutes(5));
             mover.moveReplicaSets();
@@ -406,9 +406,9 @@ class ReplicaSetMoverTest {
         return workers.getState().getReplicaSet(0).workerNames();
     }
 
-    private ReplicaSetMover createMover(Duration repairDelay) {
+    private ReplicaReconciler createMover(Duration repairDelay) {
         TestWorkers.Worker worker = workers.getWorker("a");
-        return new ReplicaSetMover(
+        return ReplicaReconciler.forCommittedFiles(
                 worker.services(),
                 worker.copier(),
                 worker.services().membership()::getView,
