@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The name that each column has inside a data file. A column without an entry reads as NULL from that file.
  *
- * @param namesByColumnId under getExcludedFieldsKey also the struct fields that an import has excluded from a column, in the
- *     notation of ExcludedFields
+ * @param namesByColumnId under getReadOptionsKey also what an import has decided about reading a column, in the
+ *     notation of ReadOptions
  */
 public record ColumnMapping(Map<Integer, String> namesByColumnId) {
-    private static final int EXCLUDED_FIELDS_OFFSET = 1 << 30;
+    private static final int READ_OPTIONS_OFFSET = 1 << 30;
 
     public ColumnMapping {
         namesByColumnId = Map.copyOf(namesByColumnId);
@@ -29,12 +29,12 @@ public record ColumnMapping(Map<Integer, String> namesByColumnId) {
         return namesByColumnId.get(columnId);
     }
 
-    /** Returns the key under which namesByColumnId has the excluded fields of the column. */
-    public static int getExcludedFieldsKey(int columnId) {
-        return EXCLUDED_FIELDS_OFFSET + columnId;
+    /** Returns the key under which namesByColumnId has the read options of the column. */
+    public static int getReadOptionsKey(int columnId) {
+        return READ_OPTIONS_OFFSET + columnId;
     }
 
-    public @Nullable String findExcludedFields(int columnId) {
-        return namesByColumnId.get(getExcludedFieldsKey(columnId));
+    public @Nullable String findReadOptions(int columnId) {
+        return namesByColumnId.get(getReadOptionsKey(columnId));
     }
 }

@@ -5,8 +5,8 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.relation.TableMetadata;
-import io.nyala.parquet.footer.ExcludedFields;
 import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.footer.ReadOptions;
 import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.storage.local.OpenFile;
@@ -100,8 +100,7 @@ final class MergedRows implements Iterator<Batch>, AutoCloseable {
                 FileColumn source =
                         Objects.requireNonNull(opened.footer().schema().findColumn(name));
                 readers.add(new ColumnReader(
-                        ExcludedFields.hideFields(
-                                (FileColumn.Supported) source, mapping.findExcludedFields(column.id())),
+                        ReadOptions.applyOptions((FileColumn.Supported) source, mapping.findReadOptions(column.id())),
                         column.type()));
             }
         }

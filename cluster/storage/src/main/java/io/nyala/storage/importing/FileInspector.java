@@ -6,15 +6,18 @@ import io.nyala.metadata.bounds.BoundsCollector;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.FileAttributes;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.statistics.StatisticsCollector;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.parquet.ParquetInput;
-import io.nyala.parquet.footer.ExcludedFields;
 import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.footer.FileOrigin;
 import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.ParquetFooter;
+import io.nyala.parquet.footer.ReadOptions;
 import io.nyala.parquet.footer.RowGroup;
+import io.nyala.parquet.footer.WriterZone;
 import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.BoundsVerifier;
 import io.nyala.parquet.read.ColumnReader;
@@ -28,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a whole file before it is imported, so that no later query can fail on it or be misled by its statistics. */
 final class FileInspector {
@@ -40,7 +44,8 @@ final class FileInspector {
             Map<Column, Object> keyValues,
             WriteStatistics statistics,
             FileAttributes bounds,
-            List<String> warnings) {}
+            List<String> warnings,
+            FileOrigin origin) {}
 
     private final ParquetInput input;
     private final ParquetFooter footer;
@@ -83,9 +88,9 @@ final class FileInspector {
                     bounds.addVector(columnIndex, vector);
                 });
                 namesByColumnId.put(column.id(), source.name());
-                String excludedFields = ExcludedFields.findUnreadFields(source, column.type());
-                if (excludedFields != null) {
-                    namesByColumnId.put(ColumnMapping.getExcludedFieldsKey(column.id()), excludedFields);
+                String readOptions = ReadOptions.formatOptions(source, column.type(), findWriterZone(column, source));
+                if (readOptions != null) {
+                    namesByColumnId.put(ColumnMapping.getReadOptionsKey(column.id()), readOptions);
                 }
             } else if (column.notNull() && footer.getRowCount() > 0) {
                 throw ValueValidator.createNullError(column);
@@ -97,7 +102,8 @@ final class FileInspector {
                 keyValues,
                 collector.build(),
                 bounds.build(),
-                warnings);
+                warnings,
+                footer.origin());
     }
 
     private void readColumn(Column column, FileColumn.Supported source, Consumer<FlatVector> consumer) {
@@ -118,9 +124,17 @@ final class FileInspector {
                                     + "\" cannot be imported until every node is upgraded")
                     .withHint(REWRITE_HINT);
         }
+        WriterZone zone = findWriterZone(column, source);
+        if (zone != null && !Feature.WRITER_ZONES.isEnabledAt(featureLevel)) {
+            throw new NyalaException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "the timestamps of column \"%s\", written in time zone %s, cannot be imported until every node is upgraded"
+                                    .formatted(source.name(), zone.zoneId()))
+                    .withHint(REWRITE_HINT);
+        }
         ColumnReader reader;
         try {
-            reader = new ColumnReader(source, column.type(), true);
+            reader = new ColumnReader(zone == null ? source : zone.markTimestamps(source), column.type(), true);
         } catch (NyalaException e) {
             throw e.withHint(REWRITE_HINT);
         }
@@ -139,6 +153,10 @@ final class FileInspector {
                 consumer.accept(vector);
             }
         }
+    }
+
+    private @Nullable WriterZone findWriterZone(Column column, FileColumn.Supported source) {
+        return footer.origin().findWriterZone(source, column.type());
     }
 
     private void recordKeyValue(Column column, FlatVector vector) {

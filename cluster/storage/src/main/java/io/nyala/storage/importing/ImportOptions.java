@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param skipsHiddenFiles as in SourceTree.listFiles
  * @param isRecordOnly whether the files are recorded as imported without adding their rows
  * @param keepsHardLinks whether a MOVE links a source that has other hard links, through which nobody may then write
+ * @param areAllFilesCurrent whether the user states that no file of a table format without a visible log is obsolete
+ * @param returnsStagedSources whether the user states that no other cluster will commit an unfinished MOVE from path
  */
 public record ImportOptions(
         String path,
@@ -22,4 +24,6 @@ public record ImportOptions(
         boolean skipsStoppedWorkers,
         boolean skipsHiddenFiles,
         boolean isRecordOnly,
-        boolean keepsHardLinks) {}
+        boolean keepsHardLinks,
+        boolean areAllFilesCurrent,
+        boolean returnsStagedSources) {}

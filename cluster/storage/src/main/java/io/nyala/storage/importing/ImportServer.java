@@ -10,6 +10,7 @@ import io.nyala.metadata.blob.BlobId;
 import io.nyala.parquet.ChannelInput;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.FooterParser;
+import io.nyala.parquet.footer.UnannotatedStrings;
 import io.nyala.rpc.Connection;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.importing.FileInspector.Inspection;
@@ -136,7 +137,7 @@ public final class ImportServer {
     private ListImportResponse listSettledTree(ListImportRequest request, Connection client) {
         List<String> knownNames = services.listWorkerNames();
         try {
-            List<String> warnings = movedSources.describeUnownedSources(request.getPath());
+            List<String> warnings = new UnownedSources(importDirectory, services, movedSources).resolveSources(request);
             return movedSources.listSettledTree(request.getPath(), () -> listFiles(request, client)).toBuilder()
                     .addAllKnownWorkerNames(knownNames)
                     .addAllWarnings(warnings)
@@ -152,7 +153,7 @@ public final class ImportServer {
 
             Path requested = importDirectory.resolve(relativePath);
             if (!FileLookups.exists(requested)) {
-                return listSiblingMarkers(requested, Path.of(relativePath));
+                return inspectAncestors(requested, Path.of(relativePath));
             }
             Path root = requested.toRealPath();
             Path base = importDirectory.toRealPath();
@@ -166,7 +167,7 @@ public final class ImportServer {
                     () -> listTree(root, request.getSkipsHiddenFiles(), pathFormatter), fileExecutor));
             Set<String> excludedPaths = Set.copyOf(request.getExcludedPathsList());
             List<SourceFile> files = listing.files().stream()
-                    .filter(file -> !excludedPaths.contains(pathFormatter.apply(file.path())))
+                    .filter(file -> !isEmptyPart(file) && !excludedPaths.contains(pathFormatter.apply(file.path())))
                     .toList();
             SourceChecksums sourceChecksums = new SourceChecksums(Clock.systemUTC());
             Path cacheFile = checksumDirectory.resolve(SourceChecksums.getCacheFileName(relativePath));
@@ -200,13 +201,24 @@ public final class ImportServer {
         }
     }
 
-    /** Another worker may have the file at requested, and this one the commit markers of its directory. */
-    private ListImportResponse listSiblingMarkers(Path requested, Path relativePath) throws IOException {
-        Path parent = requested.getParent();
-        if (parent == null
+    /** A Hive task without rows leaves an empty file, such as 000001_0. An empty *.parquet is truncated instead. */
+    private static boolean isEmptyPart(SourceFile file) {
+        return file.attributes().size() == 0 && !file.path().toString().matches("(?is).*\\.parq(uet)?");
+    }
+
+    /** Another worker may have requested, and this one the log of its table or the commit markers of its directory. */
+    private ListImportResponse inspectAncestors(Path requested, Path relativePath) throws IOException {
+        Path ancestor = requested.getParent();
+        while (ancestor != null && !FileLookups.isDirectory(ancestor)) {
+            ancestor = ancestor.getParent();
+        }
+        if (ancestor == null
                 || !FileLookups.exists(importDirectory)
-                || !FileLookups.isDirectory(parent)
-                || !parent.toRealPath().startsWith(importDirectory.toRealPath())) {
+                || !ancestor.toRealPath().startsWith(importDirectory.toRealPath())) {
+            return ListImportResponse.getDefaultInstance();
+        }
+        TableFormats.checkAncestors(ancestor);
+        if (!ancestor.equals(requested.getParent())) {
             return ListImportResponse.getDefaultInstance();
         }
         return ListImportResponse.newBuilder()
@@ -220,7 +232,7 @@ public final class ImportServer {
         Map<FileSchema, Integer> firstIndexes = new ConcurrentHashMap<>();
         runInParallel(files, client, (file, index) -> {
             try (ChannelInput input = new ChannelInput(file.path())) {
-                firstIndexes.merge(FooterParser.readFooter(input).schema(), index, Math::min);
+                firstIndexes.merge(UnannotatedStrings.inferSchema(FooterParser.readFooter(input)), index, Math::min);
             } catch (NyalaException e) {
                 throw StorageErrors.addFileName(pathFormatter.apply(file.path()), e);
             }
@@ -256,9 +268,12 @@ public final class ImportServer {
                     if (link.getShouldInspect()) {
                         InspectionKey key = new InspectionKey(
                                 inode, link.getEntry().getChecksum(), layout, request.getExcludedNamesList());
-                        response.addFile(
-                                link,
-                                inspectFile(directory.getPath(link.getFileId()), key, request.getKeepsHardLinks()));
+                        Inspection inspection =
+                                inspectFile(directory.getPath(link.getFileId()), key, request.getKeepsHardLinks());
+                        if (request.getRefusesTableFormats()) {
+                            TableFormats.checkDataFile(link.getEntry().getPath(), inspection.origin());
+                        }
+                        response.addFile(link, inspection);
                     }
                 } catch (NoSuchFileException _) {
                     throw StorageErrors.addFileName(link.getEntry().getPath(), MovedSources.createConflictError());

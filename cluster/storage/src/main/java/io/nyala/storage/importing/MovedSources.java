@@ -27,7 +27,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,13 +57,16 @@ public final class MovedSources {
     private static final Logger LOG = LoggerFactory.getLogger(MovedSources.class);
 
     /** Covers the abort of a write, which follows ROLLBACK in the background. */
-    private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(5);
+    static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(5);
 
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(250);
 
     /** Without the health service, a write is aborted once its coordinator has been unreachable for this long. */
     private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Stands for any cluster but this one. */
+    private static final long FOREIGN_CLUSTER_ID = -1;
 
     @FunctionalInterface
     interface SourceTaker {
@@ -173,43 +175,18 @@ public final class MovedSources {
                 .withHint("Another IMPORT FILES ... MOVE may have taken it. The statement might succeed if retried.");
     }
 
-    /**
-     * Returns a warning for each staging directory that may hold sources under relativePath, and that this cluster does not
-     * finish. The outcome of its write is unknown, so returning them could duplicate rows.
-     */
-    List<String> describeUnownedSources(String relativePath) {
-        List<String> warnings = new ArrayList<>();
-        try {
-            for (String name : StagingDirectory.listWorkerNames(importDirectory)) {
-                if (!name.equals(services.getLocalName())) {
-                    StagingDirectory.listDirectories(importDirectory, name).stream()
-                            .filter(directory -> hasUnownedSources(directory, importDirectory.resolve(relativePath)))
-                            .forEach(
-                                    directory -> warnings.add(
-                                            "the sources of an unfinished MOVE in " + directory.getPath()
-                                                    + " are not imported; if that MOVE did not commit, move them back to the names in the file \"paths\""));
-                }
-            }
-        } catch (IOException e) {
-            warnings.add("could not look for the sources of an unfinished MOVE of another worker: " + e);
-        }
-        return warnings;
+    /** Makes this worker finish directory, as if another cluster had left it under this worker's name. */
+    synchronized void adoptWrite(StagingDirectory directory) throws IOException {
+        StagingDirectory.SourcePaths paths = directory.readPaths();
+        boolean isOwn = paths.clusterId() != 0 && paths.clusterId() == getClusterId();
+        writesByDirectory.putIfAbsent(
+                directory,
+                new StagedWrite(
+                        importDirectory.resolve(paths.rootPath()), isOwn ? paths.clusterId() : FOREIGN_CLUSTER_ID));
     }
 
-    /** Returns true if directory is unreadable, unless its worker is a member, which reports that error itself. */
-    private boolean hasUnownedSources(StagingDirectory directory, Path root) {
-        MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        boolean isKnown = services.listWorkerNames().contains(directory.workerName());
-        boolean isMember = isKnown && snapshot.getWorkerLifecycle(directory.workerName()) != WorkerLifecycle.REMOVED;
-        try {
-            StagingDirectory.SourcePaths paths = directory.readPaths();
-            boolean isOwned = paths.clusterId() == 0
-                    ? isMember
-                    : isKnown && paths.clusterId() == getLineage(snapshot).getClusterId();
-            return !isOwned && isOverlapping(root, importDirectory.resolve(paths.rootPath())) && directory.hasSources();
-        } catch (IOException _) {
-            return !isMember;
-        }
+    long getClusterId() {
+        return getLineage(services.metadata().getSnapshot()).getClusterId();
     }
 
     /** Calls listing while no source under relativePath is away and may return, so that it misses none. */
@@ -236,7 +213,7 @@ public final class MovedSources {
             throws IOException {
         Path root = importDirectory.resolve(rootPath);
         StagingDirectory directory = new StagingDirectory(importDirectory, services.getLocalName(), writeId);
-        long clusterId = getLineage(services.metadata().getSnapshot()).getClusterId();
+        long clusterId = getClusterId();
         awaitSettledTree(root, () -> startTaking(directory, new StagedWrite(root, clusterId)));
         try {
             directory.createDirectory(new StagingDirectory.SourcePaths(clusterId, rootPath, relativePaths));
@@ -323,7 +300,7 @@ public final class MovedSources {
     }
 
     /** Waits until no source under root can return any more, and runs action before another write can take one. */
-    private void awaitSettledTree(Path root, Runnable action) {
+    void awaitSettledTree(Path root, Runnable action) {
         loadWrites();
         long startNanos = System.nanoTime();
         while (!runIfSettled(root, action)) {
@@ -346,7 +323,7 @@ public final class MovedSources {
         return true;
     }
 
-    private static boolean isOverlapping(Path firstRoot, Path secondRoot) {
+    static boolean isOverlapping(Path firstRoot, Path secondRoot) {
         return firstRoot.startsWith(secondRoot) || secondRoot.startsWith(firstRoot);
     }
 
@@ -357,8 +334,10 @@ public final class MovedSources {
         Map<StagingDirectory, Boolean> isForeignByClosedWrite = new HashMap<>();
         writesByDirectory.forEach((directory, write) -> {
             long writeId = directory.writeId();
-            boolean isForeign =
-                    write.clusterId != 0 && lineage.getClusterId() != 0 && write.clusterId != lineage.getClusterId();
+            boolean isForeign = write.clusterId == FOREIGN_CLUSTER_ID
+                    || (write.clusterId != 0
+                            && lineage.getClusterId() != 0
+                            && write.clusterId != lineage.getClusterId());
             NodeIdentity coordinator =
                     isForeign ? null : snapshot.getOpenWrites().get(writeId);
             if (coordinator != null

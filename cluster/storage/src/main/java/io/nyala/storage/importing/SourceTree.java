@@ -16,16 +16,26 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the data files of a directory tree, or a single file. */
 public final class SourceTree {
     public static final int MAX_FILE_COUNT = 1_000_000;
 
-    /** What Hadoop, Spark, Dask, macOS and MovedSources leave beside data files. */
+    /** What Hadoop, Spark, Dask, macOS, Windows and MovedSources leave beside data files. */
     private static final Pattern MARKER_NAME =
-            Pattern.compile("_SUCCESS|_(common_)?metadata|_temporary|\\..*\\.crc|\\.DS_Store|\\._.*|\\.moving-.*");
+            Pattern.compile("_SUCCESS|_(common_)?metadata|_temporary|\\..*\\.crc|\\.DS_Store|\\._.*|\\.moving-.*"
+                    + "|.*_\\$folder\\$|Thumbs\\.db|desktop\\.ini");
+
+    /**
+     * The suffixes of unfinished copies and of backup copies. The ambiguous ones count only after the extension of a data
+     * file, since Dask names complete files 0.part. The AWS CLI appends 8 hexadecimal digits, which must not be a date.
+     */
+    private static final Pattern TEMPORARY_SUFFIX =
+            Pattern.compile("(?i)(~|\\.(_COPYING_|te?mp|gstmp|partial|filepart|crdownload|in-?progress|bak)"
+                    + "|\\.(parquet|csv|tsv|txt|gz|zst)\\.(part|download|pending|orig|old|(?!\\d{8})\\p{XDigit}{8}))$");
 
     public record SourceFile(Path path, BasicFileAttributes attributes) {}
 
@@ -48,7 +58,8 @@ public final class SourceTree {
 
     /**
      * Returns the files in path order, without markers. A file is hidden if its name, or that of one of its directories,
-     * starts with a dot or an underscore. Writers use such names for unfinished files, so none is returned.
+     * starts with a dot or an underscore, or has a TEMPORARY_SUFFIX. Writers use such names for unfinished files, so none is
+     * returned.
      *
      * @param options without FOLLOW_LINKS a symbolic link is an error
      * @param skipsHiddenFiles if false, a hidden file that is not empty is an error
@@ -64,7 +75,7 @@ public final class SourceTree {
             @Override
             public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
                     throws IOException {
-                if (!acceptPath(directory)) {
+                if (!acceptPath(directory, true)) {
                     return FileVisitResult.SKIP_SUBTREE;
                 }
                 TableFormats.checkDirectory(directory);
@@ -79,28 +90,28 @@ public final class SourceTree {
                     markers.add(CommitMarkers.readMarker(file, pathFormatter.apply(file)));
                     return FileVisitResult.CONTINUE;
                 }
-                if (!acceptPath(file)) {
+                if (!acceptPath(file, false)) {
                     return FileVisitResult.CONTINUE;
                 }
                 Path relativePath = root.relativize(file);
-                if (StreamSupport.stream(relativePath.spliterator(), false).noneMatch(SourceTree::isHiddenName)) {
+                String hiddenReason = describeHiddenPath(relativePath);
+                if (hiddenReason == null) {
                     checkFile(relativePath, attributes, files.size());
                     files.add(new SourceFile(file, attributes));
                 } else if (attributes.size() > 0) {
                     throw createSkippableFileError(
                             relativePath,
-                            "may hold rows, but a name in its path starts with a dot or an underscore",
+                            "may hold rows, but a name in its path " + hiddenReason,
                             "Rename it to load it.");
                 }
                 return FileVisitResult.CONTINUE;
             }
 
-            private boolean acceptPath(Path path) throws IOException {
-                Path name = path.getFileName();
+            private boolean acceptPath(Path path, boolean isDirectory) throws IOException {
+                String name = String.valueOf(path.getFileName());
                 if (!path.equals(root)
-                        && isHiddenName(name)
-                        && (skipsHiddenFiles
-                                || MARKER_NAME.matcher(name.toString()).matches())) {
+                        && (MARKER_NAME.matcher(name).matches()
+                                || (skipsHiddenFiles && describeHiddenName(name, isDirectory) != null))) {
                     return false;
                 } else if (options.contains(FileVisitOption.FOLLOW_LINKS)
                         && FileLookups.isSymbolicLink(path)
@@ -134,8 +145,24 @@ public final class SourceTree {
                 .withHint(remedy + " To leave it out, add --skip-hidden-files or the option SKIP_HIDDEN_FILES.");
     }
 
-    private static boolean isHiddenName(Path fileName) {
-        String name = fileName.toString();
-        return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
+    /** Returns why a name in relativePath hides the file, or null if none does. */
+    private static @Nullable String describeHiddenPath(Path relativePath) {
+        String reason = null;
+        int nameCount = relativePath.getNameCount();
+        for (int index = 0; reason == null && index < nameCount; index++) {
+            reason = describeHiddenName(relativePath.getName(index).toString(), index < nameCount - 1);
+        }
+        return reason;
+    }
+
+    private static @Nullable String describeHiddenName(String name, boolean isDirectory) {
+        boolean isAssignment = name.contains("=");
+        if (name.startsWith(".") || (name.startsWith("_") && !isAssignment)) {
+            return "starts with a dot or an underscore";
+        }
+        Matcher suffix = TEMPORARY_SUFFIX.matcher(name);
+        return !(isDirectory && isAssignment) && suffix.find()
+                ? "ends in \"" + suffix.group() + "\", which marks an unfinished copy or a backup copy"
+                : null;
     }
 }

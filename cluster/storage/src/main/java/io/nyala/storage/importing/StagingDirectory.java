@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -145,7 +147,7 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
             Path parent = Objects.requireNonNull(originalPath.getParent());
             if (!isOccupied(originalPath)) {
                 Files.createDirectories(parent);
-                Files.move(source.getValue(), originalPath);
+                moveWithoutReplacing(source.getValue(), originalPath);
                 parents.add(parent);
             } else if (hasEqualContent(source.getValue(), originalPath)) {
                 DurableFiles.syncPath(originalPath);
@@ -176,8 +178,27 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
 
     /** Renames the directory to getKeptPath, which is never read. */
     void keepSources() throws IOException {
-        Files.move(getPath(), getKeptPath(), StandardCopyOption.ATOMIC_MOVE);
+        // Another worker with this import directory may have renamed it.
+        if (FileLookups.exists(getPath())) {
+            Files.move(getPath(), getKeptPath(), StandardCopyOption.ATOMIC_MOVE);
+        }
         DurableFiles.syncPath(getKeptPath().resolve(".."));
+    }
+
+    /** Files.move replaces a target that appears after its check, or that an I/O error hides from it. A link never does. */
+    static void moveWithoutReplacing(Path source, Path target) throws IOException {
+        try {
+            Files.createLink(target, source);
+        } catch (FileAlreadyExistsException | NoSuchFileException e) {
+            throw e;
+        } catch (FileSystemException _) {
+            // The file system has no hard links, or another user owns source.
+            if (FileLookups.exists(target, LinkOption.NOFOLLOW_LINKS)) {
+                throw new FileAlreadyExistsException(target.toString());
+            }
+            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        }
+        Files.deleteIfExists(source);
     }
 
     /** FileAlreadyExistsException would not tell: Files.createDirectories also throws it after an I/O error. */

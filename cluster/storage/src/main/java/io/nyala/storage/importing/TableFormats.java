@@ -3,16 +3,34 @@ package io.nyala.storage.importing;
 import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.parquet.footer.FileOrigin;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses the trees of table formats whose log decides which files and rows are current, and uncommitted output. */
-final class TableFormats {
+public final class TableFormats {
+
+    /** Padded to 7 digits. A date is no write id. */
+    private static final String WRITE_ID = "_(?!(?:19|20)\\d{6})\\d{7,8}";
+
+    private static final Pattern UUID_IN_FILE_NAME =
+            Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}[^/]*$");
+
+    /** The directories of a transactional Hive table. The numbers are write ids, a statement id and a transaction id. */
+    private static final Pattern HIVE_DIRECTORY = Pattern.compile(
+            "(?<=^|/)(base|(?:delete_)?delta" + WRITE_ID + ")" + WRITE_ID + "(?:_\\d{4,})?(?:_v\\d+)?/");
+
     private TableFormats() {}
 
     /** Throws if path, as written or with its symbolic links resolved, is such a tree or lies inside one. */
@@ -22,6 +40,63 @@ final class TableFormats {
                 checkDirectory(ancestor);
             }
         }
+    }
+
+    /**
+     * Throws if the paths are those of a transactional Hive table, unless each partition consists of one base directory.
+     * Only the metastore knows which other directories are committed.
+     *
+     * @param filePaths of all files of a tree, on any worker, separated by slashes
+     */
+    public static void checkHiveDirectories(List<String> filePaths) {
+        Map<String, String> basesByPartition = new HashMap<>();
+        for (String path : filePaths) {
+            Matcher directory = HIVE_DIRECTORY.matcher(path);
+            if (directory.find()) {
+                if (!directory.group(1).equals("base")) {
+                    throw createHiveError(path);
+                }
+                basesByPartition.put(path.substring(0, directory.start()), path.substring(0, directory.end()));
+            }
+        }
+        if (!basesByPartition.isEmpty()) {
+            NavigableSet<String> sortedPaths = new TreeSet<>(filePaths);
+            basesByPartition.forEach((partition, base) -> {
+                for (String path : sortedPaths.subSet(partition, partition + Character.MAX_VALUE)) {
+                    if (!path.startsWith(base)) {
+                        throw createHiveError(path);
+                    }
+                }
+            });
+        }
+    }
+
+    /**
+     * Throws for a data file of a table format, whose log may be in any directory. Field ids alone are no evidence, since
+     * other writers set them too, but table formats also put a UUID in each file name.
+     */
+    public static void checkDataFile(String filePath, FileOrigin origin) {
+        if (origin.isIcebergFile()
+                || (origin.hasFieldIds() && UUID_IN_FILE_NAME.matcher(filePath).find())) {
+            throw createUnknownStateError(
+                    "its columns have the field ids of an Apache Iceberg, Paimon or Delta Lake table",
+                    "Export the table's current rows as plain Parquet files, and load those.");
+        }
+    }
+
+    private static NyalaException createHiveError(String path) {
+        return createUnknownStateError(
+                "file \"" + path + "\" belongs to a transactional Hive table",
+                "Run a major compaction in Hive, and wait until each partition has only its base directory.");
+    }
+
+    private static NyalaException createUnknownStateError(String evidence, String remedy) {
+        return new NyalaException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        evidence + ", whose data files may contain deleted, replaced or uncommitted rows")
+                .withHint(
+                        remedy
+                                + " If every row of every file is current, add --all-files-current or the option ALL_FILES_CURRENT.");
     }
 
     /** Throws if directory is the root of such a tree. */
@@ -49,16 +124,19 @@ final class TableFormats {
                         || FileLookups.isDirectory(directory.resolve("1")))) {
             // The subdirectory is the number of the job's attempt, which is 0 in Spark and starts at 1 in MapReduce.
             return "the output of an unfinished Spark or Hadoop job";
+        } else if (hasEntry(directory.resolve("schema"), "schema-0")) {
+            return "an Apache Paimon table";
         }
-        return hasIcebergMetadata(directory.resolve("metadata")) ? "an Apache Iceberg table" : null;
+        return hasEntry(directory.resolve("metadata"), "{*.metadata.json,*.metadata.json.gz,version-hint.text}")
+                ? "an Apache Iceberg table"
+                : null;
     }
 
-    private static boolean hasIcebergMetadata(Path directory) throws IOException {
+    private static boolean hasEntry(Path directory, String glob) throws IOException {
         if (!FileLookups.isDirectory(directory)) {
             return false;
         }
-        try (DirectoryStream<Path> files =
-                Files.newDirectoryStream(directory, "{*.metadata.json,*.metadata.json.gz,version-hint.text}")) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, glob)) {
             return files.iterator().hasNext();
         } catch (AccessDeniedException _) {
             // A directory of this name beside an ancestor of the tree may belong to another user.

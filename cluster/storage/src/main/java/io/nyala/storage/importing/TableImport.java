@@ -98,7 +98,7 @@ public final class TableImport {
         List<Map<Column, Object>> pathValues = candidates.stream()
                 .map(candidate -> parsePathValues(path, candidate.entry.getPath(), coverage))
                 .toList();
-        Map<String, LinkImportRequest> requests = createLinkRequests(candidates, options);
+        Map<String, LinkImportRequest> requests = createLinkRequests(path, candidates, options);
         List<NewFile> files = new ArrayList<>();
         WriteStatistics statistics = WriteStatistics.EMPTY;
         for (LinkImportResponse response : ImportRequests.sendRequests(
@@ -228,12 +228,16 @@ public final class TableImport {
     }
 
     /** The user may overwrite a source in place, and with it every hard link to it. Unless isMove, each holder copies it. */
-    private Map<String, LinkImportRequest> createLinkRequests(List<Candidate> candidates, ImportOptions options) {
+    private Map<String, LinkImportRequest> createLinkRequests(
+            String rootPath, List<Candidate> candidates, ImportOptions options) {
+        boolean isRootFile =
+                candidates.size() == 1 && candidates.getFirst().entry.getPath().equals(rootPath);
         Map<Content, Integer> countsByContent = new HashMap<>();
         candidates.forEach(candidate -> countsByContent.merge(new Content(candidate.entry), 1, Integer::sum));
         LinkImportRequest template = ImportMessages.encodeLayout(WriteLayout.of(table)).toBuilder()
                 .addAllExcludedNames(options.coverage().excludedNames())
                 .setIsMove(options.isMove())
+                .setRefusesTableFormats(!options.areAllFilesCurrent() && !isRootFile)
                 .setKeepsHardLinks(options.keepsHardLinks())
                 .build();
         Map<String, LinkImportRequest.Builder> builders = new HashMap<>();

@@ -9,6 +9,7 @@ import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.ImportedFiles;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.FooterParser;
+import io.nyala.parquet.footer.UnannotatedStrings;
 import io.nyala.storage.proto.ImportEntry;
 import io.nyala.storage.proto.ListImportRequest;
 import io.nyala.storage.proto.ListImportResponse;
@@ -36,6 +37,7 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
         ListImportRequest firstRequest = request.setPath(path)
                 .setIncludesFooters(false)
                 .setSkipsHiddenFiles(options.skipsHiddenFiles())
+                .setReturnsStagedSources(options.returnsStagedSources())
                 .build();
         Map<String, ListImportRequest> requests = new TreeMap<>();
         Map<String, ListImportResponse> responses = new TreeMap<>();
@@ -64,6 +66,10 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
             });
         }
         TreeListing listing = new TreeListing(path, responses, !skippedNames.isEmpty());
+        if (!options.areAllFilesCurrent()) {
+            TableFormats.checkHiveDirectories(
+                    listing.streamEntries().map(ImportEntry::getPath).toList());
+        }
         List<String> excludedPaths = listing.findExcludedPaths(options.skipsHiddenFiles());
         if (includesFooters) {
             requests.keySet().removeAll(skippedNames);
@@ -120,7 +126,7 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
                 .forEach(response -> response.getFootersList()
                         .forEach(sample -> schemasByPath.put(
                                 sample.getPath(),
-                                FooterParser.readFooter(new FooterBytes(sample)).schema())));
+                                UnannotatedStrings.inferSchema(FooterParser.readFooter(new FooterBytes(sample))))));
         return new TreeDescription(
                 schemasByPath,
                 listing.streamEntries()

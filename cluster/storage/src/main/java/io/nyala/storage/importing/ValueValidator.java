@@ -127,8 +127,9 @@ public final class ValueValidator {
             String text = bytes.toStringUtf8();
             if (!bytes.isValidUtf8() || text.indexOf(0) >= 0) {
                 throw new NyalaException(
-                        SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-                        "a value of column \"" + name + "\" is not valid UTF-8 text, or contains a zero byte");
+                                SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+                                "a value of column \"" + name + "\" is not valid UTF-8 text, or contains a zero byte")
+                        .withHint("For binary data, create the table with a column of type bytea.");
             }
             characterCount = text.codePointCount(0, text.length());
         }

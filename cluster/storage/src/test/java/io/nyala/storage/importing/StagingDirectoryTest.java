@@ -1,6 +1,7 @@
 package io.nyala.storage.importing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Phaser;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,5 +39,25 @@ class StagingDirectoryTest {
         paths.forEach(path -> assertThat(importDirectory.resolve(path)).hasContent(path));
         assertThat(directory.getPath()).doesNotExist();
         assertThat(directory.getKeptPath()).doesNotExist();
+    }
+
+    @Test
+    void neverReplacesAFileThatAppearsDuringTheMove(@TempDir Path directory) throws Exception {
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            for (int index = 0; index < 2000; index++) {
+                Path source = Files.writeString(directory.resolve("source" + index), "staged");
+                Path target = directory.resolve("target" + index);
+                Phaser barrier = new Phaser(2);
+                Future<?> move = executor.submit(() -> {
+                    barrier.arriveAndAwaitAdvance();
+                    return catchThrowable(() -> StagingDirectory.moveWithoutReplacing(source, target));
+                });
+                barrier.arriveAndAwaitAdvance();
+                boolean isCreated = catchThrowable(() -> Files.createFile(target)) == null;
+
+                assertThat(move.get() == null).as("whether the move succeeded").isNotEqualTo(isCreated);
+                assertThat(isCreated ? source : target).hasContent("staged");
+            }
+        }
     }
 }

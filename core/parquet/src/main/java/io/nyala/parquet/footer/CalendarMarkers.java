@@ -45,8 +45,12 @@ final class CalendarMarkers {
     /** Spark records its zone from version 3.2 on. */
     private static ZoneId getWriterZone(Map<String, String> metadata) {
         String name = metadata.get(SPARK_PREFIX + "timeZone");
+        return name == null ? ZoneOffset.UTC : parseZone(name);
+    }
+
+    static ZoneId parseZone(String name) {
         try {
-            return name == null ? ZoneOffset.UTC : ZoneId.of(name, ZoneId.SHORT_IDS);
+            return ZoneId.of(name, ZoneId.SHORT_IDS);
         } catch (DateTimeException e) {
             throw new ParquetFormatException("the writer's time zone \"" + name + "\" is unknown", e);
         }

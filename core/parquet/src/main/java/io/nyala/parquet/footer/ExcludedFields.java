@@ -7,20 +7,19 @@ import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The struct fields that a file has and its table lacked at the import. They stay NULL if the table gains their names.
- * A field is written as the indexes that lead to it through the file's structs, each after a dot. Commas separate fields.
+ * A field is written as the indexes that lead to it through the file's structs, each after a dot.
  */
 public final class ExcludedFields {
     private ExcludedFields() {}
 
-    /** Returns the fields of column that a reader of type does not read, or null if it reads all. */
-    public static @Nullable String findUnreadFields(FileColumn.Supported column, DataType type) {
+    /** Returns the fields of column that a reader of type does not read. */
+    static List<String> listUnreadFields(FileColumn.Supported column, DataType type) {
         List<String> paths = new ArrayList<>();
         addUnreadFields(column, type, "", paths);
-        return paths.isEmpty() ? null : String.join(",", paths);
+        return paths;
     }
 
     /** Returns the index in type of the field that reads the one at fieldIndex of struct, or -1. */
@@ -31,9 +30,9 @@ public final class ExcludedFields {
                 : -1;
     }
 
-    /** @param excludedFields a result of findUnreadFields */
-    public static FileColumn.Supported hideFields(FileColumn.Supported column, @Nullable String excludedFields) {
-        return excludedFields == null ? column : hideFields(column, "", Set.of(excludedFields.split(",", -1)));
+    /** @param paths includes the result of listUnreadFields */
+    static FileColumn.Supported hideFields(FileColumn.Supported column, Set<String> paths) {
+        return hideFields(column, "", paths);
     }
 
     private static void addUnreadFields(FileColumn.Supported column, DataType type, String path, List<String> paths) {

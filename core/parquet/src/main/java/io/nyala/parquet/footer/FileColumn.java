@@ -7,6 +7,7 @@ import io.nyala.vector.type.Names;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public sealed interface FileColumn {
         /** @param nullType the type of the parts that are always NULL */
         default DataType getType(DataType nullType) {
             return switch (this) {
+                case Leaf leaf when leaf.scalar.isUnconstrainedNumeric -> DataType.NUMERIC;
                 case Leaf leaf ->
                     isAlwaysNull() ? nullType : leaf.scalar.durationUnit != null ? DataType.INTERVAL : leaf.scalar.type;
                 case Absent _ -> nullType;
@@ -60,6 +62,26 @@ public sealed interface FileColumn {
                     struct.fields.stream()
                             .flatMap(field -> field.listLeaves().stream())
                             .toList();
+            };
+        }
+
+        /** Returns this column with the result of replacement as the type of each leaf. */
+        default Supported replaceScalars(Function<Leaf, ScalarType> replacement) {
+            return switch (this) {
+                case Leaf leaf ->
+                    new Leaf(
+                            leaf.name, leaf.chunkIndex, replacement.apply(leaf), leaf.valueLevel, leaf.repetitionLevel);
+                case Absent _ -> this;
+                case Repeated list ->
+                    new Repeated(list.name, list.presentLevel, list.isMap, list.element.replaceScalars(replacement));
+                case Struct struct ->
+                    new Struct(
+                            struct.name,
+                            struct.presentLevel,
+                            struct.fieldNames,
+                            struct.fields.stream()
+                                    .map(field -> field.replaceScalars(replacement))
+                                    .toList());
             };
         }
 
@@ -120,6 +142,8 @@ public sealed interface FileColumn {
      * @param hybridCalendarZone the writer's zone if it counted days in the hybrid Julian calendar, and otherwise null
      * @param durationUnit the unit of a duration, and otherwise null. Its type is bigint, as which earlier releases imported it
      * @param isMonthCount whether the integer is a year-month interval of Spark
+     * @param writerZone the zone in which a timestamp is read as a local time, or null for UTC
+     * @param isUnconstrainedNumeric whether the DECIMAL is an export of a numeric without a precision
      */
     record ScalarType(
             Type physicalType,
@@ -130,9 +154,11 @@ public sealed interface FileColumn {
             @Nullable ZoneId hybridCalendarZone,
             @Nullable TimeUnit durationUnit,
             boolean isPandasPeriod,
-            boolean isMonthCount) {
+            boolean isMonthCount,
+            @Nullable WriterZone writerZone,
+            boolean isUnconstrainedNumeric) {
         ScalarType(Type physicalType, int valueBytes, PhysicalFormat format, DataType type, int decimalScale) {
-            this(physicalType, valueBytes, format, type, decimalScale, null, null, false, false);
+            this(physicalType, valueBytes, format, type, decimalScale, null, null, false, false, null, false);
         }
 
         ScalarType withHybridCalendar(ZoneId zone) {
@@ -145,7 +171,9 @@ public sealed interface FileColumn {
                     zone,
                     durationUnit,
                     isPandasPeriod,
-                    isMonthCount);
+                    isMonthCount,
+                    writerZone,
+                    isUnconstrainedNumeric);
         }
 
         ScalarType withArrowMeaning(@Nullable TimeUnit unit, boolean isPeriod) {
@@ -158,12 +186,34 @@ public sealed interface FileColumn {
                     hybridCalendarZone,
                     unit,
                     isPeriod,
-                    isMonthCount);
+                    isMonthCount,
+                    writerZone,
+                    isUnconstrainedNumeric);
         }
 
         ScalarType markAsMonthCount() {
             return new ScalarType(
-                    physicalType, valueBytes, format, type, decimalScale, hybridCalendarZone, null, false, true);
+                    physicalType, valueBytes, format, type, decimalScale, null, null, false, true, null, false);
+        }
+
+        ScalarType markAsUnconstrainedNumeric() {
+            return new ScalarType(
+                    physicalType, valueBytes, format, type, decimalScale, null, null, false, false, null, true);
+        }
+
+        public ScalarType withWriterZone(@Nullable WriterZone zone) {
+            return new ScalarType(
+                    physicalType,
+                    valueBytes,
+                    format,
+                    type,
+                    decimalScale,
+                    hybridCalendarZone,
+                    durationUnit,
+                    isPandasPeriod,
+                    isMonthCount,
+                    zone,
+                    isUnconstrainedNumeric);
         }
     }
 }

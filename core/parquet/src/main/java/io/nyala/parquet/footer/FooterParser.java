@@ -29,6 +29,7 @@ public final class FooterParser {
     public static final int MAX_METADATA_BYTES = 64 << 20;
     private static final int MAX_BOUND_BYTES = 128;
     private static final Interner<FileSchema> SCHEMAS = Interner.newWeakInterner();
+    private static final Interner<FileOrigin> ORIGINS = Interner.newWeakInterner();
 
     /** Nyala, and DuckDB from 1.3 to 2.0, write no bounds for values that include NaN. The format lets writers skip NaN instead. */
     private static final Pattern WRITERS_WITHOUT_NAN_BOUNDS =
@@ -36,6 +37,7 @@ public final class FooterParser {
 
     private final FileMetaData metadata;
     private final FileSchema schema;
+    private final FileOrigin origin;
     private final long dataEnd;
     private final boolean boundsExcludeNaN;
     private final boolean usesBloomFilters;
@@ -49,7 +51,9 @@ public final class FooterParser {
         this.dataEnd = dataEnd;
         boundsExcludeNaN = metadata.isSetCreated_by()
                 && WRITERS_WITHOUT_NAN_BOUNDS.matcher(metadata.getCreated_by()).lookingAt();
-        schema = SCHEMAS.intern(SchemaParser.parseSchema(metadata.getSchema(), readKeyValues(metadata)));
+        Map<String, String> keyValues = readKeyValues(metadata);
+        schema = SCHEMAS.intern(SchemaParser.parseSchema(metadata.getSchema(), keyValues));
+        origin = ORIGINS.intern(FileOrigin.parseOrigin(metadata, keyValues));
         hasSignedOrder = new boolean[schema.chunkCount()];
         for (FileColumn column : schema.columns()) {
             if (column instanceof FileColumn.Supported supported) {
@@ -129,7 +133,7 @@ public final class FooterParser {
                 rowGroups.add(new RowGroup((int) group.getNum_rows(), List.of(chunks), isWrittenByNyala));
             }
         }
-        return new ParquetFooter(schema, List.copyOf(rowGroups), isWrittenByNyala);
+        return new ParquetFooter(schema, List.copyOf(rowGroups), isWrittenByNyala, origin);
     }
 
     private ColumnChunk createChunk(org.apache.parquet.format.ColumnChunk chunk, int chunkIndex) {

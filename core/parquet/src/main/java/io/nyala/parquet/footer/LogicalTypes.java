@@ -47,7 +47,10 @@ final class LogicalTypes {
         }
         ScalarType annotated = element.isSetLogicalType() ? types.resolveLogicalType(element.getLogicalType()) : null;
         if (annotated != null) {
-            return annotated;
+            return FormatExtensions.NUMERIC_DECIMAL.equals(extension)
+                            && annotated.type().isFixedNumeric()
+                    ? annotated.markAsUnconstrainedNumeric()
+                    : annotated;
         } else if (element.isSetConverted_type()) {
             return types.resolveConvertedType();
         }

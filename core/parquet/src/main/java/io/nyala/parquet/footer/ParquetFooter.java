@@ -3,7 +3,7 @@ package io.nyala.parquet.footer;
 import java.util.List;
 
 /** The parts of a file's metadata that reading needs. Immutable. Row groups without rows are left out. */
-public record ParquetFooter(FileSchema schema, List<RowGroup> rowGroups, boolean isWrittenByNyala) {
+public record ParquetFooter(FileSchema schema, List<RowGroup> rowGroups, boolean isWrittenByNyala, FileOrigin origin) {
     /** A ColumnChunk with two short bounds, and its share of the Bloom filter locations. */
     private static final int CHUNK_BYTES = 148;
 

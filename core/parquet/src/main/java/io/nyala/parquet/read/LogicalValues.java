@@ -6,6 +6,7 @@ import io.nyala.parquet.ParquetFormatException;
 import io.nyala.parquet.encoding.LittleEndian;
 import io.nyala.parquet.footer.FileColumn.ScalarType;
 import io.nyala.parquet.footer.PhysicalFormat;
+import io.nyala.parquet.footer.WriterZone;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
@@ -43,10 +44,19 @@ final class LogicalValues {
         }
         FlatVector values = decodeFormat(scalar, physical);
         ZoneId zone = scalar.hybridCalendarZone();
+        WriterZone writerZone = scalar.writerZone();
+        // The legacy rules apply the offset in the hybrid calendar, and the current ones in the proleptic calendar.
+        if (writerZone != null && writerZone.usesLegacyRules()) {
+            writerZone.convertToLocalTimes((LongVector) values);
+        }
         if (zone != null && scalar.type().kind() == TypeKind.DATE) {
             HybridCalendar.rebaseDates((LongVector) values, requiresExactValues);
+
         } else if (zone != null) {
             HybridCalendar.rebaseTimestamps((LongVector) values, zone, requiresExactValues);
+        }
+        if (writerZone != null && !writerZone.usesLegacyRules()) {
+            writerZone.convertToLocalTimes((LongVector) values);
         }
         return values;
     }

@@ -34,7 +34,8 @@ final class ValueConverter {
 
     private ValueConverter(
             ScalarType source, DataType targetType, UnaryOperator<FlatVector> widening, boolean requiresExactValues) {
-        this.source = source;
+        // Hive stores the instant, which timestamptz holds without a conversion.
+        this.source = targetType.kind() == TypeKind.TIMESTAMPTZ ? source.withWriterZone(null) : source;
         this.targetType = targetType;
         this.widening = widening;
         this.requiresExactValues = requiresExactValues;

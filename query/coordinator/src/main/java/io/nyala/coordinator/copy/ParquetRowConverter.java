@@ -10,6 +10,7 @@ import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.ParquetFooter;
+import io.nyala.parquet.footer.WriterZone;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.storage.importing.ColumnMatcher;
 import io.nyala.storage.importing.PartitionPath;
@@ -59,6 +60,10 @@ final class ParquetRowConverter implements AutoCloseable {
             ParquetFooter footer = FooterParser.readFooter(input);
             Map<Column, FileColumn.Supported> matches =
                     ColumnMatcher.matchColumns(footer.schema(), columns, options.coverage());
+            matches.replaceAll((column, source) -> {
+                WriterZone zone = footer.origin().findWriterZone(source, column.type());
+                return zone == null ? source : zone.markTimestamps(source);
+            });
             Map<Column, Object> pathValues = PartitionPath.parseValues(assignments, columns, this::parsePathValue);
             options.coverage()
                     .reportMissingColumns(

@@ -90,6 +90,12 @@ public final class TableInference {
         if (type.equals(DataType.TEXT) && !type.equals(parquetType)) {
             inference.explainText().ifPresent(text -> coverage.warningSink().accept("column \"" + name + "\" " + text));
         }
+        if (type.containsKind(kind -> kind == TypeKind.BYTEA)) {
+            coverage.warningSink()
+                    .accept(
+                            "column \"%s\" has type %s, since a file does not mark it as text; if it holds strings, create the table first, with text in place of bytea"
+                                    .formatted(name, resolveNullParts(type)));
+        }
         return type;
     }
 
@@ -211,6 +217,8 @@ public final class TableInference {
         } else if (left.kind() == right.kind() && !left.children().isEmpty()) {
             return Objects.requireNonNull(
                     CommonTypes.mergeChildren(left, right, (first, second) -> findCommonType(name, first, second)));
+        } else if (Set.of(left, right).equals(Set.of(DataType.TEXT, DataType.BYTEA))) {
+            return DataType.BYTEA;
         } else if (left.kind().isFloatingPoint() || right.kind().isFloatingPoint()) {
             // An integer and a real have only double precision in common without rounding.
             left = left.kind().isFloatingPoint() ? DataType.DOUBLE : left;

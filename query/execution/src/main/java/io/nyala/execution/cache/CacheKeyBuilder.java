@@ -73,7 +73,7 @@ public final class CacheKeyBuilder {
         List<@Nullable String> names = new ArrayList<>();
         for (PlanNode.ScanColumn column : scan.columns()) {
             names.add(mapping.findName(column.tableColumnId()));
-            names.add(mapping.findExcludedFields(column.tableColumnId()));
+            names.add(mapping.findReadOptions(column.tableColumnId()));
         }
         return names;
     }

@@ -3,9 +3,9 @@ package io.nyala.execution.scan;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.parquet.ParquetFormatException;
 import io.nyala.parquet.ParquetInput;
-import io.nyala.parquet.footer.ExcludedFields;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
+import io.nyala.parquet.footer.ReadOptions;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.plan.PlanNode.ScanColumn;
@@ -70,7 +70,7 @@ final class ScanColumnSource {
         }
         constant = null;
         FileColumn.Supported stored =
-                ExcludedFields.hideFields(whole, split.mapping().findExcludedFields(column.tableColumnId()));
+                ReadOptions.applyOptions(whole, split.mapping().findReadOptions(column.tableColumnId()));
         if (stored != readerColumn && !stored.equals(readerColumn)) {
             formerReadByteCount = getReadByteCount();
             FileColumn.Supported selected = stored;

@@ -255,9 +255,9 @@ final class StartEncoder {
             if (name != null) {
                 spec.putNamesByColumnId(column.tableColumnId(), name);
             }
-            String excludedFields = mapping.findExcludedFields(column.tableColumnId());
-            if (excludedFields != null) {
-                spec.putNamesByColumnId(ColumnMapping.getExcludedFieldsKey(column.tableColumnId()), excludedFields);
+            String readOptions = mapping.findReadOptions(column.tableColumnId());
+            if (readOptions != null) {
+                spec.putNamesByColumnId(ColumnMapping.getReadOptionsKey(column.tableColumnId()), readOptions);
             }
         }
         return spec.build();

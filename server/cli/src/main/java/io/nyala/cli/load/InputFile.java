@@ -6,9 +6,12 @@ import io.nyala.common.SqlState;
 import io.nyala.parquet.ChannelInput;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.FooterParser;
+import io.nyala.parquet.footer.ParquetFooter;
+import io.nyala.parquet.footer.UnannotatedStrings;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.importing.PartitionPath;
 import io.nyala.storage.importing.SourceTree;
+import io.nyala.storage.importing.TableFormats;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -43,7 +46,8 @@ record InputFile(
     private static final Pattern OTHER_FORMAT = Pattern.compile(
             "(?i)(\\.(7z|arrow|avro|bz2|feather|jsonl?|ndjson|ods|orc|tar|tgz|xls[bmx]?|xz|zip))(\\.gz|\\.zst)?$");
 
-    static List<InputFile> listFiles(Path root, boolean skipsHiddenFiles, Warnings warnings) throws IOException {
+    static List<InputFile> listFiles(Path root, boolean skipsHiddenFiles, boolean areAllFilesCurrent, Warnings warnings)
+            throws IOException {
         if (!FileLookups.exists(root)) {
             throw new NyalaException(SqlState.UNDEFINED_FILE, "\"" + root + "\" does not exist");
         }
@@ -59,13 +63,18 @@ record InputFile(
                         name,
                         root.relativize(file.path()).toString(),
                         file.attributes().size(),
-                        readParquetSchema(file.path())));
+                        readParquetSchema(
+                                file.path(), !areAllFilesCurrent && !file.path().equals(root))));
             } catch (IOException | NyalaException e) {
                 throw StorageErrors.addFileName(name, e);
             }
         }
         if (files.isEmpty()) {
             throw new NyalaException(SqlState.UNDEFINED_FILE, "path \"" + root + "\" has no data files");
+        }
+        if (!areAllFilesCurrent) {
+            TableFormats.checkHiveDirectories(
+                    files.stream().map(InputFile::name).toList());
         }
         return removeAliases(files, warnings);
     }
@@ -89,7 +98,7 @@ record InputFile(
         return List.copyOf(filesByRealPath.values());
     }
 
-    private static @Nullable FileSchema readParquetSchema(Path path) throws IOException {
+    private static @Nullable FileSchema readParquetSchema(Path path, boolean refusesTableFormats) throws IOException {
         try (InputStream input = Files.newInputStream(path)) {
             String magic = new String(input.readNBytes(PARQUET_MAGIC.length()), StandardCharsets.ISO_8859_1);
             boolean hasCsvName = path.toString().matches("(?is).*\\.(csv|tsv|txt)");
@@ -99,7 +108,11 @@ record InputFile(
             }
         }
         try (ChannelInput input = new ChannelInput(path)) {
-            return FooterParser.readFooter(input).schema();
+            ParquetFooter footer = FooterParser.readFooter(input);
+            if (refusesTableFormats) {
+                TableFormats.checkDataFile(path.getFileName().toString(), footer.origin());
+            }
+            return UnannotatedStrings.inferSchema(footer);
         }
     }
 

@@ -86,8 +86,14 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(
             names = "--skip-hidden-files",
             description =
-                    "Leaves out the files and directories whose names start with . or _, instead of refusing them.")
+                    "Leaves out the files and directories whose names start with . or _, or end like .tmp, instead of refusing them.")
     private boolean skipsHiddenFiles;
+
+    @Option(
+            names = "--all-files-current",
+            description =
+                    "States that the data files of an Iceberg or transactional Hive table hold only current rows.")
+    private boolean areAllFilesCurrent;
 
     @Option(
             names = "--label",
@@ -117,7 +123,7 @@ public final class LoadCommand implements Callable<Integer> {
         PrintWriter errorOutput = spec.commandLine().getErr();
         Warnings warnings = new Warnings(errorOutput);
         String sqlName = quoteTableName(tableName);
-        List<InputFile> files = InputFile.listFiles(root, skipsHiddenFiles, warnings);
+        List<InputFile> files = InputFile.listFiles(root, skipsHiddenFiles, areAllFilesCurrent, warnings);
         ColumnCoverage coverage = new ColumnCoverage(excludedNames, warnings::printWarning);
         try (Connection connection = connectionOptions.openConnection("nyala load");
                 Statement statement = connection.createStatement()) {

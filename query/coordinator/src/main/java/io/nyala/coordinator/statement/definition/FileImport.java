@@ -33,13 +33,17 @@ final class FileImport {
     private static final String RECORD_ONLY = "record_only";
     private static final String ALL_RECORDED = "all_recorded";
     private static final String KEEP_HARD_LINKS = "keep_hard_links";
+    private static final String ALL_FILES_CURRENT = "all_files_current";
+    private static final String RETURN_STAGED_SOURCES = "return_staged_sources";
     private static final Set<String> OPTION_NAMES = Set.of(
             ColumnCoverage.OPTION_NAME,
             SKIP_STOPPED_WORKERS,
             SKIP_HIDDEN_FILES,
             RECORD_ONLY,
             ALL_RECORDED,
-            KEEP_HARD_LINKS);
+            KEEP_HARD_LINKS,
+            ALL_FILES_CURRENT,
+            RETURN_STAGED_SOURCES);
 
     private final StatementContext context;
     private final AlterAction.ImportFiles action;
@@ -137,7 +141,9 @@ final class FileImport {
                 getBooleanOption(SKIP_STOPPED_WORKERS, action.isNewOnly()),
                 getBooleanOption(SKIP_HIDDEN_FILES, false),
                 getBooleanOption(RECORD_ONLY, false),
-                getBooleanOption(KEEP_HARD_LINKS, false));
+                getBooleanOption(KEEP_HARD_LINKS, false),
+                getBooleanOption(ALL_FILES_CURRENT, false),
+                getBooleanOption(RETURN_STAGED_SOURCES, false));
     }
 
     private FileStore getFileStore() {

@@ -139,14 +139,18 @@ class ImportMembershipTest {
     }
 
     @Test
-    @KnownBug(id = "load-53", failure = "the imported rows")
     void newClusterReturnsTheSourcesThatAWorkerOfAnotherNameHasTaken() throws Exception {
         killClusterDuringMove();
         Files.move(root.resolve("import/.moving-worker-1"), root.resolve("import/.moving-worker-2"));
 
         try (StorageCluster cluster = startWithSharedDirectory("second", 1)) {
             cluster.query("CREATE TABLE t (id bigint)");
-            assertThat(importNewFiles(cluster, 0)).anyMatch(warning -> warning.contains(".moving-worker-2"));
+            assertThat(catchThrowable(() -> importNewFiles(cluster, 0)))
+                    .hasFieldOrPropertyWithValue("SQLState", "55006")
+                    .hasMessageContainingAll(".moving-worker-2", "RETURN_STAGED_SOURCES");
+            cluster.query("ALTER TABLE t IMPORT NEW FILES FROM 'tree' (SKIP_HIDDEN_FILES)");
+            assertThat(cluster.query("TABLE t")).isEmpty();
+            cluster.query("ALTER TABLE t IMPORT NEW FILES FROM 'tree' (RETURN_STAGED_SOURCES)");
             assertThat(cluster.query("TABLE t")).as("the imported rows").containsExactly("1");
         }
     }

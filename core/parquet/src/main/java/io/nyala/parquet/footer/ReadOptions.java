@@ -1,0 +1,47 @@
+package io.nyala.parquet.footer;
+
+import io.nyala.vector.type.DataType;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an import has decided about reading one column of a file, as the text that its column mapping stores. Commas separate
+ * the options: the paths of ExcludedFields, and zone=ID or legacy-zone=ID for a WriterZone.
+ */
+public final class ReadOptions {
+    private static final String ZONE_PREFIX = "zone=";
+    private static final String LEGACY_ZONE_PREFIX = "legacy-zone=";
+
+    private ReadOptions() {}
+
+    /** Returns the options for importing column as type, or null if there are none. */
+    public static @Nullable String formatOptions(
+            FileColumn.Supported column, DataType type, @Nullable WriterZone zone) {
+        List<String> options = new ArrayList<>(ExcludedFields.listUnreadFields(column, type));
+        if (zone != null) {
+            options.add((zone.usesLegacyRules() ? LEGACY_ZONE_PREFIX : ZONE_PREFIX)
+                    + zone.zoneId().getId());
+        }
+        return options.isEmpty() ? null : String.join(",", options);
+    }
+
+    /** @param text a result of formatOptions */
+    public static FileColumn.Supported applyOptions(FileColumn.Supported column, @Nullable String text) {
+        if (text == null) {
+            return column;
+        }
+        Set<String> options = Set.of(text.split(",", -1));
+        FileColumn.Supported visibleColumn = ExcludedFields.hideFields(column, options);
+        for (String option : options) {
+            boolean usesLegacyRules = option.startsWith(LEGACY_ZONE_PREFIX);
+            if (usesLegacyRules || option.startsWith(ZONE_PREFIX)) {
+                ZoneId zoneId = ZoneId.of(option.substring(option.indexOf('=') + 1));
+                return new WriterZone(zoneId, usesLegacyRules).markTimestamps(visibleColumn);
+            }
+        }
+        return visibleColumn;
+    }
+}
