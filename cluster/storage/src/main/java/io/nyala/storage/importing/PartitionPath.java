@@ -65,6 +65,10 @@ public final class PartitionPath {
     public static String formatAssignment(Assignment assignment) {
         String text = assignment.text();
         String value = text == null ? NULL_MARKER : encodeEscapes(text);
+        if ("NULL".equalsIgnoreCase(value)) {
+            // DuckDB reads the unescaped word as NULL.
+            value = "%%%02X".formatted((int) value.charAt(0)) + value.substring(1);
+        }
         return encodeEscapes(assignment.name()).replaceFirst("^\\.", "%2E") + "="
                 + (NULL_MARKER.equals(text) ? value.replace("_", "%5F") : value);
     }

@@ -19,7 +19,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -59,6 +61,7 @@ public final class BatchFileWriter implements Closeable {
     private final CountingOutput output;
     private final List<RowGroup> rowGroups = new ArrayList<>();
     private final List<WrittenChunk> chunks = new ArrayList<>();
+    private final Set<Integer> unconstrainedChunkIndexes = new HashSet<>();
     private int bufferedRowCount;
     private long bufferedBytes;
     private long retainedBytes;
@@ -94,6 +97,11 @@ public final class BatchFileWriter implements Closeable {
         }
         output = new CountingOutput(new CheckedOutputStream(target, checksum));
         output.write(MAGIC);
+    }
+
+    /** Gives the DECIMAL leaf at chunkIndex the mark FormatExtensions.NUMERIC_DECIMAL. */
+    public void markAsUnconstrainedNumeric(int chunkIndex) {
+        unconstrainedChunkIndexes.add(chunkIndex);
     }
 
     public void writeBatch(Batch batch) throws IOException {
@@ -174,7 +182,7 @@ public final class BatchFileWriter implements Closeable {
             writePageIndex(chunk);
         }
         FileMetaData footer = new FileMetaData(1, FileSchemas.createSchema(topLevelCount, columns), rowCount, rowGroups)
-                .setKey_value_metadata(FileSchemas.createFooterMetadata(columns))
+                .setKey_value_metadata(FileSchemas.createFooterMetadata(columns, unconstrainedChunkIndexes))
                 .setColumn_orders(Collections.nCopies(columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))
                 .setCreated_by("nyala version 0.1.0 (build unknown)");
         long footerPosition = output.getPosition();

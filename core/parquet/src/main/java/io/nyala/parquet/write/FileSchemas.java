@@ -118,13 +118,16 @@ final class FileSchemas {
         return Stream.concat(first.stream(), second.stream()).toList();
     }
 
-    static List<KeyValue> createFooterMetadata(List<StoredColumn> columns) {
+    static List<KeyValue> createFooterMetadata(List<StoredColumn> columns, Set<Integer> unconstrainedChunkIndexes) {
         List<KeyValue> metadata = new ArrayList<>();
         metadata.add(new KeyValue(FormatExtensions.VERSION_KEY).setValue(FormatExtensions.VERSION));
-        for (StoredColumn column : columns) {
+        for (int chunkIndex = 0; chunkIndex < columns.size(); chunkIndex++) {
+            StoredColumn column = columns.get(chunkIndex);
             KeyValue entry = new KeyValue(FormatExtensions.getEncodingKey(column.fieldPath()));
             if (column.leafType().equals(DataType.NUMERIC)) {
                 metadata.add(entry.setValue(FormatExtensions.NUMERIC_TEXT));
+            } else if (unconstrainedChunkIndexes.contains(chunkIndex)) {
+                metadata.add(entry.setValue(FormatExtensions.NUMERIC_DECIMAL));
             } else if (column.leafType().kind() == TypeKind.INTERVAL) {
                 metadata.add(entry.setValue(FormatExtensions.INTERVAL_16));
             } else if (column.leafType().kind() == TypeKind.JSONB) {

@@ -79,7 +79,7 @@ public final class RowSource implements AutoCloseable {
         }
     }
 
-    /** @param batches is iterated again only after takeRows */
+    /** @param batches is iterated again only after takeRows or peekRows */
     public RowSource(Iterable<Batch> batches, Runnable closeAction) {
         this(new Result(batches, closeAction), new Reader(batches.iterator()), Long.MAX_VALUE);
     }
@@ -114,6 +114,16 @@ public final class RowSource implements AutoCloseable {
     public Iterable<Batch> readRows(long maxRowCount) {
         long position = computeEndPosition(maxRowCount);
         return reader.readUntil(position);
+    }
+
+    /** Returns the remaining rows, without changing the position. */
+    public Iterable<Batch> peekRows() {
+        long position = getPosition();
+        return () -> {
+            Reader peekReader = new Reader(result.batches.iterator());
+            peekReader.skipUntil(position);
+            return peekReader.readUntil(endPosition).iterator();
+        };
     }
 
     /** Moves past the next rows, up to maxRowCount of them, and returns them as a source that later calls do not affect. */

@@ -9,17 +9,17 @@ import io.nyala.common.SqlState;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.storage.importing.PartitionPath;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,7 +29,6 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -80,6 +79,7 @@ public final class ExportCommand implements Callable<Integer> {
                     DurableFiles.syncPath(path);
                 }
             }
+            // The rename of a directory can replace only an empty directory.
             Files.move(tree, root);
             DurableFiles.syncPath(parent);
             Objects.requireNonNull(spec).commandLine().getOut().println(summary);
@@ -103,10 +103,12 @@ public final class ExportCommand implements Callable<Integer> {
             }
             List<List<PartitionPath.Assignment>> partitions = listPartitions(statement, sqlName, keyNames, typeNames);
             long rowCount = 0;
-            Set<String> longKeyNames = partitions.stream()
+            ExportedFiles files = new ExportedFiles(connection);
+            // Spark refuses a tree that has a directory with an empty value.
+            Set<String> storedKeyNames = partitions.stream()
                     .flatMap(List::stream)
-                    .filter(assignment ->
-                            PartitionPath.formatAssignment(assignment).length() > MAX_DIRECTORY_NAME_LENGTH)
+                    .filter(assignment -> "".equals(assignment.text())
+                            || PartitionPath.formatAssignment(assignment).length() > MAX_DIRECTORY_NAME_LENGTH)
                     .map(PartitionPath.Assignment::name)
                     .collect(Collectors.toSet());
             for (int index = 0; index < partitions.size(); index++) {
@@ -114,24 +116,30 @@ public final class ExportCommand implements Callable<Integer> {
                 List<String> storedNames = new ArrayList<>(columnNames);
                 Path directory = tree;
                 for (PartitionPath.Assignment assignment : partition) {
-                    if (!longKeyNames.contains(assignment.name())) {
+                    if (!storedKeyNames.contains(assignment.name())) {
                         directory = directory.resolve(PartitionPath.formatAssignment(assignment));
                         storedNames.remove(assignment.name());
                     }
                 }
-                String fileName = longKeyNames.isEmpty() ? "data.parquet" : "data-" + index + ".parquet";
+                String fileName = storedKeyNames.isEmpty() ? "data.parquet" : "data-" + index + ".parquet";
                 // A file omits the columns of its directories, unless the table has no others.
                 String sql =
-                        formatCopy(sqlName, storedNames.isEmpty() ? columnNames : storedNames, typeNames, partition);
-                try (OutputStream output = Files.newOutputStream(
-                        Files.createDirectories(directory).resolve(fileName), StandardOpenOption.CREATE_NEW)) {
-                    rowCount +=
-                            connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql, output);
-                }
+                        formatQuery(sqlName, storedNames.isEmpty() ? columnNames : storedNames, typeNames, partition);
+                rowCount += files.addFile(Files.createDirectories(directory).resolve(fileName), sql);
             }
+            files.unifySchemas();
+            printWarnings(connection);
             return "Exported %d rows of %s to %d %s in %s"
                     .formatted(rowCount, sqlName, partitions.size(), partitions.size() == 1 ? "file" : "files", root);
         }
+    }
+
+    private void printWarnings(Connection connection) throws SQLException {
+        Set<String> messages = new LinkedHashSet<>();
+        for (SQLWarning notice = connection.getWarnings(); notice != null; notice = notice.getNextWarning()) {
+            messages.add("warning: " + notice.getMessage());
+        }
+        messages.forEach(Objects.requireNonNull(spec).commandLine().getErr()::println);
     }
 
     private String resolveTable(Connection connection) throws SQLException {
@@ -182,7 +190,7 @@ public final class ExportCommand implements Callable<Integer> {
                 .formatted(SqlQuoting.quoteIdentifier(columnName));
     }
 
-    private static String formatCopy(
+    private static String formatQuery(
             String sqlName,
             List<String> columnNames,
             Map<String, String> typeNames,
@@ -199,6 +207,6 @@ public final class ExportCommand implements Callable<Integer> {
             }
         }
         String columns = columnNames.stream().map(SqlQuoting::quoteIdentifier).collect(Collectors.joining(", "));
-        return "COPY (SELECT %s FROM %s WHERE %s) TO STDOUT (FORMAT parquet)".formatted(columns, sqlName, condition);
+        return "SELECT %s FROM %s WHERE %s".formatted(columns, sqlName, condition);
     }
 }

@@ -3,6 +3,11 @@ package io.nyala.testing.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.cli.NyalaCommand;
+import io.nyala.parquet.ChannelInput;
+import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.footer.FooterParser;
+import io.nyala.vector.type.DataType;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +26,7 @@ class ExportTest extends ClientTestBase {
     @Test
     void copyWritesAQueryAsOneParquetFile() throws Exception {
         String source =
-                "SELECT i AS id, md5(i::text) AS note, nullif(i, 7) / 3.0 AS share, ARRAY[i, NULL] AS pair, to_jsonb(i) AS document,"
+                "SELECT i AS id, md5(i::text) AS note, round(nullif(i, 7) / 3.0, 20) AS share, ARRAY[i, NULL] AS pair, to_jsonb(i) AS document,"
                         + " interval '1 day' * i AS age FROM generate_series(1, 150000) AS i";
         Path file = directory.resolve("rows.parquet");
         try (OutputStream output = Files.newOutputStream(file)) {
@@ -51,7 +56,7 @@ class ExportTest extends ClientTestBase {
         assertThat(runCommand("load", "copy", directory.resolve("empty"))).isZero();
         execute(
                 "INSERT INTO t SELECT site, id, timestamptz '2026-01-01 10:00:00.5+02' + interval '1 day' * nullif(id % 3, 0), id % 2 = 0"
-                        + " FROM unnest(ARRAY['a/b c+%41', '', NULL, 'NULL', '__HIVE_DEFAULT_PARTITION__', '..', 'it''s \\ é']) AS site, generate_series(1, 3) AS id");
+                        + " FROM unnest(ARRAY['a/b c+%41', ' ', NULL, 'NULL', '__HIVE_DEFAULT_PARTITION__', '..', 'it''s \\ é']) AS site, generate_series(1, 3) AS id");
         Path tree = directory.resolve("tree");
 
         assertThat(runCommand("export", "t", tree)).isZero();
@@ -114,6 +119,65 @@ class ExportTest extends ClientTestBase {
         assertThat(tree.toFile().list()).containsExactlyInAnyOrder("day=1", "day=2");
         assertThat(runCommand("load", "copy", tree)).isZero();
         assertThat(query("TABLE copy ORDER BY id")).isEqualTo(query("TABLE t ORDER BY id"));
+    }
+
+    @Test
+    void writesNumericsAsDecimalsOfOneSchema() throws Exception {
+        execute(
+                "CREATE TABLE t (day int, revenue numeric, parts struct(share numeric, wide numeric)[], padded numeric) PARTITIONED BY (day)",
+                "INSERT INTO t VALUES (1, 9998.5, ARRAY[ROW(0.125, 1e30)], 1e30), (2, 20300.77, ARRAY[ROW(-2, 1e-30), NULL], 0.50000000000000000000), (3, NULL, NULL, NULL)");
+        Path tree = directory.resolve("tree");
+        assertThat(runCommand("export", "t", tree)).isZero();
+        for (int day = 1; day <= 3; day++) {
+            assertThat(readLeafTypes(tree.resolve("day=" + day + "/data.parquet")))
+                    .containsExactly(
+                            DataType.ofNumeric(38, 2),
+                            DataType.ofNumeric(38, 3),
+                            DataType.NUMERIC,
+                            DataType.ofNumeric(38, 7));
+        }
+        assertThat(runCommand("load", "copy", tree, "--create")).isZero();
+        assertThat(
+                        query(
+                                "SELECT count(*) FROM (TABLE t INTERSECT SELECT day, revenue, parts, padded FROM copy) AS common"))
+                .containsExactly("3");
+        execute("INSERT INTO copy (revenue) VALUES (0.0001)");
+        assertThat(query("SELECT min(revenue) FROM copy")).containsExactly("0.0001");
+
+        Path file = directory.resolve("rows.parquet");
+        try (OutputStream output = Files.newOutputStream(file)) {
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut(
+                            "COPY (SELECT revenue, padded, (parts[1]).wide FROM t) TO STDOUT (FORMAT parquet)", output);
+        }
+        assertThat(readLeafTypes(file))
+                .containsExactly(DataType.ofNumeric(38, 2), DataType.ofNumeric(38, 7), DataType.NUMERIC);
+        assertThat((Throwable) connection.getWarnings()).hasMessageContaining("column \"wide\"");
+    }
+
+    @Test
+    void writesNoDirectoryThatOtherEnginesMisread() throws Exception {
+        execute(
+                "CREATE TABLE t (id int, region text, code text) PARTITIONED BY (region, code)",
+                "INSERT INTO t VALUES (1, '', 'NULL'), (2, NULL, 'null'), (3, 'north', 'null')");
+        Path tree = directory.resolve("tree");
+        assertThat(runCommand("export", "t", tree)).isZero();
+        assertThat(tree.toFile().list()).containsExactlyInAnyOrder("code=%4EULL", "code=%6Eull");
+        assertThat(runCommand("load", "copy", tree, "--create")).isZero();
+        assertThat(query("SELECT c::text FROM copy c ORDER BY id"))
+                .isEqualTo(query("SELECT t::text FROM t ORDER BY id"));
+    }
+
+    /** A numeric that is stored as text has no precision. */
+    private static List<DataType> readLeafTypes(Path file) throws IOException {
+        try (ChannelInput input = new ChannelInput(file)) {
+            return FooterParser.readFooter(input).schema().columns().stream()
+                    .flatMap(column -> ((FileColumn.Supported) column).listLeaves().stream())
+                    .map(leaf -> leaf.scalar().type())
+                    .toList();
+        }
     }
 
     private int runCommand(String command, String tableName, Path path, String... options) {

@@ -3,6 +3,7 @@ package io.nyala.coordinator.statement.query;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.copy.CopyOptions;
 import io.nyala.coordinator.copy.CopyWriter;
+import io.nyala.coordinator.copy.LoadWarnings;
 import io.nyala.coordinator.copy.ParquetCopyWriter;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
@@ -48,16 +49,23 @@ public record CopyToCommand(Statement.CopyTo copy) implements Command {
         }
     }
 
-    private static CommandResult writeParquet(
-            StatementContext context, SelectCommand select, List<ResultColumn> columns) {
+    private CommandResult writeParquet(StatementContext context, SelectCommand select, List<ResultColumn> columns) {
         Session session = context.getSession();
         try (RowSource rows = select.execute(context).rows();
                 SendReservation _ = new SendReservation(session, rows)) {
-            new ParquetCopyWriter(
-                            session.getChannel(),
-                            columns,
-                            select.getPlan(context).scope().evaluationContext())
-                    .writeFile(rows.readRows(Long.MAX_VALUE), session.getCancellation()::checkNotCancelled);
+            ParquetCopyWriter writer = new ParquetCopyWriter(
+                    session.getChannel(),
+                    columns,
+                    select.getPlan(context).scope().evaluationContext());
+            Runnable cancellationCheck = session.getCancellation()::checkNotCancelled;
+            LoadWarnings warnings = new LoadWarnings();
+            writer.chooseDecimalTypes(
+                    rows.peekRows(),
+                    copy.options().get(ParquetCopyWriter.SCALES_OPTION),
+                    cancellationCheck,
+                    warnings::addWarning);
+            warnings.sendWarnings(session);
+            writer.writeFile(rows.readRows(Long.MAX_VALUE), cancellationCheck);
             return CommandResult.ofTag("COPY " + rows.getPosition());
         }
     }
