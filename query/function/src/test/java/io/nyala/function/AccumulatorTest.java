@@ -10,6 +10,7 @@ import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.kernel.CallSite;
+import io.nyala.function.library.aggregate.WideSums;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.function.text.TextFormat;
 import io.nyala.vector.Batch;
@@ -19,6 +20,7 @@ import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.PhysicalType;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -139,6 +141,26 @@ class AccumulatorTest {
                 },
                 2);
         TestExpressions.assertFails(() -> accumulator.getResults(0, 1), SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
+    }
+
+    @Test
+    void wideSumMergesStatesBeyondOneHundredTwentyEightBits() {
+        DataType type = DataType.ofNumeric(38, 20);
+        AggregateFunction sum = FunctionRegistry.getAggregate(WideSums.SUM, List.of(type));
+        Accumulator merged = sum.createAccumulator(CONTEXT);
+        BigDecimal expected = BigDecimal.ZERO;
+        for (int negativePercent : new int[] {0, 100, 100, 50, 90, 0, 10, 0}) {
+            List<BigDecimal> values = Stream.generate(() -> new BigDecimal(new BigInteger(126, random), type.scale()))
+                    .limit(ROW_COUNT)
+                    .map(value -> random.nextInt(100) < negativePercent ? value.negate() : value)
+                    .toList();
+            Accumulator partial = sum.createAccumulator(CONTEXT);
+            partial.addRows(null, 1, new Vector[] {TestExpressions.buildVector(type, values)}, ROW_COUNT);
+            merged.mergeStates(new int[] {1}, 2, partial.getStates(0, 1), 1);
+            expected = values.stream().reduce(expected, BigDecimal::add);
+            assertThat(merged.getResults(1, 1).getValue(DataType.NUMERIC, 0)).isEqualTo(expected);
+        }
+        assertThat(merged.getResults(0, 3).getValue(DataType.NUMERIC, 2)).isNull();
     }
 
     @Test

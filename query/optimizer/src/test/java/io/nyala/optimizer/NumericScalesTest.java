@@ -1,8 +1,10 @@
 package io.nyala.optimizer;
 
 import static io.nyala.optimizer.PlannerFixture.explainQuery;
+import static io.nyala.optimizer.PlannerFixture.explainQueryAtLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.metadata.format.Feature;
 import org.junit.jupiter.api.Test;
 
 /** Checks that numbers of mixed scales stay unboxed. select/numeric_scale.slt checks the results. */
@@ -19,6 +21,17 @@ final class NumericScalesTest {
         assertThat(explainQuery("""
                         SELECT round(sum(x), 2) FROM (SELECT coalesce(weight * 0.25, 0) AS x FROM shipments
                         UNION ALL SELECT delay FROM events) u WHERE x > 5""")).doesNotContain("_scale(x", "x_scale", "max(");
+    }
+
+    @Test
+    void selectsWideSumsOnlyWhereThirtyEightDigitsMayNotSuffice() {
+        int level = Feature.WIDE_SUMS.getLevel();
+        String sql = "SELECT sum(weight::numeric(36,32)), avg(DISTINCT weight::numeric(38,2)) FROM shipments";
+        assertThat(explainQueryAtLevel(level, sql)).contains("$wide_sum(", "$wide_avg(");
+        assertThat(explainQueryAtLevel(level - 1, sql)).doesNotContain("$wide_");
+        assertThat(explainQueryAtLevel(
+                        level, "SELECT sum(weight::numeric(38,12)), avg(weight::numeric(26,20)) FROM shipments"))
+                .doesNotContain("$wide_");
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.library.aggregate.ApproximateAggregates;
+import io.nyala.function.library.aggregate.WideSums;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.parser.ast.SortItem;
@@ -210,7 +211,8 @@ public final class CallBinder {
     }
 
     /** Returns the implementation of an aggregate or window call that every worker of the cluster has. */
-    static Call selectImplementation(Scope scope, Call call) {
+    static Call selectImplementation(Scope scope, Call resolvedCall) {
+        Call call = WideSums.widenArgument(resolvedCall);
         return scope.state().getContext().snapshot().getFeatureLevel() >= FeatureLevel.VERIFIED_COMMITS
                 ? ApproximateAggregates.selectMixedHash(call)
                 : call;

@@ -82,7 +82,8 @@ public enum FunctionFamily {
     JSONB("Operators of jsonb", "@> <@ ? ?& ?| || -"),
     SERIES("Series", "generate_series"),
     BASIC_AGGREGATE(
-            "General aggregates", "count sum avg min max bool_and every bool_or bit_and bit_or bit_xor any_value"),
+            "General aggregates",
+            "count sum avg $wide_sum $wide_avg min max bool_and every bool_or bit_and bit_or bit_xor any_value"),
     COLLECTING_AGGREGATE(
             "Collecting aggregates", "array_agg string_agg json_agg json_object_agg jsonb_agg jsonb_object_agg"),
     STATISTICAL_AGGREGATE("Statistical aggregates", """

@@ -22,6 +22,12 @@ public final class Decimals {
     /** A result whose type would exceed 38 digits stays fixed-scale only if this many integer digits remain. */
     private static final int MIN_CAPPED_INTEGER_DIGITS = 26;
 
+    /** The same for + and -, whose result is at most twice an operand. It keeps numeric(38,18) fixed-scale. */
+    private static final int MIN_CAPPED_ADDITION_DIGITS = 20;
+
+    /** The integer digits that a sum may need beyond those of its values. */
+    private static final int ROW_COUNT_DIGITS = 12;
+
     private static final long[] POWERS_OF_TEN = new long[DataType.MAX_LONG_PRECISION + 1];
 
     static {
@@ -80,8 +86,21 @@ public final class Decimals {
 
     /** Like getExactType, but prefers numeric(38,scale), on which a result beyond 38 digits is an error. */
     public static DataType getArithmeticType(int integerDigits, int scale) {
-        return getExactType(
-                Math.min(integerDigits, Math.max(MIN_CAPPED_INTEGER_DIGITS, DataType.MAX_PRECISION - scale)), scale);
+        return getCappedType(integerDigits, scale, MIN_CAPPED_INTEGER_DIGITS);
+    }
+
+    /** Returns the type of the sum or difference of two values of the fixed-scale operandType. */
+    public static DataType getAdditionType(DataType operandType) {
+        return getCappedType(getIntegerDigits(operandType) + 1, operandType.scale(), MIN_CAPPED_ADDITION_DIGITS);
+    }
+
+    /** Returns the digit count before the decimal point that holds the sum of 10^12 values of a fixed-point type. */
+    public static int getSumIntegerDigits(DataType type) {
+        return getIntegerDigits(type) + ROW_COUNT_DIGITS;
+    }
+
+    private static DataType getCappedType(int integerDigits, int scale, int minIntegerDigits) {
+        return getExactType(Math.min(integerDigits, Math.max(minIntegerDigits, DataType.MAX_PRECISION - scale)), scale);
     }
 
     public static DataType getNarrowestType(BigDecimal value) {

@@ -5,6 +5,7 @@ import static io.nyala.function.expression.Expressions.splitConjuncts;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.library.aggregate.WideSums;
 import io.nyala.metadata.statistics.TableStatistics;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.partition.PartitionPruner;
@@ -251,8 +252,9 @@ public final class CardinalityEstimator {
         ColumnEstimate argument =
                 input.columns().estimateExpression(call.arguments().getFirst());
         return switch (call.name()) {
-            case "sum" -> result.withRange(Math.min(0, argument.minimum()) * groupSize, argument.maximum() * groupSize);
-            case "min", "max", "avg" -> result.withRange(argument.minimum(), argument.maximum());
+            case "sum", WideSums.SUM ->
+                result.withRange(Math.min(0, argument.minimum()) * groupSize, argument.maximum() * groupSize);
+            case "min", "max", "avg", WideSums.AVERAGE -> result.withRange(argument.minimum(), argument.maximum());
             default -> result;
         };
     }

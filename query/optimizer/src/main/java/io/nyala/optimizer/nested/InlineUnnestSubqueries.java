@@ -11,6 +11,7 @@ import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
 import io.nyala.function.kernel.ComparisonKernels;
+import io.nyala.function.library.aggregate.WideSums;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.OptimizerRule;
@@ -46,7 +47,7 @@ public final class InlineUnnestSubqueries implements OptimizerRule {
 
     /** Their state has a small, fixed size. */
     private static final Set<String> INLINED_AGGREGATES =
-            Set.of("count", "sum", "avg", "min", "max", "bool_and", "bool_or");
+            Set.of("count", "sum", "avg", WideSums.SUM, WideSums.AVERAGE, "min", "max", "bool_and", "bool_or");
 
     /** A subquery that filters and projects the rows of unnest. The expressions use its outputs and outer columns. */
     private record ElementQuery(Unnest unnest, List<Expression> conjuncts, Map<Column, Expression> outputs) {}

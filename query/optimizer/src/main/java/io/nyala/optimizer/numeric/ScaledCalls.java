@@ -7,6 +7,7 @@ import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.library.aggregate.WideSums;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.ColumnAllocator;
@@ -25,13 +26,16 @@ final class ScaledCalls {
     private static final int TAG_DIGITS = 2;
 
     private final ColumnAllocator allocator;
+    private final boolean hasWideSums;
     private final Map<Column, Expression> inputAssignments = new LinkedHashMap<>();
 
     /** A call that the node must evaluate. */
     record PartCall(
             String name, List<Column> arguments, @Nullable Column filter, Column output) {}
 
-    ScaledCalls(ColumnAllocator allocator) {
+    /** @param hasWideSums whether every worker has the functions of WideSums */
+    ScaledCalls(ColumnAllocator allocator, boolean hasWideSums) {
+        this.hasWideSums = hasWideSums;
         this.allocator = allocator;
     }
 
@@ -46,18 +50,16 @@ final class ScaledCalls {
      */
     @Nullable
     Expression splitCall(String name, List<Expression> arguments, @Nullable Column filter, Consumer<PartCall> sink) {
-        ScaledValue parts = !arguments.isEmpty() && arguments.getFirst().type().equals(DataType.NUMERIC)
-                ? ScaledValue.findParts(arguments.getFirst())
-                : null;
+        ScaledValue parts = findArgumentParts(arguments);
         if (parts == null) {
             return null;
+        } else if (WideSums.needsWideSum(name, parts.value().type())) {
+            return hasWideSums ? splitWideSum(name.equals("avg"), parts, filter, sink) : null;
         }
         return switch (name) {
             case "count" -> addCall(name, List.of(parts.value()), filter, sink);
-            case "sum" -> splitSum(parts, filter, sink);
-            case "avg" ->
-                applyOperator(
-                        "/", splitSum(parts, filter, sink), addCall("count", List.of(parts.value()), filter, sink));
+            case "sum" -> splitSum("sum", parts, filter, sink);
+            case "avg" -> splitAverage("sum", parts, filter, sink);
             case "min", "max" -> splitExtreme(name, parts, filter, sink);
             case "lag", "lead", "first_value", "last_value", "nth_value" ->
                 splitRowAccess(name, arguments, filter, sink);
@@ -65,14 +67,43 @@ final class ScaledCalls {
         };
     }
 
+    /** Whether splitCall is valid under DISTINCT, because all its calls read the argument's values. */
+    static boolean canSplitDistinctCall(String name, List<Expression> arguments) {
+        return findArgumentParts(arguments) instanceof ScaledValue(Expression value, Literal _)
+                && WideSums.needsWideSum(name, value.type());
+    }
+
+    private static @Nullable ScaledValue findArgumentParts(List<Expression> arguments) {
+        return !arguments.isEmpty() && arguments.getFirst().type().equals(DataType.NUMERIC)
+                ? ScaledValue.findParts(arguments.getFirst())
+                : null;
+    }
+
+    private Expression splitWideSum(
+            boolean isAverage, ScaledValue parts, @Nullable Column filter, Consumer<PartCall> sink) {
+        if (parts.scale() instanceof Literal(Long scale, DataType _)
+                && scale == parts.value().type().scale()) {
+            return addCall(isAverage ? WideSums.AVERAGE : WideSums.SUM, List.of(parts.value()), filter, sink);
+        }
+        return isAverage
+                ? splitAverage(WideSums.SUM, parts, filter, sink)
+                : splitSum(WideSums.SUM, parts, filter, sink);
+    }
+
+    private Expression splitAverage(
+            String sumName, ScaledValue parts, @Nullable Column filter, Consumer<PartCall> sink) {
+        return applyOperator(
+                "/", splitSum(sumName, parts, filter, sink), addCall("count", List.of(parts.value()), filter, sink));
+    }
+
     /** A sum has the largest scale among the values that it adds. */
-    private Expression splitSum(ScaledValue parts, @Nullable Column filter, Consumer<PartCall> sink) {
+    private Expression splitSum(String sumName, ScaledValue parts, @Nullable Column filter, Consumer<PartCall> sink) {
         Expression scale = parts.scale();
         if (!(scale instanceof Literal)) {
             Expression addedScale = FunctionRegistry.resolveCall("$mask_scale", List.of(parts.value(), scale));
             scale = addCall("max", List.of(addedScale), filter, sink);
         }
-        return new ScaledValue(addCall("sum", List.of(parts.value()), filter, sink), scale).toExpression();
+        return ScaledValue.applyScale(addCall(sumName, List.of(parts.value()), filter, sink), scale);
     }
 
     /** Appends the scale to the value as further decimals, which keeps the order of unequal values. */

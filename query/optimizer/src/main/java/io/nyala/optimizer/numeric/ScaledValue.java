@@ -35,7 +35,8 @@ record ScaledValue(Expression value, Expression scale) {
         }
         return switch (expression) {
             case Call call
-            when call.name().equals(FUNCTION_NAME) ->
+            when call.name().equals(FUNCTION_NAME)
+                    && call.arguments().getFirst().type().isFixedNumeric() ->
                 new ScaledValue(call.arguments().getFirst(), call.arguments().getLast());
             case Cast cast -> findParts(cast.operand());
             case Literal(BigDecimal number, DataType _) -> {
@@ -96,6 +97,11 @@ record ScaledValue(Expression value, Expression scale) {
     }
 
     Expression toExpression() {
+        return applyScale(value, scale);
+    }
+
+    /** Returns the numeric value with scale decimals, which must suffice. */
+    static Expression applyScale(Expression value, Expression scale) {
         return new Call(FUNCTION_NAME, List.of(value, scale), DataType.NUMERIC);
     }
 }

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
+import io.nyala.metadata.format.Feature;
+import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.OptimizerRule;
@@ -47,6 +49,7 @@ import java.util.function.Function;
  */
 public final class SplitNumericScales implements OptimizerRule {
     private final ColumnAllocator allocator;
+    private final boolean hasWideSums;
     /** The parts that replace each column above the nodes that are rewritten so far. */
     private final Map<Column, ScaledValue> partsByColumn = new HashMap<>();
     /** The references of a CTE must still share one node afterwards. */
@@ -54,8 +57,9 @@ public final class SplitNumericScales implements OptimizerRule {
 
     private record Rows(List<Column> outputs, List<List<Expression>> rows) {}
 
-    public SplitNumericScales(ColumnAllocator allocator) {
-        this.allocator = allocator;
+    public SplitNumericScales(PlanningContext context) {
+        this.allocator = context.columnAllocator();
+        this.hasWideSums = context.snapshot().hasFeature(Feature.WIDE_SUMS);
     }
 
     /** @param root a Project over the analyzer's plan */
@@ -199,7 +203,7 @@ public final class SplitNumericScales implements OptimizerRule {
     }
 
     private PlanNode splitAggregate(Aggregate aggregate) {
-        ScaledCalls splitter = new ScaledCalls(allocator);
+        ScaledCalls splitter = new ScaledCalls(allocator, hasWideSums);
         List<AggregateCall> calls = new ArrayList<>();
         Map<Column, Expression> results = new LinkedHashMap<>();
         for (AggregateCall call : aggregate.calls()) {
@@ -208,14 +212,21 @@ public final class SplitNumericScales implements OptimizerRule {
                         .renameAggregateCall(call));
                 continue;
             }
-            Expression result = call.isDistinct()
+            List<Expression> arguments = rewriteExpressions(call.arguments());
+            Expression result = call.isDistinct() && !ScaledCalls.canSplitDistinctCall(call.name(), arguments)
                     ? null
                     : splitter.splitCall(
                             call.name(),
-                            rewriteExpressions(call.arguments()),
+                            arguments,
                             call.filter(),
-                            part -> calls.add(Plans.createAggregateCall(
-                                    part.name(), part.arguments(), part.filter(), part.output())));
+                            part -> calls.add(new AggregateCall(
+                                    part.name(),
+                                    part.arguments(),
+                                    part.filter(),
+                                    call.isDistinct(),
+                                    List.of(),
+                                    List.of(),
+                                    List.of(part.output()))));
             if (result == null) {
                 calls.add(call);
             } else {
@@ -237,7 +248,7 @@ public final class SplitNumericScales implements OptimizerRule {
     }
 
     private PlanNode splitWindow(Window window) {
-        ScaledCalls splitter = new ScaledCalls(allocator);
+        ScaledCalls splitter = new ScaledCalls(allocator, hasWideSums);
         List<WindowCall> calls = new ArrayList<>();
         Map<Column, Expression> results = new LinkedHashMap<>();
         for (WindowCall call : window.calls()) {

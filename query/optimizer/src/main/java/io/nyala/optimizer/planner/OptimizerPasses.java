@@ -87,7 +87,7 @@ final class OptimizerPasses {
     /** Turns the analyzer's graph into trees. The other passes need trees. */
     static final List<Phase> PREPARATION = List.of(createPhase(
             Trigger.ALWAYS,
-            runIfEnabled(OptionalRule.SPLIT_NUMERIC_SCALES, state -> new SplitNumericScales(state.getAllocator())),
+            runIfEnabled(OptionalRule.SPLIT_NUMERIC_SCALES, state -> new SplitNumericScales(state.context())),
             SEPARATE_REPEATED_PLANS,
             runAlways(_ -> new FixRecursionColumns()).requireAny(PlanFeature.RECURSION),
             runAlways(_ -> new CorrelateVolatileCalls()).requireAny(PlanFeature.SUBQUERY),

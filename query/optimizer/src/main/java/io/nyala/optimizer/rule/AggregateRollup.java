@@ -6,6 +6,7 @@ import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Cast;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.library.aggregate.WideSums;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.tree.AggregateCalls;
@@ -30,7 +31,23 @@ import org.jspecify.annotations.Nullable;
 final class AggregateRollup {
     /** The function that combines the results of each function. */
     private static final Map<String, String> COMBINING_NAMES = Map.of(
-            "count", "sum", "sum", "sum", "min", "min", "max", "max", "bool_and", "bool_and", "bool_or", "bool_or");
+            "count",
+            "sum",
+            "sum",
+            "sum",
+            WideSums.SUM,
+            "sum",
+            "min",
+            "min",
+            "max",
+            "max",
+            "bool_and",
+            "bool_and",
+            "bool_or",
+            "bool_or");
+
+    /** The function that computes the dividend of each average. */
+    private static final Map<String, String> SUM_NAMES = Map.of("avg", "sum", WideSums.AVERAGE, WideSums.SUM);
 
     private final PlanningContext context;
     private final List<AggregateCall> lowerCalls = new ArrayList<>();
@@ -42,18 +59,23 @@ final class AggregateRollup {
         this.context = context;
         for (AggregateCall call : calls) {
             Column output = call.outputs().getFirst();
+            String sumName = SUM_NAMES.get(call.name());
             results.put(
                     output,
-                    call.name().equals("avg")
-                            ? createQuotient(addLowerCall("sum", call), addLowerCall("count", call), output.type())
+                    sumName != null
+                            ? createQuotient(addLowerCall(sumName, call), addLowerCall("count", call), output.type())
                             : addLowerCall(call.name(), call));
         }
+    }
+
+    static boolean isAverage(AggregateCall call) {
+        return SUM_NAMES.containsKey(call.name());
     }
 
     static boolean canRollUp(AggregateCall call) {
         DataType type = call.outputs().getFirst().type();
         // The sum of real values is rounded to real, while their average is not.
-        boolean isExactAverage = call.name().equals("avg")
+        boolean isExactAverage = isAverage(call)
                 && (type.equals(DataType.NUMERIC)
                         || call.arguments().getFirst().type().equals(DataType.DOUBLE));
         return (isExactAverage || COMBINING_NAMES.containsKey(call.name()))

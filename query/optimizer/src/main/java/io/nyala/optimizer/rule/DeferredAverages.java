@@ -23,7 +23,7 @@ final class DeferredAverages {
             Aggregate aggregate, Collection<Column> neededColumns, PlanningContext context) {
         List<AggregateCall> averages = Plans.filterList(
                 aggregate.calls(),
-                call -> call.name().equals("avg")
+                call -> AggregateRollup.isAverage(call)
                         && call.outputs().getFirst().type().equals(DataType.NUMERIC)
                         && AggregateRollup.canRollUp(call)
                         && !neededColumns.contains(call.outputs().getFirst()));

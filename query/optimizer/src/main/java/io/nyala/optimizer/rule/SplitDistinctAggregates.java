@@ -3,6 +3,7 @@ package io.nyala.optimizer.rule;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.library.aggregate.WideSums;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.estimate.PlanCost;
@@ -40,7 +41,8 @@ import java.util.Set;
 public final class SplitDistinctAggregates implements OptimizerRule {
     private static final Set<String> DUPLICATE_INSENSITIVE_NAMES = Set.of("min", "max", "bool_and", "bool_or", "every");
 
-    private static final Set<String> NULL_IGNORING_NAMES = Set.of("count", "sum", "avg");
+    private static final Set<String> NULL_IGNORING_NAMES =
+            Set.of("count", "sum", "avg", WideSums.SUM, WideSums.AVERAGE);
 
     private final PlanningState state;
     private final PlanningContext context;

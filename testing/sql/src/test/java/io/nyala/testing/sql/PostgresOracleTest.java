@@ -67,7 +67,8 @@ class PostgresOracleTest {
     }
 
     private static LocalCluster startCluster(Path directory, Map<String, String> settings) {
-        return LocalCluster.start(directory, WORKER_COUNT, 1, HEAP_BYTES, settings);
+        return LocalCluster.start(directory, WORKER_COUNT, 1, HEAP_BYTES, settings)
+                .awaitFeatureLevel();
     }
 
     @AfterAll
@@ -86,6 +87,7 @@ class PostgresOracleTest {
         try (LocalCluster spillingCluster =
                 startCluster(directory, Map.of("spill-limit", SPILL_LIMIT, "spill-threshold", SPILL_THRESHOLD))) {
             compareRandomQueries(spillingCluster, FIRST_SEED + SPILL_SEED_OFFSET, QUERIES_PER_SCHEMA / 2);
+            runComparisons(spillingCluster, List.of(PostgresOracleTest::compareWideSums));
             assertThat(spillingCluster.executeSql(
                             0, "SELECT count(*) > 0 FROM system.queries WHERE spilled_byte_count > 0"))
                     .containsExactly(List.of("t"));
@@ -160,6 +162,16 @@ class PostgresOracleTest {
     @Test
     void matchesOnAnalystQueries() throws Exception {
         runComparisons(cluster, List.of(PostgresOracleTest::compareAnalystQueries));
+    }
+
+    @Test
+    void matchesOnWideSums() throws Exception {
+        runComparisons(cluster, List.of(PostgresOracleTest::compareWideSums));
+    }
+
+    private static List<String> compareWideSums(Connection nyalaConnection, Connection postgresConnection)
+            throws IOException {
+        return compareStatements(nyalaConnection, postgresConnection, readAnalystStatements("wide-sums.sql"));
     }
 
     @Test

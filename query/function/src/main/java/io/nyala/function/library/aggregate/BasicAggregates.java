@@ -51,6 +51,16 @@ public final class BasicAggregates {
                 .declareStable("avg(interval) interval", "Arithmetic mean.")
                 .setOrderDependence(OrderDependence.NONE)
                 .bindAggregate(types -> createSum(types.getFirst(), true));
+        FUNCTIONS
+                .declareStable(WideSums.SUM + "(numeric) numeric", "Sum of a numeric(p,s), of any size.")
+                .markInternal()
+                .setOrderDependence(OrderDependence.NONE)
+                .bindAggregate(types -> ExactSumAccumulator.createWideFunction(types.getFirst(), false));
+        FUNCTIONS
+                .declareStable(WideSums.AVERAGE + "(numeric) numeric", "Mean of a numeric(p,s) with a sum of any size.")
+                .markInternal()
+                .setOrderDependence(OrderDependence.NONE)
+                .bindAggregate(types -> ExactSumAccumulator.createWideFunction(types.getFirst(), true));
         declareFold("min(N) N for " + ORDERED_TYPES, "The least value.", Operation.MIN);
         declareFold("max(N) N for " + ORDERED_TYPES, "The greatest value.", Operation.MAX);
         declareFold("bool_and every(bool) bool", "Whether every value is true.", Operation.MIN);

@@ -188,8 +188,9 @@ public final class ArithmeticFunctions {
     private static Expression buildAddition(String symbol, List<Expression> arguments) {
         DataType commonType =
                 Decimals.getCommonType(arguments.get(0).type(), arguments.get(1).type());
-        if (!commonType.isFixedNumeric()) {
-            return new Call(symbol, arguments, DataType.NUMERIC);
+        DataType resultType = commonType.isFixedNumeric() ? Decimals.getAdditionType(commonType) : commonType;
+        if (!resultType.isFixedNumeric()) {
+            return new Call(symbol, arguments, resultType);
         }
         int scale = commonType.scale();
         List<Expression> operands = arguments.stream()
@@ -198,10 +199,7 @@ public final class ArithmeticFunctions {
                         Decimals.getExactType(Decimals.getIntegerDigits(operand.type()), scale),
                         CoercionContext.IMPLICIT))
                 .toList();
-        return new Call(
-                symbol,
-                operands,
-                DataType.ofNumeric(Math.min(commonType.precision() + 1, DataType.MAX_PRECISION), scale));
+        return new Call(symbol, operands, resultType);
     }
 
     /** Brings fixed-scale operands to their common type, so that the kernel divides unscaled integers. */
