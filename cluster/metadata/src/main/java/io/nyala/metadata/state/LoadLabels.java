@@ -7,7 +7,9 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.format.Feature;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * Stores and compares load labels. An entry's value is the content digest with the sign bit set, or the version of the
@@ -17,6 +19,7 @@ public final class LoadLabels {
     private static final int CLUSTER_ID = 0;
     private static final char SEPARATOR = '\0';
     private static final String SOURCE_SUFFIX = SEPARATOR + "sources";
+    private static final String EFFECTS_SUFFIX = SEPARATOR + "effects" + SEPARATOR;
 
     private LoadLabels() {}
 
@@ -43,6 +46,45 @@ public final class LoadLabels {
         return new Change.RecordLabel(label.tableId(), label.label() + SOURCE_SUFFIX, sourceDigest | Long.MIN_VALUE);
     }
 
+    /**
+     * Returns the markers that lead from each of labels to effectsKey, and from that to each of valueDigests.
+     *
+     * @param effectsKey identifies valueDigests
+     */
+    public static List<Change.RecordLabel> createEffectMarkers(
+            List<Change.RecordLabel> labels, long effectsKey, List<Long> valueDigests) {
+        long storedKey = effectsKey | Long.MIN_VALUE;
+        return Stream.concat(
+                        labels.stream()
+                                .map(label -> new Change.RecordLabel(
+                                        label.tableId(), label.label() + EFFECTS_SUFFIX, storedKey)),
+                        valueDigests.stream().map(digest -> createClusterMarker(Long.toHexString(storedKey), digest)))
+                .toList();
+    }
+
+    /** Returns nothing if the commit of label had no effect markers. */
+    public static OptionalLong findEffectsKey(MetadataSnapshot snapshot, Change.RecordLabel label) {
+        return findValue((MetadataState) snapshot, label.tableId(), label.label() + EFFECTS_SUFFIX);
+    }
+
+    /** @param effectsKey a result of findEffectsKey */
+    public static boolean hasEffectMarker(MetadataSnapshot snapshot, long effectsKey, long valueDigest) {
+        return snapshot.hasLabel(
+                CLUSTER_ID,
+                createClusterMarker(Long.toHexString(effectsKey), valueDigest).label());
+    }
+
+    /** Whether change is a label, and neither a marker nor a source check. */
+    public static boolean canSkipCommit(Change.RecordLabel change) {
+        return !change.label().endsWith(String.valueOf(SEPARATOR))
+                && !change.label().endsWith(SOURCE_SUFFIX);
+    }
+
+    /** Returns the value of load_label from which change was derived. */
+    public static String getUserLabel(Change.RecordLabel change) {
+        return change.label().split(String.valueOf(SEPARATOR), -1)[0];
+    }
+
     public static boolean hasLabelOrMarker(MetadataSnapshot snapshot, int tableId, String label) {
         return snapshot.hasLabel(tableId, label) || snapshot.hasLabel(tableId, label + SEPARATOR);
     }
@@ -51,6 +93,13 @@ public final class LoadLabels {
     public static boolean hasDigest(MetadataSnapshot snapshot, Change.RecordLabel change) {
         return findValue((MetadataState) snapshot, change.tableId(), change.label())
                 .equals(OptionalLong.of(encodeDigest(change)));
+    }
+
+    /** Whether snapshot has one of labels with a digest that makes its commit fail. */
+    public static boolean hasOtherDigest(MetadataSnapshot snapshot, List<Change.RecordLabel> labels) {
+        return labels.stream()
+                .anyMatch(label ->
+                        isMismatch(findValue((MetadataState) snapshot, label.tableId(), label.label()), label));
     }
 
     /** Whether the table's label was recorded without Feature.PERMANENT_LABELS, as every label of an earlier release was. */
@@ -68,9 +117,9 @@ public final class LoadLabels {
         }
         boolean isSourceCheck = change.label().endsWith(SOURCE_SUFFIX);
         OptionalLong value = findValue(state, change.tableId(), change.label());
-        if (value.orElse(0) < 0 && change.contentDigest() != 0 && value.getAsLong() != encodeDigest(change)) {
+        if (isMismatch(value, change)) {
             throw createConflict(
-                    change.label().split(String.valueOf(SEPARATOR), -1)[0],
+                    getUserLabel(change),
                     "%s with other %s"
                             .formatted(
                                     state.findRelation(change.tableId())
@@ -90,6 +139,13 @@ public final class LoadLabels {
                         + " Otherwise use a new load_label, or RESET load_label.");
     }
 
+    /** @param subject the object or property whose value is not the one that the earlier commit of label assigned */
+    public static NyalaException createEffectConflict(Change.RecordLabel label, String subject) {
+        return createConflict(getUserLabel(label), " with these statements, but " + subject + " has changed since")
+                .withHint(
+                        "Nothing was changed. To apply the statements again, use a new load_label, or RESET load_label.");
+    }
+
     static void recordLabel(MetadataState state, Change.RecordLabel change) {
         long key = computeKey(change.tableId(), change.label());
         long value = change.contentDigest() == 0 ? state.version : encodeDigest(change);
@@ -104,6 +160,10 @@ public final class LoadLabels {
         long key = computeKey(tableId, label);
         OptionalLong value = state.labelIndex.findValue(key);
         return value.isPresent() ? value : state.labels.findValue(key, _ -> true);
+    }
+
+    private static boolean isMismatch(OptionalLong value, Change.RecordLabel change) {
+        return value.orElse(0) < 0 && change.contentDigest() != 0 && value.getAsLong() != encodeDigest(change);
     }
 
     private static long encodeDigest(Change.RecordLabel change) {

@@ -7,6 +7,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,13 @@ public final class CatalogCalls {
         } finally {
             recordWait(clock.getNanos() - startNanos);
         }
+    }
+
+    MetadataSnapshot awaitSnapshot(long minVersion) {
+        MetadataSnapshot snapshot = metadata.getSnapshot();
+        return snapshot.getVersion() >= minVersion
+                ? snapshot
+                : Futures.awaitResult(limitFence(metadata.getFencedSnapshot(minVersion, false)), cancellationCheck);
     }
 
     /** Turns a failure of this process after a commit was sent, which says nothing about that commit, into 40003. */

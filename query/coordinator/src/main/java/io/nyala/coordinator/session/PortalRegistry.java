@@ -22,6 +22,7 @@ public final class PortalRegistry {
     private final Map<String, Entry> entries = new HashMap<>();
     private List<StatementPortal> scriptPortals = List.of();
     private long nextSequence;
+    private long descriptionEpoch;
 
     /** The empty name replaces the unnamed portal. */
     public void addPortal(String name, StatementPortal portal, boolean isHoldable) {
@@ -67,6 +68,15 @@ public final class PortalRegistry {
                 .filter(entry -> !entry.getKey().isEmpty())
                 .mapToLong(entry -> entry.getValue().portal().getRetainedBytes())
                 .sum();
+    }
+
+    /** Call when a statement ends or results are sent, after which the client may know of a write that an earlier plan lacks. */
+    void expireDescriptions() {
+        descriptionEpoch++;
+    }
+
+    long getDescriptionEpoch() {
+        return descriptionEpoch;
     }
 
     long getNextSequence() {

@@ -1,6 +1,8 @@
 package io.nyala.coordinator.session;
 
 import io.nyala.analyzer.context.Parameters;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.StaleStatementException;
 import io.nyala.coordinator.client.StatementDescription;
@@ -89,6 +91,18 @@ public final class PreparedStatement {
                 && getRetainedBytes() <= MAX_TRANSACTION_END_BYTES;
     }
 
+    /** Throws if transaction has failed, unless statement ends that state. */
+    static void checkRunnable(Statement statement, Transaction transaction) {
+        boolean isRecovery = statement instanceof Statement.Commit
+                || statement instanceof Statement.Rollback
+                || statement instanceof Statement.RollbackToSavepoint;
+        if (transaction.isFailed() && !isRecovery) {
+            throw new NyalaException(
+                    SqlState.IN_FAILED_SQL_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+    }
+
     long getRetainedBytes() {
         return retainedBytes;
     }
@@ -124,10 +138,14 @@ public final class PreparedStatement {
             return columns;
         }
         List<ResultColumn> reportedColumns = hideVaryingModifiers(columns, description.parameterTypes());
-        if (!getSignature(description.columns()).equals(getSignature(reportedColumns))) {
+        checkSignature(description.columns(), reportedColumns);
+        return reportedColumns;
+    }
+
+    static void checkSignature(List<ResultColumn> describedColumns, List<ResultColumn> columns) {
+        if (!getSignature(describedColumns).equals(getSignature(columns))) {
             throw new StaleStatementException();
         }
-        return reportedColumns;
     }
 
     /** Returns the context in which the literals are read, or null if that is executionContext. */

@@ -148,8 +148,11 @@ public final class Session implements ClientSession {
                 .toList();
         getTransaction().addStatements(1);
         checkTransactionUsable(statement);
-        portals.addPortal(
-                portalName, new StatementPortal(this, statement, new Parameters.Bound(literals), formats), false);
+        StatementPortal portal = new StatementPortal(this, statement, new Parameters.Bound(literals), formats);
+        portals.addPortal(portalName, portal, false);
+        if (portal.isQuery()) {
+            portal.describeColumns();
+        }
     }
 
     @Override
@@ -172,6 +175,7 @@ public final class Session implements ClientSession {
 
     @Override
     public void recordFlush() {
+        portals.expireDescriptions();
         if (transaction != null && transaction.hasChanges()) {
             transaction.addStatements(1);
         }
@@ -365,7 +369,7 @@ public final class Session implements ClientSession {
 
     /** Throws if statement may not run now, and otherwise makes it cancellable. */
     void beginStatement(Statement statement) {
-        checkTransactionUsable(statement);
+        PreparedStatement.checkRunnable(statement, getTransaction());
         isCommitUnreported = false;
         catalogCalls.beginStatement();
         cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT));
@@ -373,6 +377,7 @@ public final class Session implements ClientSession {
 
     /** @param portal null if the statement that has just succeeded cannot be executed again */
     void finishStatement(@Nullable StatementPortal portal) {
+        portals.expireDescriptions();
         if (transaction != null) {
             transaction.finishStatement(portal);
         }
@@ -451,18 +456,7 @@ public final class Session implements ClientSession {
     private void checkTransactionUsable(PreparedStatement statement) {
         ParsedStatement parsed = statement.getParsedStatement();
         if (parsed != null) {
-            checkTransactionUsable(parsed.statement());
-        }
-    }
-
-    private void checkTransactionUsable(Statement statement) {
-        boolean isRecovery = statement instanceof Statement.Commit
-                || statement instanceof Statement.Rollback
-                || statement instanceof Statement.RollbackToSavepoint;
-        if (getTransaction().isFailed() && !isRecovery) {
-            throw new NyalaException(
-                    SqlState.IN_FAILED_SQL_TRANSACTION,
-                    "current transaction is aborted, commands ignored until end of transaction block");
+            PreparedStatement.checkRunnable(parsed.statement(), getTransaction());
         }
     }
 
@@ -494,6 +488,7 @@ public final class Session implements ClientSession {
         memory.releaseStatement();
         updateRetainedBytes();
         portals.setScriptPortals(List.of());
+        portals.expireDescriptions();
         cancellation.finishRequest();
     }
 }

@@ -21,7 +21,7 @@ final class SourceChecks {
      * @param statements all of the transaction
      * @param needsSourceDigests whether the rows that a statement writes are left out of labels
      */
-    static List<Change> createChecks(
+    static List<Change.RecordLabel> createChecks(
             List<WriteStatement> statements,
             Predicate<WriteStatement> needsSourceDigests,
             Collection<Change.RecordLabel> labels,
@@ -52,7 +52,7 @@ final class SourceChecks {
         }
         long digest = ContentDigest.hashFields(digests);
         return labels.stream()
-                .<Change>map(label -> LoadLabels.createSourceCheck(label, digest))
+                .map(label -> LoadLabels.createSourceCheck(label, digest))
                 .toList();
     }
 

@@ -19,7 +19,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A portal of the protocol, or a cursor. It analyzes and runs its statement on first use. */
+/**
+ * A portal of the protocol, or a cursor. As in PostgreSQL, a query reads the snapshot of its Bind, and any other statement
+ * that of its first Execute.
+ */
 public final class StatementPortal implements Portal {
     private static final int COLUMN_BYTES = 128;
 
@@ -40,7 +43,7 @@ public final class StatementPortal implements Portal {
     /** True while the statement runs, and after it has failed. */
     private boolean isUnfinished;
 
-    private record Execution(Command command, StatementContext context) {}
+    private record Execution(Command command, StatementContext context, long descriptionEpoch) {}
 
     public StatementPortal(Session session, PreparedStatement prepared, Parameters parameters, ResultFormats formats) {
         this.session = session;
@@ -127,6 +130,11 @@ public final class StatementPortal implements Portal {
         return result;
     }
 
+    boolean isQuery() {
+        ParsedStatement parsed = prepared.getParsedStatement();
+        return parsed != null && parsed.statement() instanceof Statement.Select;
+    }
+
     /** Runs the statement in a new transaction. Returns whether its command tag is that of the first execution. */
     boolean executeAgain() {
         CommandResult repeated = new StatementPortal(session, prepared, parameters, formats).getResult();
@@ -172,20 +180,26 @@ public final class StatementPortal implements Portal {
     }
 
     private Execution getExecution() {
-        if (execution == null) {
-            ParsedStatement parsed = requireNonNull(prepared.getParsedStatement());
-            session.beginStatement(parsed.statement());
-            StatementContext context = new StatementContext(session, redactText(parsed), parameters, prepared);
-            Command command = session.createCommand(parsed.statement());
-            columns = runStep(context, () -> command.describeColumns(context).map(this::checkColumns));
-            execution = new Execution(command, context);
+        long epoch = session.getPortals().getDescriptionEpoch();
+        Execution previous = execution;
+        if (previous != null && (previous.descriptionEpoch() == epoch || isUnfinished || isQuery())) {
+            return previous;
         }
+        ParsedStatement parsed = requireNonNull(prepared.getParsedStatement());
+        session.beginStatement(parsed.statement());
+        StatementContext context = previous == null
+                ? new StatementContext(session, redactText(parsed), parameters, prepared)
+                : previous.context().withStatement(prepared, parameters);
+        Command command = session.createCommand(parsed.statement());
+        columns = runStep(context, () -> command.describeColumns(context).map(this::checkColumns));
+        execution = new Execution(command, context, epoch);
         return execution;
     }
 
     private List<ResultColumn> checkColumns(List<ResultColumn> resultColumns) {
         List<ResultColumn> reportedColumns = prepared.checkColumns(resultColumns);
         formats.checkCount(resultColumns.size(), "result columns");
+        columns.ifPresent(describedColumns -> PreparedStatement.checkSignature(describedColumns, reportedColumns));
         return reportedColumns;
     }
 

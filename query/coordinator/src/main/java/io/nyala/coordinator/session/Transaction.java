@@ -354,12 +354,16 @@ public final class Transaction {
 
     /** Returns nothing if there was nothing to commit. The caller must have flushed the row buffers. */
     Optional<CommitResult> commit(CatalogCalls catalogCalls, CompactionReversal reversal) {
-        List<Change> labels = writeLog.createLabels(changes, metadata.getSnapshot());
+        MetadataSnapshot committedSnapshot = changes.isEmpty() ? metadata.getSnapshot() : requireNonNull(baseSnapshot);
+        CommitLabels labels = writeLog.prepareCommit(
+                changes,
+                committedSnapshot,
+                changes.isEmpty() ? committedSnapshot : applyChanges(committedSnapshot),
+                metadata.getSnapshot());
         boolean hasOnlyNewColumns = changes.stream().allMatch(Change.AddColumn.class::isInstance);
         if (!temporarySchema.isCreated() || changes.isEmpty()) {
             return commitToCatalog(catalogCalls, reversal, labels, hasOnlyNewColumns);
         }
-        MetadataSnapshot committedSnapshot = requireNonNull(baseSnapshot);
         addChanges(
                 committedSnapshot,
                 temporarySchema.listCommitChanges(applyChanges(committedSnapshot)),
@@ -396,7 +400,7 @@ public final class Transaction {
     }
 
     private Optional<CommitResult> commitToCatalog(
-            CatalogCalls catalogCalls, CompactionReversal reversal, List<Change> labels, boolean hasOnlyNewColumns) {
+            CatalogCalls catalogCalls, CompactionReversal reversal, CommitLabels labels, boolean hasOnlyNewColumns) {
         List<Change> request = new ArrayList<>();
         if (changes.isEmpty()) {
             discardWork(0, 0);
@@ -410,7 +414,7 @@ public final class Transaction {
             request.addAll(BulkCommits.limitBounds(changes));
             request.add(new Change.RecordTime(Session.getNowMicros()));
         }
-        request.addAll(labels);
+        request.addAll(labels.listChanges());
         Optional<CommitResult> result = Optional.empty();
         // A write that changes nothing may owe that to a commit which the witnesses lack, so it waits for them too.
         if (!request.isEmpty() || writeLog.hasPermanentWrite()) {
@@ -421,6 +425,9 @@ public final class Transaction {
             writeIds.clear();
             result = Optional.of(
                     catalogCalls.commitChanges(request, committedWriteIds, settings.isEnabled(Setting.SYNC_MODE)));
+            if (result.get().duplicateLabel()) {
+                labels.checkEffectsStand(catalogCalls.awaitSnapshot(result.get().version()));
+            }
         }
         settings.clearLocalValues();
         return result;

@@ -34,6 +34,9 @@ final class WriteLog {
     /** Each retains a plan and a snapshot. Beyond this count they are hashed, whether or not the labels need that. */
     private static final int MAX_PENDING_SOURCE_COUNT = 100;
 
+    /** The ids under which sessions have stored UTC in a label, and an empty one for that of the session. */
+    private static final List<String> UTC_IDS = List.of("Z", "UTC", "Etc/UTC", "GMT", "");
+
     private record TableName(String schemaName, String name, boolean isTemporary) {}
 
     private record TableLabel(int tableId, String label) {}
@@ -50,6 +53,8 @@ final class WriteLog {
 
     /** The sum of skippedBytes over statements. */
     private long skippedBytes;
+
+    private String utcId = "";
 
     void beginStatement(WriteStatement statement) {
         finishStatement();
@@ -194,13 +199,24 @@ final class WriteLog {
         return streamRowLabels().anyMatch(entry -> snapshot.hasLabel(entry.tableId(), entry.label()));
     }
 
+    /** @param result base with changes, which are those of createLabels */
+    CommitLabels prepareCommit(
+            List<Change> changes, MetadataSnapshot base, MetadataSnapshot result, MetadataSnapshot latest) {
+        List<Change.RecordLabel> labels = createLabels(changes, latest);
+        for (int index = 0; index < UTC_IDS.size() && LoadLabels.hasOtherDigest(latest, labels); index++) {
+            utcId = UTC_IDS.get(index);
+            labels = createLabels(changes, latest);
+        }
+        return new CommitLabels(labels, statements, base, result);
+    }
+
     /**
      * Returns the labels to commit. The first one that exists decides whether the transaction is a repetition.
      *
      * @param changes all of the transaction, those of temporary tables included
      * @param snapshot the latest committed one
      */
-    List<Change> createLabels(List<Change> changes, MetadataSnapshot snapshot) {
+    List<Change.RecordLabel> createLabels(List<Change> changes, MetadataSnapshot snapshot) {
         finishStatement();
         if (statements.stream().allMatch(statement -> statement.label.isEmpty())) {
             return List.of();
@@ -243,7 +259,7 @@ final class WriteLog {
                     .findFirst()
                     .orElse(new Change.RecordLabel(entry.tableId(), entry.label(), matchesAny ? 0 : newDigest)));
         });
-        List<Change> sourceChecks = snapshot.getFeatureLevel() < FeatureLevel.PERMANENT_LABELS
+        List<Change.RecordLabel> sourceChecks = snapshot.getFeatureLevel() < FeatureLevel.PERMANENT_LABELS
                 ? List.of()
                 : SourceChecks.createChecks(
                         statements, statement -> needsSourceDigests(statement, rewrittenIds), labels, snapshot);
@@ -309,7 +325,7 @@ final class WriteLog {
                             statement -> ContentDigest.hashFields(
                                     statement.hasSourceNames ? statement.textDigest : statement.tokenDigest,
                                     schemaGetter.apply(statement),
-                                    statement.contextDigest)),
+                                    statement.contextHasher.applyAsLong(utcId))),
                     comparedChanges,
                     this::formatName);
             clusterLabels.forEach(label -> labels.add(LoadLabels.createClusterLabel(label, key, digest)));
@@ -364,7 +380,7 @@ final class WriteLog {
     private long hashStatement(WriteStatement statement, boolean resolvesRemovals) {
         return resolvesRemovals && isRemoval(statement)
                 ? hashRemoval(statement)
-                : ContentDigest.hashFields(statement.textDigest, statement.contextDigest);
+                : ContentDigest.hashFields(statement.textDigest, statement.contextHasher.applyAsLong(utcId));
     }
 
     /** Omits the creation of a table that the transaction loads, since a repetition finds that table. */

@@ -12,12 +12,15 @@ import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What one executed statement that writes means for load labels. Confined to the session's thread. */
@@ -65,8 +68,11 @@ final class WriteStatement {
     /** Whether the search path can resolve names other than those of the statement's targets. */
     final boolean hasSourceNames;
 
-    /** Covers the current role, the time zone and the custom settings, on which the statement's effect may depend. */
-    long contextDigest;
+    /**
+     * Covers the current role, the time zone and the custom settings, on which the statement's effect may depend. Its argument,
+     * unless empty, replaces the id of a zone that equals UTC.
+     */
+    ToLongFunction<String> contextHasher = _ -> 0;
 
     /** Whether the statement is IMPORT NEW FILES. */
     final boolean importsNewFiles;
@@ -120,8 +126,12 @@ final class WriteStatement {
             textDigest =
                     hashTokens(statement, tokens, appliesToRole ? List.of(roleName) : settings.getSearchPath("$user"));
             tokenDigest = appliesToRole ? textDigest : hashTokens(statement, tokens, List.of());
-            contextDigest =
-                    ContentDigest.hashFields(roleName, settings.getZone().getId(), listCustomValues(settings));
+            ZoneId zone = settings.getZone();
+            Map<String, String> customValues = listCustomValues(settings);
+            contextHasher = utcId -> ContentDigest.hashFields(
+                    roleName,
+                    !utcId.isEmpty() && zone.normalized().equals(ZoneOffset.UTC) ? utcId : zone.getId(),
+                    customValues);
         };
     }
 

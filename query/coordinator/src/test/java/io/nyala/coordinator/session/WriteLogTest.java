@@ -51,6 +51,6 @@ class WriteLogTest {
                 Set.of()));
         log.recordRowWrite(snapshot.findTable(TABLE_ID).orElseThrow(), snapshot);
         Change load = new Change.AddFiles(TABLE_ID, List.of(), new WriteStatistics(Map.of(), 5, 6));
-        return log.createLabels(List.of(load), snapshot);
+        return List.copyOf(log.createLabels(List.of(load), snapshot));
     }
 }

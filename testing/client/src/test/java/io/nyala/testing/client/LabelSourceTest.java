@@ -56,7 +56,11 @@ class LabelSourceTest extends ClientTestBase {
             query(labelled, sql);
             List<String> expectedRows = query("SELECT * FROM t ORDER BY n, v");
 
-            runUnlabelled("DROP TABLE s; CREATE " + persistence + " TABLE s AS SELECT 1 n, 5 v");
+            // The TRUNCATE of a new table is no repetition.
+            runUnlabelled(
+                    sql.endsWith("TRUNCATE s")
+                            ? "INSERT INTO s VALUES (1, 5)"
+                            : "DROP TABLE s; CREATE " + persistence + " TABLE s AS SELECT 1 n, 5 v");
             query(labelled, sql);
             runUnlabelled("TRUNCATE s; INSERT INTO s VALUES (2, 5)");
             assertFails(labelled, sql, "42710");

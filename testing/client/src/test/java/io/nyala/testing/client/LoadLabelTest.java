@@ -271,7 +271,7 @@ class LoadLabelTest extends ClientTestBase {
             ALTER TABLE @.t RENAME TO x; ALTER TABLE @.u RENAME TO t; ALTER TABLE @.x RENAME TO u |
             ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u |
             DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 n, 1 part | 42710
-            DROP TABLE IF EXISTS @.v |
+            DROP TABLE IF EXISTS @.v | 42710
             ALTER TABLE t DROP PARTITION (part < 10 + metadata_version()::int) |
             """)
     void repetitionUnderAnotherSearchPathWithTheSameTargetsIsNotApplied(
@@ -375,7 +375,11 @@ class LoadLabelTest extends ClientTestBase {
             for (String searchPath : List.of(firstPath, secondPath)) {
                 execute("CREATE TABLE IF NOT EXISTS t (n int)");
                 query(labelled, "SET search_path = " + searchPath.replace("@", schemaName));
-                query(labelled, sql);
+                if (executionCount == 1) {
+                    query(labelled, sql);
+                } else {
+                    assertFails(labelled, sql, "42710").hasMessageContaining("has changed since");
+                }
             }
             execute("DROP TABLE @_a.%1$s, @_b.%1$s"
                     .formatted(executionCount == 1 ? "previous" : "live")

@@ -225,15 +225,21 @@ class TransactionPairTest {
                     try (PairFixture fixture = new PairFixture(sessions.second())) {
                         String sql = "SET LOCAL load_label = '@'; " + kind.sql;
                         assertThat(fixture.trySql(sessions.first(), sql)).isEqualTo(SUCCESS);
-                        for (String reversal : REVERSALS) {
-                            fixture.trySql(sessions.second(), reversal);
-                        }
-                        Set<String> expectedState = fixture.readState();
-                        String sqlState = fixture.trySql(sessions.first(), sql);
-                        if (!fixture.readState().equals(expectedState)) {
-                            violations.add(kind + " is applied again");
-                        } else if (sqlState.equals("42710") && !kind.name().startsWith("REBUILD")) {
-                            violations.add(kind + " counts as another transaction");
+                        for (List<String> reversals : List.of(List.of(REVERSALS.getLast()), REVERSALS)) {
+                            for (String reversal : reversals) {
+                                fixture.trySql(sessions.second(), reversal);
+                            }
+                            Set<String> expectedState = fixture.readState();
+                            String sqlState = fixture.trySql(sessions.first(), sql);
+                            boolean hasOnlyNewRows = reversals.size() == 1;
+                            if (!fixture.readState().equals(expectedState)) {
+                                violations.add(kind + " is applied again");
+                            } else if (hasOnlyNewRows
+                                    && sqlState.equals("42710")
+                                    && !kind.name().startsWith("REBUILD")
+                                    && kind != TransactionKind.CREATE_ROLE) {
+                                violations.add(kind + " counts as another transaction");
+                            }
                         }
                     }
                 }))

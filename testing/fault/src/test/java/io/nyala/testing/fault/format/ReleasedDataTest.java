@@ -150,21 +150,43 @@ class ReleasedDataTest {
     }
 
     @Test
-    void labelOfAMergeThatOnlyInsertedRowsSkipsOnlyItsRepetition(@TempDir Path root) throws IOException, SQLException {
+    void labelsWithoutEffectMarkersSkipOnlyRepetitionsWhoseEffectStands(@TempDir Path root)
+            throws IOException, SQLException {
+        extractArchive(RELEASES.resolve("6e1d118.zip"), root);
+        try (LocalCluster cluster = startOnFreePorts(root).awaitFeatureLevel()) {
+            List<List<@Nullable String>> expectedRows = cluster.executeSql(0, "TABLE accounts ORDER BY id");
+            cluster.executeSql(0, """
+                    SET load_label = 'wednesday';
+                    UPDATE accounts SET balance = balance + 1 WHERE id IN (SELECT id FROM packages)""");
+            assertThat(cluster.executeSql(0, "TABLE accounts ORDER BY id")).isEqualTo(expectedRows);
+
+            cluster.executeSql(0, "ALTER TABLE accounts ADD COLUMN pin text");
+            assertThatThrownBy(() ->
+                            cluster.executeSql(0, "SET load_label = 'thursday'; ALTER TABLE accounts DROP COLUMN pin"))
+                    .hasFieldOrPropertyWithValue("SQLState", "42710")
+                    .hasMessageContaining("column \"pin\"");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"6b86ebf", "6e1d118"})
+    void labelOfAMergeThatOnlyInsertedRowsSkipsOnlyItsRepetition(String release, @TempDir Path root)
+            throws IOException, SQLException {
         String upsert = """
-                SET load_label = 'upsert'; MERGE INTO totals USING (%s) batch ON totals.id = batch.id
+                SET load_label = 'upsert'; MERGE INTO totals USING %s ON totals.id = batch.id
                 WHEN MATCHED THEN UPDATE SET amount = totals.amount + batch.amount
                 WHEN NOT MATCHED THEN INSERT VALUES (batch.id, batch.amount)""";
         String insertion = """
-                SET load_label = 'missing'; MERGE INTO distinct_ids USING (%s) batch ON distinct_ids.id = batch.id
+                SET load_label = 'missing'; MERGE INTO distinct_ids USING %s ON distinct_ids.id = batch.id
                 WHEN NOT MATCHED THEN INSERT VALUES (batch.id)""";
-        extractArchive(RELEASES.resolveSibling("labels/6b86ebf.zip"), root);
+        extractArchive(RELEASES.resolveSibling("labels/" + release + ".zip"), root);
         try (LocalCluster cluster = startOnFreePorts(root).awaitFeatureLevel();
                 Connection connection = cluster.openConnection(0)) {
             for (String merge : List.of(upsert, insertion)) {
-                cluster.executeSql(0, merge.formatted("TABLE batch"));
-                assertThatThrownBy(
-                                () -> cluster.executeSql(0, merge.formatted("SELECT id + 1 AS id, amount FROM batch")))
+                // 6b86ebf stored no digest of the text.
+                cluster.executeSql(0, merge.formatted(release.equals("6b86ebf") ? "(TABLE batch) batch" : "batch"));
+                assertThatThrownBy(() -> cluster.executeSql(
+                                0, merge.formatted("(SELECT id + 1 AS id, amount FROM batch) batch")))
                         .hasFieldOrPropertyWithValue("SQLState", "42710");
             }
             assertThatThrownBy(() -> cluster.executeSql(0, "SET load_label = 'upsert'; UPDATE totals SET amount = 0"))

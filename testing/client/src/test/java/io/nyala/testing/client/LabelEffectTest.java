@@ -1,0 +1,99 @@
+package io.nyala.testing.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A repetition under a load label succeeds only while the effect of the first execution stands. "@" is a role. */
+class LabelEffectTest extends ClientTestBase {
+    private static final String STATE_QUERY = """
+            SELECT concat(c.oid, relname, relowner, relacl, obj_description(c.oid, 'pg_class'), attname, attnum, attnotnull)
+            FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE relnamespace = current_schema::regnamespace
+            UNION ALL SELECT n::text FROM t ORDER BY 1""";
+
+    private Connection job;
+
+    @BeforeEach
+    void createObjects() throws SQLException {
+        job = openConnection(1, Map.of("preferQueryMode", "simple"));
+        query(job, expandRole("""
+                CREATE TABLE t (n int NOT NULL, salary int); INSERT INTO t VALUES (1, 90000);
+                CREATE TABLE u (n int, note text); CREATE ROLE @; CREATE ROLE @_group"""));
+        query(job, "SET load_label = '" + schemaName + "'");
+    }
+
+    @AfterEach
+    void dropRoles() throws SQLException {
+        job.close();
+        execute(expandRole("DROP SCHEMA %1$s CASCADE; CREATE SCHEMA %1$s; DROP ROLE @, @_group".formatted(schemaName)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            REVOKE SELECT ON t FROM @ | GRANT SELECT ON t TO @
+            GRANT SELECT ON t TO @ | REVOKE ALL ON t FROM @
+            INSERT INTO t VALUES (2); REVOKE SELECT ON t FROM PUBLIC | GRANT SELECT ON t TO PUBLIC
+            REVOKE @_group FROM @ | GRANT @_group TO @
+            ALTER ROLE @ NOSUPERUSER | ALTER ROLE @ SUPERUSER
+            ALTER ROLE @ PASSWORD 'first password' | ALTER ROLE @ PASSWORD 'second password'
+            ALTER ROLE @ SET statement_timeout = 5 | ALTER ROLE @ RESET ALL
+            ALTER TABLE t OWNER TO @ | ALTER TABLE t OWNER TO @_group
+            ALTER TABLE t DROP COLUMN salary | DROP TABLE t; CREATE TABLE t AS SELECT 1 n, 2 salary
+            ALTER TABLE t DROP COLUMN IF EXISTS bonus | ALTER TABLE t ADD bonus int
+            ALTER TABLE t ADD bonus int | ALTER TABLE t DROP bonus
+            ALTER TABLE t ALTER n DROP NOT NULL | DROP TABLE t; CREATE TABLE t (n int NOT NULL)
+            ALTER TABLE t RENAME salary TO pay | ALTER TABLE t RENAME pay TO salary
+            COMMENT ON TABLE t IS 'loading' | COMMENT ON TABLE t IS 'ready'
+            COMMENT ON ROLE @ IS 'loading' | COMMENT ON ROLE @ IS 'ready'
+            CREATE OR REPLACE VIEW v AS SELECT n FROM t WHERE false | CREATE OR REPLACE VIEW v AS SELECT n FROM t
+            DROP TABLE u | UNDROP TABLE u
+            DROP TABLE IF EXISTS v | CREATE TABLE v (n int)
+            ALTER TABLE u RENAME TO v | ALTER TABLE v RENAME TO u
+            TRUNCATE t | DROP TABLE t; CREATE TABLE t AS SELECT 1 n
+            INSERT INTO u VALUES (2); TRUNCATE t | DROP TABLE t; CREATE TABLE t AS SELECT 1 n
+            DROP TABLE IF EXISTS v; INSERT INTO t VALUES (2) | DROP TABLE t; CREATE TABLE t (n int NOT NULL, salary int)
+            """)
+    void repetitionFailsAfterItsEffectWasUndone(String sql, String reversal) throws SQLException {
+        query(job, expandRole(sql));
+        query(job, expandRole(reversal));
+        List<String> expectedState = query(STATE_QUERY);
+
+        assertFails(job, expandRole(sql), "42710").hasMessageContaining("has changed since");
+
+        assertThat(query(STATE_QUERY)).isEqualTo(expectedState);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            REVOKE SELECT ON t FROM @ | GRANT INSERT ON t TO @
+            ALTER ROLE @ PASSWORD 'first password' | ALTER ROLE @ LOGIN
+            ALTER TABLE t DROP COLUMN IF EXISTS salary | ALTER TABLE t ADD bonus int
+            TRUNCATE t | INSERT INTO t VALUES (2); ALTER TABLE t ADD bonus int
+            CREATE OR REPLACE VIEW v AS SELECT n FROM t | COMMENT ON VIEW v IS 'ready'
+            ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u; GRANT SELECT ON t TO @ | GRANT INSERT ON u TO @
+            ALTER TABLE t RENAME n TO x; ALTER TABLE t RENAME salary TO n; ALTER TABLE t RENAME x TO salary | ALTER TABLE t ADD bonus int
+            DROP TABLE t; CREATE TABLE t AS SELECT 1 n; ALTER TABLE t ADD bonus int; GRANT SELECT ON t TO @ | GRANT INSERT ON t TO @
+            ALTER TABLE t ADD pay bigint; UPDATE t SET pay = salary; ALTER TABLE t DROP salary; ALTER TABLE t RENAME pay TO salary | ALTER TABLE t ADD bonus int
+            DROP ROLE @_group; CREATE ROLE @_group; GRANT @_group TO @ | ALTER ROLE @_group LOGIN
+            """)
+    void repetitionIsSkippedAfterAnUnrelatedChange(String sql, String laterSql) throws SQLException {
+        query(job, expandRole(sql));
+        query(job, expandRole(laterSql));
+        List<String> expectedState = query(STATE_QUERY);
+
+        query(job, expandRole(sql));
+
+        assertThat(query(STATE_QUERY)).isEqualTo(expectedState);
+    }
+
+    private String expandRole(String sql) {
+        return sql.replace("@", schemaName + "_role");
+    }
+}
