@@ -21,7 +21,7 @@ chunk after the next commit, and the comparison with a copy read it. The epoch i
 (`WorkerStorageFaultTest.workerWhoseCommitIdsAreCorruptCatchesUp`, which failed before).
 
 **Tests.** `WorkerStorageFaultTest.packThatIsCorruptedWhileMappedIsNeverUsedAndIsReplaced` read the flipped name before the fix, and
-`CatalogStorageFaultTest.snapshotThatIsCorruptedWhileMappedDecidesNoCommitAndIsNotPassedOn` failed too. `MappedBlobsTest` adds a
+`CatalogStorageFaultTest.snapshotThatIsCorruptedWhileMappedDecidesNoCommitAndIsNotPassedOn` failed too. `StoredBlobsTest` adds a
 truncated file.
 
 **Original scripts.** `corrupt_metadata_pack_alters_rows.py` and `corrupt_catalog_snapshot_spreads.py` exit with 0.

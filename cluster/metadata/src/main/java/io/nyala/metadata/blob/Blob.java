@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable bytes that are addressed by their hash: a manifest, a table definition, a column mapping or a key chunk. A new
- * blob is on the heap, and moves to a memory-mapped file at the next checkpoint without its holders noticing. The kernel may
- * read a mapped page from the disk again at any time, so readers of a stored blob get a verified copy.
+ * blob is on the heap, and moves to a file at the next checkpoint without its holders noticing. The kernel may
+ * read a cached page from the disk again at any time, so readers of a stored blob get a verified copy.
  */
 public final class Blob {
     private static final LongAdder CREATED_BYTES = new LongAdder();

@@ -1,5 +1,8 @@
 package io.nyala.metadata.blob;
 
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -7,19 +10,32 @@ import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** A mapped file that holds blobs. The mapping lasts as long as any of them, even after deletion. Thread-safe. */
+/**
+ * An open file that holds blobs. It stays readable after its deletion, and the garbage collector closes it with its last blob.
+ * Thread-safe.
+ *
+ * <p>It is not mapped, since compiled code reports a read error under a mapping asynchronously, outside any handler. It is
+ * no FileChannel, since the interrupt of one reader would close that for all.
+ */
 public final class BlobFile {
-    private static volatile boolean isAnyCorrupt;
+    /** Bounds the time for which a read holds the lock, and its native buffer. */
+private static final int MAX_READ_BYTES = 64 << 10;
+
+private static volatile boolean isAnyCorrupt;
 
     private final Path path;
-    private final MemorySegment mapping;
+    private final long sizeBytes;
+
+@GuardedBy("this")
+private final RandomAccessFile file;
+
+
     private volatile boolean isCorrupt;
 
     public BlobFile(Path path) throws IOException {
         this.path = path;
-        try (FileChannel channel = FileChannel.open(path)) {
-            mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
-        }
+        sizeBytes = Files.size(path);
+file = new RandomAccessFile(path.toFile(), "r");
     }
 
     /** Whether this process has ever seen a corrupt file. Until then no state needs to be searched for one. */
@@ -32,7 +48,7 @@ public final class BlobFile {
     }
 
     public long getSizeBytes() {
-        return mapping.byteSize();
+        return sizeBytes;
     }
 
     /** Whether a read of this file has failed. */
@@ -40,11 +56,16 @@ public final class BlobFile {
         return isCorrupt;
     }
 
-    /** Returns a copy that is not verified. The JVM reports a read error under a mapping as InternalError. */
-    public byte[] copyBytes(long offset, long length) {
-        try {
-            return mapping.asSlice(offset, length).toArray(ValueLayout.JAVA_BYTE);
-        } catch (IndexOutOfBoundsException | InternalError e) {
+    /** Returns a copy that is not verified. Throws CorruptBlobException if the range cannot be read. */
+public byte[] copyBytes(long offset, long length) {
+if (offset < 0 || length < 0 || length > Math.min(sizeBytes - offset, Integer.MAX_VALUE)) { throw markCorrupt(offset); }
+byte[] bytes = new byte[(int) length];
+try {
+for (long start = 0; start < length; start += MAX_READ_BYTES) {
+synchronized (this) { file.seek(offset + start); file.readFully(bytes, (int) start, (int) Math.min(MAX_READ_BYTES, length - start)); }
+}
+return bytes;
+} catch (IOException e) {
             CorruptBlobException error = markCorrupt(offset);
             error.addSuppressed(e);
             throw error;

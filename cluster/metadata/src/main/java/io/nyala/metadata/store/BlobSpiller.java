@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the heap that blobs take between checkpoints, which the size of the log does not: a delta of a few bytes can
- * rewrite a table's definition or all of its manifests. It moves them to a file that is deleted at once, and whose
- * mapping lasts until a checkpoint has moved them again. Thread-safe.
+ * rewrite a table's definition or all of its manifests. It moves them to a file that is deleted at once, and which
+ * stays open until a checkpoint has moved them again. Thread-safe.
  */
 public final class BlobSpiller {
     private static final Logger LOG = LoggerFactory.getLogger(BlobSpiller.class);

@@ -24,7 +24,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable file of blobs that is read through a memory mapping. It holds a magic number, the format version, the
+ * An immutable file of blobs. It holds a magic number, the format version, the
  * blob count, an index entry (id, length, CRC32C of id and content) per blob, and the contents in the same order.
  */
 public final class PackFile {

@@ -1,5 +1,6 @@
 package io.nyala.metadata.store;
 
+import io.nyala.metadata.blob.BlobFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class MappedBlobsTest {
+class StoredBlobsTest {
     private static final int DEFINITION_BYTES = 1 << 20;
     private static final int TABLE_COUNT = 130;
     private static final long MAX_HEAP_BYTES = 96 << 20;
@@ -33,7 +34,7 @@ class MappedBlobsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void blobThatIsDamagedWhileMappedIsNeitherReadNorCopied(boolean truncates) throws IOException {
+    void blobThatIsDamagedWhileOpenIsNeitherReadNorCopied(boolean truncates) throws IOException {
         Blob blob = new Blob(ByteString.copyFromUtf8("x".repeat(100_000)));
         Path pack = directory.resolve("pack");
         PackFile.write(pack, List.of(blob));
@@ -48,6 +49,33 @@ class MappedBlobsTest {
         assertThatThrownBy(() -> PackFile.write(directory.resolve("copy"), List.of(blob)))
                 .isInstanceOf(CorruptBlobException.class);
         assertThat(directory.resolve("copy")).doesNotExist();
+    }
+
+    /** Compiled code reports a fault under a memory mapping asynchronously, outside the handler of the read. */
+    @Test
+    void readErrorInCompiledCodeMarksTheFile() throws IOException {
+        Path path = Files.write(directory.resolve("pack"), new byte[1 << 20]);
+        BlobFile file = new BlobFile(path);
+        for (int index = 0; index < 50_000; index++) {
+            assertThat(file.copyBytes(65_536, 30_000)).hasSize(30_000);
+        }
+        Files.write(path, new byte[0]);
+
+        assertThatThrownBy(() -> file.copyBytes(65_536, 30_000)).isInstanceOf(CorruptBlobException.class);
+        assertThat(file.isCorrupt()).isTrue();
+    }
+
+    @Test
+    void interruptedReaderLeavesTheDeletedFileReadable() throws IOException {
+        Path path = Files.write(directory.resolve("pack"), new byte[] {1, 2, 3});
+        BlobFile file = new BlobFile(path);
+        Files.delete(path);
+
+        Thread.currentThread().interrupt();
+        byte[] bytes = file.copyBytes(0, 2);
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(bytes).containsExactly(1, 2);
+        assertThat(file.copyBytes(1, 2)).containsExactly(2, 3);
     }
 
     /** Each delta has a few bytes, and makes a new copy of one large definition. */
