@@ -24,7 +24,7 @@ the same way (catalog-12).
 Counting the created bytes towards the checkpoint would have been simpler. But each append creates several kilobytes that are
 garbage at the next one, so ordinary loads would have caused more snapshots of the whole catalog.
 
-**Tests.** The two undo cases of `LargeDefinitionsTest`, and `UndoExpiryTest`, failed before the fix. `MappedBlobsTest` checks the
+**Tests.** The two undo cases of `LargeDefinitionsTest`, and `UndoExpiryTest`, failed before the fix. `StoredBlobsTest` checks the
 heap after appends and after a replay; it uses a new method, and was not run before the fix. `MetadataLimitsTest` renames columns
 of an 8 MiB definition on real workers. `CatchUpHeapTest`, for cause 4, failed before the fix.
 

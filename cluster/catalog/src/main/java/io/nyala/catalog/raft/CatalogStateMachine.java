@@ -53,6 +53,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     private volatile @Nullable String snapshotAlert;
     private volatile long snapshotFailureNanos;
     private volatile @Nullable Path installationDirectory;
+private volatile Runnable closeListener = () -> {};
 
     CatalogStateMachine(
             CatalogStore store,
@@ -146,7 +147,7 @@ final class CatalogStateMachine extends BaseStateMachine {
 
     @Override
     public TransactionContext preAppendTransaction(TransactionContext transaction) throws IOException {
-        ConditionalMessage.checkPrecondition(transaction);
+        TermBoundMessage.checkTerm(transaction);
         return transaction;
     }
 
@@ -202,8 +203,10 @@ final class CatalogStateMachine extends BaseStateMachine {
         leadershipListener.run();
     }
 
-    @Override
-    public void close() {
+    /** Ratis closes the state machine before its log, also when it closes the server by itself. */
+void setCloseListener(Runnable listener) { closeListener = listener; }
+
+@Override public void close() { closeListener.run();
         runningSnapshot.join();
     }
 

@@ -1,5 +1,6 @@
 package io.nyala.catalog.raft;
 
+import java.io.Closeable;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * The files of one run of a Ratis server. Ratis checks neither that its log continues its snapshot nor that a write of its
  * term succeeded, ignores a failed purge, and never calls fsync on a directory. Thread-safe.
  */
-final class RaftDirectory {
+final class RaftDirectory implements Closeable {
     static final RaftGroupId GROUP_ID =
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("nyala-catalog".getBytes(StandardCharsets.UTF_8)));
 
@@ -49,9 +50,12 @@ final class RaftDirectory {
     @GuardedBy("this")
     private List<SegmentIdentity> syncedSegments = List.of();
 
-    /** A truncation can delete the open segment, and the next entry creates another file with its name, and maybe its inode. */
-    private record SegmentIdentity(
-            Path path, @Nullable Object fileKey, @Nullable FileTime creationTime) {}
+    /** The open segment of syncedSegments. While it is open here, no new file can get its inode. */
+@GuardedBy("this")
+private Closeable pinnedSegment = () -> {};
+
+/** A truncation can delete the open segment, and the next entry creates another file with its name. */
+private record SegmentIdentity(Path path, @Nullable Object fileKey) {}
 
     RaftDirectory(Path root) {
         this.root = root;
@@ -131,17 +135,20 @@ final class RaftDirectory {
         }
         if (!segments.equals(syncedSegments)) {
             DurableFiles.syncPath(logDirectory);
-            syncedSegments = segments;
-        }
-    }
+            close();
+if (!segments.isEmpty()) { pinnedSegment = FileChannel.open(segments.getLast().path()); }
+syncedSegments = segments; } }
+
+@Override
+public synchronized void close() throws IOException { syncedSegments = List.of(); pinnedSegment.close(); }
 
     private static SegmentIdentity readIdentity(SegmentFile segment) throws IOException {
         if (segment.endIndex().isPresent()) {
-            return new SegmentIdentity(segment.path(), null, null);
+            return new SegmentIdentity(segment.path(), null);
         }
         BasicFileAttributes attributes =
                 Files.readAttributes(segment.path(), BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
-        return new SegmentIdentity(segment.path(), attributes.fileKey(), attributes.creationTime());
+        return new SegmentIdentity(segment.path(), attributes.fileKey());
     }
 
     /** Returns the last entry, of the segments or else of the snapshot. Changes nothing if it throws CorruptLogException. */

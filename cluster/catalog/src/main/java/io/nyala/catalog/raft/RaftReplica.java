@@ -1,5 +1,6 @@
 package io.nyala.catalog.raft;
 
+import static io.nyala.catalog.raft.RaftRequests.createLeadershipError;
 import static io.nyala.catalog.raft.RaftDirectory.GROUP_ID;
 
 import io.nyala.catalog.proto.ReplicaStatus;
@@ -65,11 +66,9 @@ import org.slf4j.LoggerFactory;
 /** One run of a Ratis server on one directory, behind its VotingBarrier. Thread-safe. */
 final class RaftReplica implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
-    private static final long STEP_DOWN_TIMEOUT_MILLIS = 10_000;
-
     private static final long LOG_LOCK_TIMEOUT_MILLIS = 10_000;
     private static final long ELECTION_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
-    private static final long SNAPSHOT_REQUEST_TIMEOUT_MILLIS = 10_000;
+    
 
     private final VotingBarrier barrier;
     private final RaftLink link;
@@ -78,8 +77,7 @@ final class RaftReplica implements Closeable {
     private final StorageWatchdog watchdog;
     private final RaftServer server;
     private final RaftServer.Division division;
-    private final ClientId clientId = ClientId.randomId();
-    private final AtomicLong lastCallId = new AtomicLong();
+    private final RaftRequests requests;
     private final LeadershipMonitor leadershipMonitor = new LeadershipMonitor();
     /** Held while a request changes the log, or may raise the term. */
     private final Lock logLock = new ReentrantLock();
@@ -132,6 +130,8 @@ final class RaftReplica implements Closeable {
         try {
             server.start();
             division = server.getDivision(GROUP_ID);
+requests = new RaftRequests(division);
+stateMachine.setCloseListener(CacheEviction.getThread(division.getRaftLog())::close);
             watchdog.getDirectory().syncDirectories();
         } catch (IOException | RuntimeException e) {
             // A server that has failed to start keeps the lock of its directory, which would fail every later start.
@@ -156,8 +156,7 @@ final class RaftReplica implements Closeable {
     }
 
     long getLeaderTerm() {
-        DivisionInfo info = division.getInfo();
-        return info.isAlive() && info.isLeader() && info.isLeaderReady() ? info.getCurrentTerm() : 0;
+        return requests.getLeaderTerm();
     }
 
     private TermIndex getLastEntry() {
@@ -175,9 +174,7 @@ final class RaftReplica implements Closeable {
     }
 
     CompletableFuture<ByteBuffer> awaitFullReplication() {
-        return submitRequest(
-                RaftClientRequest.watchRequestType(division.getRaftLog().getLastCommittedIndex(), ReplicationLevel.ALL),
-                Message.EMPTY);
+        return requests.submitQuery(RaftClientRequest.watchRequestType(division.getRaftLog().getLastCommittedIndex(), ReplicationLevel.ALL));
     }
 
     ReplicaStatus getStatus(boolean serving) {
@@ -218,7 +215,7 @@ final class RaftReplica implements Closeable {
         }
         return link.confirmTerm(term, followerId -> createHeader(server.getId(), followerId))
                 .thenCompose(isConfirmed -> isConfirmed
-                        ? submitRequest(RaftClientRequest.readRequestType(), Message.EMPTY)
+                        ? requests.submitQuery(RaftClientRequest.readRequestType())
                         : CompletableFuture.failedFuture(createLeadershipError(null)))
                 .thenRun(() -> {
                     if (getLeaderTerm() != term) {
@@ -244,35 +241,12 @@ final class RaftReplica implements Closeable {
             link.suspendCandidacy();
         }
         LOG.warn("Giving up the leadership of term {}: {}", division.getInfo().getCurrentTerm(), reason);
-        try {
-            server.transferLeadershipAsync(new TransferLeadershipRequest(
-                    clientId, server.getId(), GROUP_ID, lastCallId.incrementAndGet(), null, STEP_DOWN_TIMEOUT_MILLIS));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        requests.requestStepDown();
     }
 
     /** Returns the state machine's reply. */
     CompletableFuture<ByteBuffer> appendEntry(byte[] content, BooleanSupplier precondition) {
-        return submitRequest(
-                RaftClientRequest.writeRequestType(),
-                new ConditionalMessage(ByteString.copyFrom(content), precondition));
-    }
-
-    private CompletableFuture<ByteBuffer> submitRequest(RaftClientRequest.Type type, Message message) {
-        RaftClientRequest request = RaftClientRequest.newBuilder()
-                .setClientId(clientId)
-                .setServerId(server.getId())
-                .setGroupId(GROUP_ID)
-                .setCallId(lastCallId.incrementAndGet())
-                .setType(type)
-                .setMessage(message)
-                .build();
-        try {
-            return server.submitClientRequestAsync(request).thenApply(RaftReplica::readContent);
-        } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+        return requests.submitWrite(ByteString.copyFrom(content), precondition);
     }
 
     /**
@@ -281,8 +255,7 @@ final class RaftReplica implements Closeable {
      */
     void compactLog() {
         if (stateMachine.hasUnreportedSnapshot()) {
-            server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
-                    clientId, server.getId(), GROUP_ID, lastCallId.incrementAndGet(), SNAPSHOT_REQUEST_TIMEOUT_MILLIS));
+            requests.requestSnapshot();
         }
     }
 
@@ -380,8 +353,7 @@ final class RaftReplica implements Closeable {
     }
 
     @Override
-    public void close() throws IOException {
-        server.close();
+    public void close() throws IOException { server.close(); watchdog.getDirectory().close();
     }
 
     /** Ratis refuses the requests of an earlier leader, whose log therefore proves nothing. */
@@ -429,18 +401,7 @@ final class RaftReplica implements Closeable {
         }
     }
 
-    private static ByteBuffer readContent(RaftClientReply reply) {
-        if (!reply.isSuccess()) {
-            throw createLeadershipError(reply.getException());
-        }
-        Message message = reply.getMessage() == null ? Message.EMPTY : reply.getMessage();
-        return message.getContent().asReadOnlyByteBuffer();
-    }
-
-    private static NyalaException createLeadershipError(@Nullable Throwable cause) {
-        return new NyalaException(
-                SqlState.CONNECTION_FAILURE, "the catalog replica has lost its leadership or is overloaded", cause);
-    }
+    
 
     private static RaftRpcRequestProto createHeader(RaftPeerId senderId, RaftPeerId receiverId) {
         return RaftRpcRequestProto.newBuilder()

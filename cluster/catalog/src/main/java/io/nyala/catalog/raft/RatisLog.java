@@ -377,7 +377,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
     private boolean hasFailed(RaftReplica current) throws IOException {
         Optional<String> failure =
-                store.hasBlobInCorruptFile() ? Optional.of("a mapped file is corrupt") : current.findFailure();
+                store.hasBlobInCorruptFile() ? Optional.of("a metadata file is corrupt") : current.findFailure();
         failure.ifPresent(this::recordFailure);
         return failure.isPresent();
     }

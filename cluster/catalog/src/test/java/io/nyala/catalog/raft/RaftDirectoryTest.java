@@ -1,5 +1,6 @@
 package io.nyala.catalog.raft;
 
+import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -34,5 +35,33 @@ class RaftDirectoryTest {
         assertThat(RecordingFile.readAllEvents(eventFile))
                 .filteredOn(event -> logDirectory.toString().equals(event.getString("path")))
                 .hasSize(1);
+    }
+
+
+    /** A file system gives a new file the inode of a deleted one, and the same birth time within one tick of its clock. */
+    @Test
+    void directoryIsSynchronizedOncePerSegmentAndNotPerWrite(@TempDir Path root) throws IOException {
+        int segmentCount = 100;
+        Path logDirectory = Files.createDirectories(
+                root.resolve(RaftDirectory.GROUP_ID.getUuid().toString()).resolve("current"));
+        Path segment = logDirectory.resolve("log_inprogress_5");
+        RaftDirectory directory = new RaftDirectory(root);
+
+        Path eventFile = root.resolve("events.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            for (int index = 0; index < segmentCount; index++) {
+                Files.deleteIfExists(segment);
+                Files.createFile(segment);
+                directory.syncSegmentNames();
+                Files.setLastModifiedTime(segment, FileTime.fromMillis(index));
+                directory.syncSegmentNames();
+            }
+            recording.dump(eventFile);
+        }
+        assertThat(RecordingFile.readAllEvents(eventFile))
+                .filteredOn(event -> logDirectory.toString().equals(event.getString("path")))
+                .size().isEqualTo(segmentCount);
     }
 }

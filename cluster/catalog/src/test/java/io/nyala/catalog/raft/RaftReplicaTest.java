@@ -1,0 +1,135 @@
+package io.nyala.catalog.raft;
+
+import java.util.Set;
+import org.junit.jupiter.api.parallel.Isolated;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import io.nyala.catalog.state.CatalogStore;
+import io.nyala.metadata.Operation;
+import io.nyala.metadata.fence.RecoveryState;
+import io.nyala.metadata.store.BlobSpiller;
+import io.nyala.rpc.config.TransportConfig;
+import io.nyala.rpc.netty.NettyTransport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.util.AutoCloseableLock;
+import org.apache.ratis.util.JavaUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+@Isolated("It finds threads of Ratis by their stacks")
+class RaftReplicaTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final int WRITE_PERMIT_COUNT = 4096;
+    private static final byte[] ENTRY = createEntry(0);
+
+    private final CatalogStore store = new CatalogStore();
+    private NettyTransport transport;
+    private RaftReplica replica;
+    private RaftServer server;
+private final Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
+
+    @BeforeEach
+    void startReplica(@TempDir Path directory) throws IOException {
+        transport = NettyTransport.start(TransportConfig.forLoopback("catalog"));
+        StorageWatchdog watchdog = new StorageWatchdog(new RaftDirectory(directory.resolve("raft")));
+        CatalogStateMachine stateMachine = new CatalogStateMachine(
+                store, new SnapshotPolicy(100_000, Duration.ofMinutes(1)), new BlobSpiller(directory),
+                watchdog, Runnable::run, () -> {});
+        replica = new RaftReplica(
+                watchdog, List.of(transport.getLocalAddress()), transport, stateMachine, RecoveryState.RESTARTED, null);
+        server = stateMachine.getServer().join();
+        waitUntil(() -> replica.getLeaderTerm() != 0);
+    }
+
+    @AfterEach
+    void stopReplica() throws IOException {
+        replica.close();
+        transport.close();
+    }
+
+    @Test
+    void refusedEntriesKeepNoWritePermit() {
+        for (int index = 0; index < WRITE_PERMIT_COUNT; index++) {
+            assertThat(replica.appendEntry(ENTRY, () -> false)).failsWithin(TIMEOUT);
+        }
+        assertThat(replica.appendEntry(ENTRY, () -> true)).succeedsWithin(TIMEOUT);
+        assertThat(store.getState().getVersion()).isEqualTo(1);
+    }
+
+    /** Another leader may have committed entries between the two terms. */
+    @Test
+    void entryIsRefusedIfTheTermChangesAfterItsPrecondition() {
+        long term = replica.getLeaderTerm();
+        CompletableFuture<?> append = replica.appendEntry(ENTRY, () -> {
+            JavaUtils.callAsUnchecked(() -> server.transferLeadership(new TransferLeadershipRequest(
+                    ClientId.randomId(), server.getId(), RaftDirectory.GROUP_ID, 1, null, TIMEOUT.toMillis())));
+            waitUntil(() -> replica.getLeaderTerm() > term);
+            return true;
+        });
+        assertThat(append).failsWithin(TIMEOUT);
+        assertThat(replica.appendEntry(ENTRY, () -> true)).succeedsWithin(TIMEOUT);
+        assertThat(store.getState().getVersion()).isEqualTo(1);
+    }
+
+    /** The read lock queues the closing thread, and then the eviction thread, for the write lock. */
+    @Test
+    void closeEndsDuringACacheEviction() throws IOException {
+        for (int index = 0; index < 6; index++) {
+            replica.appendEntry(createEntry(2200 << 10), () -> true).join();
+        }
+        RaftLogBase log = (RaftLogBase) server.getDivision(RaftDirectory.GROUP_ID).getRaftLog();
+        FutureTask<Void> close = new FutureTask<>(() -> {
+            replica.close();
+            return null;
+        });
+        try (AutoCloseableLock _ = log.readLock()) {
+            Thread.ofPlatform().daemon().start(close);
+            waitUntil(() -> isAnyThreadIn("SegmentedRaftLog.close"));
+            for (long index = log.getStartIndex(); index < log.getNextIndex(); index++) {
+                assertThat(log.get(index)).isNotNull();
+            }
+            waitUntil(() -> !isAnyThreadIn("AwaitToRun$RunnableImpl.run") || isAnyThreadIn("checkAndEvictCache"));
+        }
+        assertThat(close).succeedsWithin(TIMEOUT);
+    }
+
+    private boolean isAnyThreadIn(String methodName) { return Thread.getAllStackTraces().entrySet().stream().filter(thread -> !earlierThreads.contains(thread.getKey())).flatMap(thread -> Arrays.stream(thread.getValue()))
+                .anyMatch(frame -> frame.toString().contains(methodName));
+    }
+
+    private static byte[] createEntry(int paddingBytes) {
+        UnknownFieldSet.Field padding = UnknownFieldSet.Field.newBuilder()
+                .addLengthDelimited(ByteString.copyFrom(new byte[paddingBytes]))
+                .build();
+        return CatalogStore.createEntry(List.of(new Operation.AllocateObjectIds(1))).toBuilder()
+                .setUnknownFields(UnknownFieldSet.newBuilder().addField(1000, padding).build())
+                .build()
+                .toByteArray();
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(deadlineNanos - System.nanoTime()).as("nanoseconds until the timeout").isPositive();
+            LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+        }
+    }
+}
