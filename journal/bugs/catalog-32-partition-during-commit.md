@@ -20,3 +20,21 @@ is promised to work, and was itself a [bug](catalog-23-blocked-witness-disk.md).
 **Test.** The scenario `COMMIT_BECOMES_STABLE_BEHIND_A_PARTITION`: both sides read, the session that has seen the commit is refused on the other side, and the commit survives. It passed without a change. `KnownRecoveryBugsTest` has the read of another session.
 
 **Original script.** `later_query_misses_commit_that_was_read.py` was not run again; the behavior is unchanged.
+
+## Second attempt: it stays a limit
+
+| | Run A | Run B |
+|---|---|---|
+| Two of three witnesses, just after they get the delta | Freeze | Are cut off, complete the commit and read it |
+| The catalog and the third worker | Same state and messages | Same state and messages |
+| What is promised | Reads work through the catalog when half or more of the witnesses are down (`docs/metadata.md`) | The witnesses' side reads, since to it the catalog is down (P5), and shows the commit, since it may have been acknowledged (P2) |
+
+`IndistinguishableRunsTest` runs both, and finds equal counts of messages by sender and type on the catalog's side. That side cannot show the commit either: in a third run with the same messages the delta never left, and the witnesses read without it.
+
+P2 outranks P5, but P2 is not at stake: the catalog's side has every acknowledged commit, and P3 holds for each session. Waiting there would buy agreement on an unacknowledged commit, and cost all reads of the cluster in run A until the witnesses or an operator return.
+
+| Option | Why not |
+|---|---|
+| Wait on the catalog's side, and ping the witnesses before each append so that a commit is rarely pending | The window shrinks from the seconds of failure detection to the milliseconds of a commit, which is the window of this bug too. Within it a crash would stop all reads, where now only a partition has any effect |
+| Witnesses show a commit only once the leader has marked it as stable | The mark is then the message that the partition drops |
+| Wait on the witnesses' side | A catalog that crashes during a commit would stop all reads, against P5 |

@@ -30,3 +30,11 @@ In one run on real processes, beside a running health service, the image named t
 
 **Cost.** A cluster with one witness serves up to 1.2 s later after a restart of its catalog. One with a single replica, whose other workers were declared powered off but not removed, waits for them after a restart of both nodes,
 until they start or `nyala recover --without` names them. So does one with two witnesses, if enough disks are empty too.
+
+## Second attempt: it stays a limit
+
+P6 forces run A to serve: a restart of nodes with intact disks costs time, and needs no operator. The recovery rule agrees, since no holder is silent. Waiting in run B means waiting for a command after every reboot of a one-machine cluster.
+`IndistinguishableRunsTest` runs both from the same disks, and finds equal counts of messages by sender and type.
+
+No rule for growth helps, such as a second replica before a second worker, because the image predates whatever growth writes. The [boot of the machine](catalog-37-image-with-permit.md#second-fix-a-permit-lasts-for-one-boot) does not separate the runs either: both have one.
+In general, an image of every node that a state names is a cluster. With three replicas or two witnesses that takes more old disks than the fault budget allows.

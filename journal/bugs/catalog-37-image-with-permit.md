@@ -23,3 +23,15 @@ Either would stop every existing script that sets up a cluster.
 **Test.** `FirstStartSimulationTest.imageWithThePermitWaitsForRunningWorkers`, which failed before the fix. `KnownRecoveryBugsTest.imageFromBeforeTheFirstStartWaitsAlthoughItHasThePermit` has run B, and is expected to fail.
 
 **Cost.** A new cluster serves up to 1.2 s later, if its first worker is ready before that.
+
+## Second fix: a permit lasts for one boot
+
+The table above dismissed the boot too early. An image is booted, so its permit is older than the boot, while an operator writes the permit on the running machine. `bootstrap` in a configuration file, and a restore's token, now count only if their file
+was modified since the boot (`BootTime`). That also covers the likeliest case, a forgotten `bootstrap = true` beside an empty disk after a power loss. The clock only ever adds a wait to the earlier rule.
+
+**Cost.** After a reboot between the configuration and the first start, or with a file that is older than a container's virtual machine, the catalog waits and says why. `touch` or `--bootstrap` ends that.
+
+**What remains.** Run A: an operator starts a new cluster with `--bootstrap`, or with a file that was just written, and `docs/deployment.md` promises that it serves. Run B: the image's own boot script does the same, or the disks are rolled back without a boot, while all later workers are silent.
+Both give the same explicit statement that the cluster has never served, and a command after the start could be in that script too.
+
+**Tests.** `CatalogNodeTest` and `FirstStartTokenTest.tokenFromBeforeTheBootStartsNoHistory`. A booted image is now the simulation's start without a permit, `FirstStartSimulationTest.catalogDisksFromBeforeTheFirstStartWaitForTheWorkers`.

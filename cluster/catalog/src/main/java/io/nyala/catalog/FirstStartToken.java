@@ -2,6 +2,7 @@ package io.nyala.catalog;
 
 import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.catalog.service.FirstStartPermit;
+import io.nyala.common.BootTime;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.PathFile;
 import io.nyala.rpc.NodeAddress;
@@ -45,6 +46,10 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
     private final CountDownLatch revocationRequest = new CountDownLatch(1);
     private final CompletableFuture<Void> revocation = new CompletableFuture<>();
     private volatile boolean hasToken;
+
+    /** An older token may have returned with an image of the machine. It is deleted like any other. */
+    private volatile boolean isTokenOfThisBoot;
+
     private volatile @Nullable Thread watcher;
 
     private FirstStartToken(List<NodeAddress> replicaAddresses, boolean isBootstrap) {
@@ -66,6 +71,7 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
         Path referenceFile = config.dataDirectory().resolve(REFERENCE_FILE_NAME);
         Path token = PathFile.readPath(referenceFile).orElse(null);
         if (token != null) {
+            permit.isTokenOfThisBoot = BootTime.isModifiedSinceBoot(referenceFile);
             permit.watcher = Thread.ofPlatform()
                     .daemon()
                     .name("first-start-token")
@@ -78,7 +84,7 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
 
     @Override
     public boolean isGranted() {
-        return (isBootstrap || hasToken) && revocationRequest.getCount() > 0;
+        return (isBootstrap || (hasToken && isTokenOfThisBoot)) && revocationRequest.getCount() > 0;
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -56,6 +57,26 @@ class FirstStartTokenTest {
             TestCluster.waitUntil(() -> imagedReplica.isServing()
                     || imagedReplica.getRecoveryStatus().getReason().contains("before the cluster's first start"));
             assertThat(imagedReplica.isServing()).as("the image serves").isFalse();
+        }
+    }
+
+    /** The image of a machine includes the token if the backup directory is on the same disk. */
+    @Test
+    void tokenFromBeforeTheBootStartsNoHistory() throws IOException {
+        try (TestCluster cluster = createCluster("cluster")) {
+            for (int index = 0; index < REPLICA_COUNT; index++) {
+                Files.setLastModifiedTime(
+                        cluster.getCatalogDirectory(index).resolve("first-start-token"), FileTime.fromMillis(0));
+            }
+            startCatalogs(cluster);
+            cluster.startWorker(0);
+            List<CatalogServer> replicas = IntStream.range(0, REPLICA_COUNT)
+                    .mapToObj(cluster::getCatalog)
+                    .toList();
+            TestCluster.waitUntil(() -> replicas.stream()
+                    .anyMatch(replica -> replica.isServing()
+                            || replica.getRecoveryStatus().getReason().contains("since the machine booted")));
+            assertThat(replicas).noneMatch(CatalogServer::isServing);
         }
     }
 

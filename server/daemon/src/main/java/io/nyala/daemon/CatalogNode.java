@@ -2,6 +2,7 @@ package io.nyala.daemon;
 
 import io.nyala.catalog.CatalogServer;
 import io.nyala.catalog.service.CatalogConfig;
+import io.nyala.common.BootTime;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.Settings;
@@ -17,9 +18,12 @@ import io.nyala.topic.Topic;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A catalog replica's process. It follows membership only to display it. */
 final class CatalogNode implements Node {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogNode.class);
     private static final String ADMIN_NAME = "admin";
 
     private final RpcTransport transport;
@@ -34,7 +38,7 @@ final class CatalogNode implements Node {
         Path catalogDirectory = dataDirectory.resolve(CatalogServer.DIRECTORY_NAME);
         membership = context.startMembership(
                 MembershipConfig.forObserver(settings.getValue(DaemonSetting.HEALTH_ADDRESS)), dataDirectory);
-        boolean isBootstrap = settings.getValue(DaemonSetting.BOOTSTRAP);
+        boolean isBootstrap = isBootstrapPermitted(settings);
         if (isBootstrap && !CatalogServer.isInUse(catalogDirectory)) {
             String password = settings.readSecretFile(DaemonSetting.ADMIN_PASSWORD_FILE);
             CatalogServer.bootstrapStorage(
@@ -53,6 +57,21 @@ final class CatalogNode implements Node {
                 defaults.snapshotApplyTime());
         server = context.addResource(CatalogServer.start(config, transport, isBootstrap));
         context.addResource(RestorePin.startRelease(dataDirectory, server::isRestoreComplete));
+    }
+
+    /** A configuration file from before the boot may be part of an image, and the cluster may have served since. */
+    static boolean isBootstrapPermitted(Settings settings) throws IOException {
+        if (!settings.getValue(DaemonSetting.BOOTSTRAP)) {
+            return false;
+        }
+        Path file = settings.findSourceFile(DaemonSetting.BOOTSTRAP).orElse(null);
+        if (file == null || BootTime.isModifiedSinceBoot(file)) {
+            return true;
+        }
+        LOG.warn(
+                "Ignoring bootstrap in {}, which was last modified before this machine booted. Remove the setting or, only if the cluster has never served, touch the file and restart",
+                file);
+        return false;
     }
 
     @Override

@@ -53,7 +53,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     private volatile @Nullable String snapshotAlert;
     private volatile long snapshotFailureNanos;
     private volatile @Nullable Path installationDirectory;
-private volatile Runnable closeListener = () -> {};
+    private volatile Runnable closeListener = () -> {};
 
     CatalogStateMachine(
             CatalogStore store,
@@ -204,9 +204,13 @@ private volatile Runnable closeListener = () -> {};
     }
 
     /** Ratis closes the state machine before its log, also when it closes the server by itself. */
-void setCloseListener(Runnable listener) { closeListener = listener; }
+    void setCloseListener(Runnable listener) {
+        closeListener = listener;
+    }
 
-@Override public void close() { closeListener.run();
+    @Override
+    public void close() {
+        closeListener.run();
         runningSnapshot.join();
     }
 

@@ -1,9 +1,9 @@
 package io.nyala.catalog.raft;
 
-import java.io.Closeable;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -13,7 +13,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -51,11 +50,11 @@ final class RaftDirectory implements Closeable {
     private List<SegmentIdentity> syncedSegments = List.of();
 
     /** The open segment of syncedSegments. While it is open here, no new file can get its inode. */
-@GuardedBy("this")
-private Closeable pinnedSegment = () -> {};
+    @GuardedBy("this")
+    private Closeable pinnedSegment = () -> {};
 
-/** A truncation can delete the open segment, and the next entry creates another file with its name. */
-private record SegmentIdentity(Path path, @Nullable Object fileKey) {}
+    /** A truncation can delete the open segment, and the next entry creates another file with its name. */
+    private record SegmentIdentity(Path path, @Nullable Object fileKey) {}
 
     RaftDirectory(Path root) {
         this.root = root;
@@ -136,11 +135,18 @@ private record SegmentIdentity(Path path, @Nullable Object fileKey) {}
         if (!segments.equals(syncedSegments)) {
             DurableFiles.syncPath(logDirectory);
             close();
-if (!segments.isEmpty()) { pinnedSegment = FileChannel.open(segments.getLast().path()); }
-syncedSegments = segments; } }
+            if (!segments.isEmpty()) {
+                pinnedSegment = FileChannel.open(segments.getLast().path());
+            }
+            syncedSegments = segments;
+        }
+    }
 
-@Override
-public synchronized void close() throws IOException { syncedSegments = List.of(); pinnedSegment.close(); }
+    @Override
+    public synchronized void close() throws IOException {
+        syncedSegments = List.of();
+        pinnedSegment.close();
+    }
 
     private static SegmentIdentity readIdentity(SegmentFile segment) throws IOException {
         if (segment.endIndex().isPresent()) {

@@ -1,11 +1,9 @@
 package io.nyala.catalog.raft;
 
-import static io.nyala.catalog.raft.RaftRequests.createLeadershipError;
 import static io.nyala.catalog.raft.RaftDirectory.GROUP_ID;
+import static io.nyala.catalog.raft.RaftRequests.createLeadershipError;
 
 import io.nyala.catalog.proto.ReplicaStatus;
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.rpc.ClusterIdentity;
@@ -14,7 +12,6 @@ import io.nyala.rpc.RpcTransport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -24,7 +21,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -38,16 +34,10 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.ReplicationLevel;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.protocol.SnapshotManagementRequest;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
-import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -59,7 +49,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.function.CheckedSupplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,7 +57,6 @@ final class RaftReplica implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
     private static final long LOG_LOCK_TIMEOUT_MILLIS = 10_000;
     private static final long ELECTION_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
-    
 
     private final VotingBarrier barrier;
     private final RaftLink link;
@@ -130,8 +118,8 @@ final class RaftReplica implements Closeable {
         try {
             server.start();
             division = server.getDivision(GROUP_ID);
-requests = new RaftRequests(division);
-stateMachine.setCloseListener(CacheEviction.getThread(division.getRaftLog())::close);
+            requests = new RaftRequests(division);
+            stateMachine.setCloseListener(CacheEviction.getThread(division.getRaftLog())::close);
             watchdog.getDirectory().syncDirectories();
         } catch (IOException | RuntimeException e) {
             // A server that has failed to start keeps the lock of its directory, which would fail every later start.
@@ -174,7 +162,8 @@ stateMachine.setCloseListener(CacheEviction.getThread(division.getRaftLog())::cl
     }
 
     CompletableFuture<ByteBuffer> awaitFullReplication() {
-        return requests.submitQuery(RaftClientRequest.watchRequestType(division.getRaftLog().getLastCommittedIndex(), ReplicationLevel.ALL));
+        return requests.submitQuery(RaftClientRequest.watchRequestType(
+                division.getRaftLog().getLastCommittedIndex(), ReplicationLevel.ALL));
     }
 
     ReplicaStatus getStatus(boolean serving) {
@@ -353,7 +342,9 @@ stateMachine.setCloseListener(CacheEviction.getThread(division.getRaftLog())::cl
     }
 
     @Override
-    public void close() throws IOException { server.close(); watchdog.getDirectory().close();
+    public void close() throws IOException {
+        server.close();
+        watchdog.getDirectory().close();
     }
 
     /** Ratis refuses the requests of an earlier leader, whose log therefore proves nothing. */
@@ -400,8 +391,6 @@ stateMachine.setCloseListener(CacheEviction.getThread(division.getRaftLog())::cl
                     "the leader's snapshot of term " + snapshotTerm + " may lack the entry " + lastEntry);
         }
     }
-
-    
 
     private static RaftRpcRequestProto createHeader(RaftPeerId senderId, RaftPeerId receiverId) {
         return RaftRpcRequestProto.newBuilder()

@@ -1,7 +1,5 @@
 package io.nyala.catalog.raft;
 
-import org.apache.ratis.server.DivisionInfo;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import static io.nyala.catalog.raft.RaftDirectory.GROUP_ID;
 
 import io.nyala.common.NyalaException;
@@ -18,7 +16,9 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /** Submits client requests to the Ratis server of this process. Thread-safe. */
@@ -26,14 +26,19 @@ final class RaftRequests {
     private static final long TIMEOUT_MILLIS = 10_000;
 
     private final RaftServer server;
-private final DivisionInfo division;
+    private final DivisionInfo division;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
 
-    RaftRequests(RaftServer.Division division) { this.server = division.getRaftServer(); this.division = division.getInfo(); }
+    RaftRequests(RaftServer.Division division) {
+        this.server = division.getRaftServer();
+        this.division = division.getInfo();
+    }
 
-/** Returns the term in which the server leads and has applied all earlier terms' entries, or 0. */
-long getLeaderTerm() { return division.isAlive() && division.isLeader() && division.isLeaderReady() ? division.getCurrentTerm() : 0; }
+    /** Returns the term in which the server leads and has applied all earlier terms' entries, or 0. */
+    long getLeaderTerm() {
+        return division.isAlive() && division.isLeader() && division.isLeaderReady() ? division.getCurrentTerm() : 0;
+    }
 
     static NyalaException createLeadershipError(@Nullable Throwable cause) {
         return new NyalaException(
@@ -46,10 +51,13 @@ long getLeaderTerm() { return division.isAlive() && division.isLeader() && divis
      * ends (RATIS-2722). Only the check of the term is left there, and the lock limits it to one refusal per term.
      */
     synchronized CompletableFuture<ByteBuffer> submitWrite(ByteString content, BooleanSupplier precondition) {
-long term = getLeaderTerm();
+        long term = getLeaderTerm();
         if (!precondition.getAsBoolean()) {
             return CompletableFuture.failedFuture(
-                    new NyalaException(SqlState.CANNOT_CONNECT_NOW, "the precondition of the entry no longer holds")); } else if (term == 0) { return CompletableFuture.failedFuture(createLeadershipError(null)); }
+                    new NyalaException(SqlState.CANNOT_CONNECT_NOW, "the precondition of the entry no longer holds"));
+        } else if (term == 0) {
+            return CompletableFuture.failedFuture(createLeadershipError(null));
+        }
         return submitRequest(RaftClientRequest.writeRequestType(), new TermBoundMessage(content, division, term));
     }
 

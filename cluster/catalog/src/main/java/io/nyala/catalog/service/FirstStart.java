@@ -14,10 +14,12 @@ import java.util.Set;
  * operator may have left the setting bootstrap on, it also waits for every worker that the health service lists. No I/O.
  */
 final class FirstStart {
+    static final String PERMIT_DESCRIPTION =
+            "the setting bootstrap, as a flag or in a configuration file that was modified since the machine booted";
     static final RecoveryStatus NO_PERMIT_STATUS = RecoveryStatus.newBuilder()
             .setReason(
                     "its metadata is from before the cluster's first start: start the workers that have later metadata, or,"
-                            + " only if the cluster has never served, restart the replicas with the setting bootstrap")
+                            + " only if the cluster has never served, restart the replicas with " + PERMIT_DESCRIPTION)
             .build();
 
     private FirstStart() {}

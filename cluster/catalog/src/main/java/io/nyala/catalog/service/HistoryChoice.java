@@ -77,7 +77,7 @@ record HistoryChoice(
             return RecoveryStatus.newBuilder()
                     .setReason(
                             "no node that has answered has the metadata of this cluster: start a worker that has, restore a backup, or"
-                                    + " start a new cluster with the setting bootstrap")
+                                    + " start a new cluster with " + FirstStart.PERMIT_DESCRIPTION)
                     .build();
         }
         List<String> forkedNames = findForkedWorkers(best);

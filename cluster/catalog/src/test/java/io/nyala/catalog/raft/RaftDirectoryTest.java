@@ -1,11 +1,11 @@
 package io.nyala.catalog.raft;
 
-import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -37,7 +37,6 @@ class RaftDirectoryTest {
                 .hasSize(1);
     }
 
-
     /** A file system gives a new file the inode of a deleted one, and the same birth time within one tick of its clock. */
     @Test
     void directoryIsSynchronizedOncePerSegmentAndNotPerWrite(@TempDir Path root) throws IOException {
@@ -62,6 +61,7 @@ class RaftDirectoryTest {
         }
         assertThat(RecordingFile.readAllEvents(eventFile))
                 .filteredOn(event -> logDirectory.toString().equals(event.getString("path")))
-                .size().isEqualTo(segmentCount);
+                .size()
+                .isEqualTo(segmentCount);
     }
 }

@@ -1,7 +1,5 @@
 package io.nyala.catalog.raft;
 
-import java.util.Set;
-import org.junit.jupiter.api.parallel.Isolated;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -17,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 @Timeout(120)
 @Isolated("It finds threads of Ratis by their stacks")
@@ -44,15 +44,19 @@ class RaftReplicaTest {
     private NettyTransport transport;
     private RaftReplica replica;
     private RaftServer server;
-private final Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
+    private final Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
 
     @BeforeEach
     void startReplica(@TempDir Path directory) throws IOException {
         transport = NettyTransport.start(TransportConfig.forLoopback("catalog"));
         StorageWatchdog watchdog = new StorageWatchdog(new RaftDirectory(directory.resolve("raft")));
         CatalogStateMachine stateMachine = new CatalogStateMachine(
-                store, new SnapshotPolicy(100_000, Duration.ofMinutes(1)), new BlobSpiller(directory),
-                watchdog, Runnable::run, () -> {});
+                store,
+                new SnapshotPolicy(100_000, Duration.ofMinutes(1)),
+                new BlobSpiller(directory),
+                watchdog,
+                Runnable::run,
+                () -> {});
         replica = new RaftReplica(
                 watchdog, List.of(transport.getLocalAddress()), transport, stateMachine, RecoveryState.RESTARTED, null);
         server = stateMachine.getServer().join();
@@ -95,7 +99,8 @@ private final Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
         for (int index = 0; index < 6; index++) {
             replica.appendEntry(createEntry(2200 << 10), () -> true).join();
         }
-        RaftLogBase log = (RaftLogBase) server.getDivision(RaftDirectory.GROUP_ID).getRaftLog();
+        RaftLogBase log =
+                (RaftLogBase) server.getDivision(RaftDirectory.GROUP_ID).getRaftLog();
         FutureTask<Void> close = new FutureTask<>(() -> {
             replica.close();
             return null;
@@ -111,7 +116,10 @@ private final Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
         assertThat(close).succeedsWithin(TIMEOUT);
     }
 
-    private boolean isAnyThreadIn(String methodName) { return Thread.getAllStackTraces().entrySet().stream().filter(thread -> !earlierThreads.contains(thread.getKey())).flatMap(thread -> Arrays.stream(thread.getValue()))
+    private boolean isAnyThreadIn(String methodName) {
+        return Thread.getAllStackTraces().entrySet().stream()
+                .filter(thread -> !earlierThreads.contains(thread.getKey()))
+                .flatMap(thread -> Arrays.stream(thread.getValue()))
                 .anyMatch(frame -> frame.toString().contains(methodName));
     }
 
@@ -120,7 +128,8 @@ private final Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
                 .addLengthDelimited(ByteString.copyFrom(new byte[paddingBytes]))
                 .build();
         return CatalogStore.createEntry(List.of(new Operation.AllocateObjectIds(1))).toBuilder()
-                .setUnknownFields(UnknownFieldSet.newBuilder().addField(1000, padding).build())
+                .setUnknownFields(
+                        UnknownFieldSet.newBuilder().addField(1000, padding).build())
                 .build()
                 .toByteArray();
     }
@@ -128,7 +137,9 @@ private final Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
     private static void waitUntil(BooleanSupplier condition) {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (!condition.getAsBoolean()) {
-            assertThat(deadlineNanos - System.nanoTime()).as("nanoseconds until the timeout").isPositive();
+            assertThat(deadlineNanos - System.nanoTime())
+                    .as("nanoseconds until the timeout")
+                    .isPositive();
             LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
         }
     }

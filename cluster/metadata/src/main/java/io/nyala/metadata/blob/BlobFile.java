@@ -1,13 +1,9 @@
 package io.nyala.metadata.blob;
 
-import java.io.RandomAccessFile;
-import java.nio.file.Files;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.channels.FileChannel;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -19,23 +15,22 @@ import java.nio.file.Path;
  */
 public final class BlobFile {
     /** Bounds the time for which a read holds the lock, and its native buffer. */
-private static final int MAX_READ_BYTES = 64 << 10;
+    private static final int MAX_READ_BYTES = 64 << 10;
 
-private static volatile boolean isAnyCorrupt;
+    private static volatile boolean isAnyCorrupt;
 
     private final Path path;
     private final long sizeBytes;
 
-@GuardedBy("this")
-private final RandomAccessFile file;
-
+    @GuardedBy("this")
+    private final RandomAccessFile file;
 
     private volatile boolean isCorrupt;
 
     public BlobFile(Path path) throws IOException {
         this.path = path;
         sizeBytes = Files.size(path);
-file = new RandomAccessFile(path.toFile(), "r");
+        file = new RandomAccessFile(path.toFile(), "r");
     }
 
     /** Whether this process has ever seen a corrupt file. Until then no state needs to be searched for one. */
@@ -57,15 +52,20 @@ file = new RandomAccessFile(path.toFile(), "r");
     }
 
     /** Returns a copy that is not verified. Throws CorruptBlobException if the range cannot be read. */
-public byte[] copyBytes(long offset, long length) {
-if (offset < 0 || length < 0 || length > Math.min(sizeBytes - offset, Integer.MAX_VALUE)) { throw markCorrupt(offset); }
-byte[] bytes = new byte[(int) length];
-try {
-for (long start = 0; start < length; start += MAX_READ_BYTES) {
-synchronized (this) { file.seek(offset + start); file.readFully(bytes, (int) start, (int) Math.min(MAX_READ_BYTES, length - start)); }
-}
-return bytes;
-} catch (IOException e) {
+    public byte[] copyBytes(long offset, long length) {
+        if (offset < 0 || length < 0 || length > Math.min(sizeBytes - offset, Integer.MAX_VALUE)) {
+            throw markCorrupt(offset);
+        }
+        byte[] bytes = new byte[(int) length];
+        try {
+            for (long start = 0; start < length; start += MAX_READ_BYTES) {
+                synchronized (this) {
+                    file.seek(offset + start);
+                    file.readFully(bytes, (int) start, (int) Math.min(MAX_READ_BYTES, length - start));
+                }
+            }
+            return bytes;
+        } catch (IOException e) {
             CorruptBlobException error = markCorrupt(offset);
             error.addSuppressed(e);
             throw error;

@@ -1,6 +1,5 @@
 package io.nyala.metadata.store;
 
-import io.nyala.metadata.blob.BlobFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.TestLog;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.blob.BlobFile;
 import io.nyala.metadata.blob.CorruptBlobException;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.MetadataEditor;

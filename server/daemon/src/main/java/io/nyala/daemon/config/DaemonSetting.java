@@ -118,7 +118,7 @@ public record DaemonSetting<T>(
             ValueParsers::parseBoolean,
             "false",
             EnumSet.of(CATALOG),
-            "States that the cluster has never served, and creates an empty catalog unless one was restored. Pass it to every replica until the first worker has joined, and never again.");
+            "States that the cluster has never served, and creates an empty catalog unless one was restored. Pass it to every replica until the first worker has joined, and never again. A configuration file that was last modified before the machine booted cannot set it.");
     public static final DaemonSetting<Path> ADMIN_PASSWORD_FILE = define(
             "admin-password-file",
             "FILE",

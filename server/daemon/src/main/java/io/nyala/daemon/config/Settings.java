@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Settings {
     private final NodeRole role;
     private final Map<String, String> values = new HashMap<>();
+    private final Map<String, Path> sourceFilesByKey = new HashMap<>();
 
     private Settings(NodeRole role) {
         this.role = role;
@@ -34,6 +35,8 @@ public final class Settings {
         List<String> errors = new ArrayList<>();
         if (file != null) {
             settings.readFile(file, errors);
+            settings.values.keySet().forEach(key -> settings.sourceFilesByKey.put(key, file));
+            settings.sourceFilesByKey.keySet().removeAll(flags.keySet());
         }
         flags.forEach((key, value) -> settings.putValue("flag --" + key, key, value, errors));
         if (!errors.isEmpty()) {
@@ -57,6 +60,11 @@ public final class Settings {
                 .orElseThrow(
                         () -> createError("setting %s is required: pass --%s %s, or add it to the configuration file"
                                 .formatted(setting.key(), setting.key(), setting.valueLabel())));
+    }
+
+    /** Returns the configuration file if setting has its value from there, and not from a flag or its default. */
+    public Optional<Path> findSourceFile(DaemonSetting<?> setting) {
+        return Optional.ofNullable(sourceFilesByKey.get(setting.key()));
     }
 
     /** Returns the content, without surrounding white space, of the file that setting names. */

@@ -122,7 +122,7 @@ class SingleWitnessSimulationTest {
         run.runClients(RECOVERY_TIME);
     }
 
-    private static void reduceToOneWitness(RecoveryRun run) {
+    static void reduceToOneWitness(RecoveryRun run) {
         run.killNodes(LATER_NAMES);
         assertThat(OverrideSimulationTest.overrideAndCommit(run, LATER_NAMES, "worker-0"))
                 .isTrue();
