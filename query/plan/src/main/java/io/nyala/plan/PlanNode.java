@@ -277,17 +277,22 @@ public sealed interface PlanNode {
      * @param canFail whether an error of the view can quote a value of its tables
      */
     record SecurityBarrier(PlanNode input, String viewName, Pruning pruning, boolean canFail) implements Unary {
-        /** The columns by which the operators above may skip rows below. Errors and counters show what was skipped. */
+        /** How the operators above may skip rows below. */
         public enum Pruning {
             /** The view excludes no row. */
-            ALL_COLUMNS,
-            PARTITION_KEYS,
-            /** The view can fail on a row that it excludes. */
+            UNRESTRICTED,
+            /** What is skipped must not affect the plan. */
+            DEFERRED,
+            /** The view can fail on a row that it excludes, so its error would show what was skipped. */
             NONE
         }
 
         public boolean hidesRows() {
-            return pruning != Pruning.ALL_COLUMNS;
+            return pruning != Pruning.UNRESTRICTED;
+        }
+
+        public boolean permitsPruning() {
+            return pruning != Pruning.NONE;
         }
     }
 

@@ -22,11 +22,11 @@ final class ViewBarriers {
         Pruning pruning;
         switch (node) {
             case PlanNode.TableScan _, PlanNode.Values _, PlanNode.Project _, PlanNode.UnionAll _, SecurityBarrier _ ->
-                pruning = Pruning.ALL_COLUMNS;
+                pruning = Pruning.UNRESTRICTED;
             case PlanNode.Aggregate _, PlanNode.Expand _, PlanNode.Window _, PlanNode.Sort _ ->
-                pruning = Pruning.PARTITION_KEYS;
+                pruning = Pruning.DEFERRED;
             default -> {
-                return PlanTraversal.containsNode(node, errors::canFailOnRow) ? Pruning.NONE : Pruning.PARTITION_KEYS;
+                return PlanTraversal.containsNode(node, errors::canFailOnRow) ? Pruning.NONE : Pruning.DEFERRED;
             }
         }
         for (PlanNode input : node.getInputs()) {

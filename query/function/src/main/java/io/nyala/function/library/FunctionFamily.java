@@ -42,7 +42,7 @@ public enum FunctionFamily {
             tanh asinh acosh atanh"""),
     CONDITIONAL(
             "Conditional",
-            "coalesce nullif greatest least num_nulls num_nonnulls $not_null_violation $check_limit $check_offset"),
+            "coalesce nullif greatest least num_nulls num_nonnulls $not_null_violation $check_limit $check_offset $deferred"),
     STRING("Strings", """
             || $concat $pad $unpad length char_length character_length octet_length bit_length lower upper substring substr \
             left right btrim ltrim rtrim position strpos starts_with ^@ replace split_part"""),

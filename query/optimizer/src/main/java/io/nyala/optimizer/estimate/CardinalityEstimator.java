@@ -1,5 +1,7 @@
 package io.nyala.optimizer.estimate;
 
+import java.time.Duration;
+import io.nyala.optimizer.tree.DeferredConditions;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.expression.Expression;
@@ -55,6 +57,8 @@ public final class CardinalityEstimator {
     /** Each instance of a RankFilter passes the best rows so far, not only the best overall. */
     private static final double RANK_FILTER_EXCESS = 10;
 
+    private static final Duration HIDDEN_RANGE_STEP = Duration.ofDays(32);
+
     private final PlanningContext context;
     private final PartitionPruner pruner;
     private final SharedPlans sharedPlans;
@@ -90,7 +94,7 @@ public final class CardinalityEstimator {
     private int estimateNodeCount(PlanNode node, double rowCount, double rowBytes) {
         return switch (node) {
             case TableScan scan ->
-                costModel.estimateScanNodeCount(pruner.pruneScan(scan).getFileCount());
+                costModel.estimateScanNodeCount(estimateFileCount(scan, rowCount));
             case SharedScan scan ->
                 estimateNode(sharedPlans.getPlan(scan.sharedId())).nodeCount();
             case Aggregate aggregate -> {
@@ -107,6 +111,14 @@ public final class CardinalityEstimator {
                 yield nodeCount;
             }
         };
+    }
+
+    /** Deferred conditions are assumed to select whole files. */
+    private int estimateFileCount(TableScan scan, double rowCount) {
+        PrunedScan files = pruner.pruneScan(scan);
+        return DeferredConditions.unwrapScan(scan) == scan
+                ? files.getFileCount()
+                : (int) Math.ceil(files.getFileCount() * rowCount / Math.max(1.0, (double) files.getRowCount()));
     }
 
     /** Returns the row count of node, and adds its outputs to columns. */
@@ -158,14 +170,31 @@ public final class CardinalityEstimator {
                         columns.estimateExpression(column.column()).restrictDomain(pruned.getFileCount()));
             }
         }
+        List<Expression> conjuncts = pruned.getRowConjuncts(scan);
+        if (conjuncts.stream().anyMatch(DeferredConditions::isDeferred)) {
+            conjuncts = Plans.mapList(conjuncts, DeferredConditions::unwrapCondition);
+            for (ScanColumn column : scan.columns()) {
+                columns.putEstimate(column.column(), hideRange(column, columns.estimateExpression(column.column())));
+            }
+        }
         double selectivity = FilterSelectivity.applyScanConjuncts(
-                pruned.getRowConjuncts(scan), columns, (double) pruned.getRowCount());
+                conjuncts, columns, (double) pruned.getRowCount());
         source.filteredRowCount = Math.max(
                 1,
                 files.getRowConjuncts(scan).isEmpty()
                         ? (double) files.getRowCount()
                         : Math.min((double) files.getRowCount(), (double) pruned.getRowCount() * selectivity));
         return source.filteredRowCount;
+    }
+
+    /** The extremes may be those of hidden rows. A partition key of time keeps rounded ones, or recent days would seem a third of the table. */
+    private static ColumnEstimate hideRange(ScanColumn column, ColumnEstimate estimate) {
+        double step = column.partitionKeyIndex() < 0 ? Double.NaN : switch (column.column().type().kind()) {
+            case DATE -> (double) HIDDEN_RANGE_STEP.toDays();
+            case TIMESTAMP, TIMESTAMPTZ -> HIDDEN_RANGE_STEP.toSeconds() * 1e6;
+            default -> Double.NaN;
+        };
+        return estimate.withRange(Math.floor(estimate.minimum() / step) * step, Math.floor(estimate.maximum() / step + 1) * step);
     }
 
     private double estimateUnary(Unary node, ColumnEstimates columns) {

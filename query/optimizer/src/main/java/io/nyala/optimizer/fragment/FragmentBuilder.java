@@ -1,5 +1,7 @@
 package io.nyala.optimizer.fragment;
 
+import io.nyala.optimizer.estimate.CardinalityEstimator;
+import io.nyala.optimizer.tree.DeferredConditions;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 
 import io.nyala.function.expression.Expression;
@@ -44,6 +46,7 @@ import java.util.function.Function;
 final class FragmentBuilder {
     private final PlanningContext context;
     private final PartitionPruner pruner;
+    private final CardinalityEstimator estimator;
     private final CostModel costModel;
     private final List<Fragment> fragments = new ArrayList<>();
     private final List<ScanFiles> scans = new ArrayList<>();
@@ -56,6 +59,7 @@ final class FragmentBuilder {
     FragmentBuilder(PlanningState state) {
         this.context = state.context();
         this.pruner = state.pruner();
+        this.estimator = state.estimator();
         this.costModel = state.costModel();
     }
 
@@ -69,10 +73,16 @@ final class FragmentBuilder {
     }
 
     /** @param minRowCount the number of rows after which the consumer stops reading */
-    Branch createScan(TableScan scan, boolean isReplicated, long minRowCount) {
+    Branch createScan(TableScan plannedScan, boolean isReplicated, long minRowCount) {
+        TableScan scan = DeferredConditions.unwrapScan(plannedScan);
         PrunedScan pruned = pruner.pruneScan(scan);
         Expression filter = combineConjuncts(pruned.getRowConjuncts(scan));
         List<ScanFile> files = pruner.listFiles(scan, filter.equals(Literal.TRUE) ? minRowCount : Long.MAX_VALUE);
+        if (files.isEmpty() && scan != plannedScan) {
+            // The fragments must be the same as if a file of hidden rows had matched.
+            filter = scan.filter();
+            files = pruner.listFiles(plannedScan, 1);
+        }
         if (files.isEmpty()) {
             return Branch.createOnCoordinator(Plans.createEmpty(scan.outputs()));
         }
@@ -83,7 +93,8 @@ final class FragmentBuilder {
                 scans.size(), scan.tableId(), scan.tableName(), columns, filter, scan.outputs(), isReplicated);
         scans.add(new ScanFiles(pruned.getTable(), files));
         logicalScans.add(scan);
-        return new Branch(node, Placement.SOURCE, 0, costModel.estimateScanNodeCount(files.size()), Branch.ANY_GROUP);
+        int nodeCount = scan == plannedScan ? costModel.estimateScanNodeCount(files.size()) : estimator.estimateNode(plannedScan).nodeCount();
+        return new Branch(node, Placement.SOURCE, 0, nodeCount, Branch.ANY_GROUP);
     }
 
     /** Brings all rows to the coordinator. */

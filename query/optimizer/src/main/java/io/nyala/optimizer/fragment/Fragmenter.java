@@ -1,5 +1,6 @@
 package io.nyala.optimizer.fragment;
 
+import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.OptionalRule;
@@ -143,9 +144,16 @@ public final class Fragmenter {
         return distribution;
     }
 
-    /** Returns what executes for barrier above input. No runtime filter passes a Limit, even one that keeps all rows. */
+    /**
+     * Returns what executes for barrier above input: an operator that keeps all rows. No runtime filter passes a Limit. Those
+     * on columns pass a Filter, but those on expressions, which a scan would evaluate on hidden rows, do not.
+     */
     static PlanNode lowerBarrier(SecurityBarrier barrier, PlanNode input) {
-        return barrier.hidesRows() ? new Limit(input, 0, Long.MAX_VALUE) : input;
+        return switch (barrier.pruning()) {
+            case UNRESTRICTED -> input;
+            case DEFERRED -> new Filter(input, Literal.TRUE);
+            case NONE -> new Limit(input, 0, Long.MAX_VALUE);
+        };
     }
 
     private Distribution distributeProject(Project project, Preference preference) {

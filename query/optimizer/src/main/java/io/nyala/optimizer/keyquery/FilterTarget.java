@@ -45,12 +45,7 @@ record FilterTarget(TableScan scan, Column column, boolean isExchanged) {
             switch (node) {
                 case TableScan scan -> targets.add(new FilterTarget(scan, column, isExchanged));
                 case SecurityBarrier barrier
-                when barrier.pruning() == SecurityBarrier.Pruning.PARTITION_KEYS -> {
-                    Search search = new Search(state, new ArrayList<>());
-                    search.visitNode(barrier.input(), column, true, depth + 1);
-                    targets.addAll(Plans.filterList(
-                            search.targets, target -> target.getScanColumn().partitionKeyIndex() >= 0));
-                }
+                when barrier.pruning() == SecurityBarrier.Pruning.DEFERRED -> visitNode(barrier.input(), column, isExchanged, depth + 1);
                 case Unary unary
                 when new PredicateTransfer(unary).transferConjunct(column) instanceof Column inputColumn ->
                     visitNode(unary.input(), inputColumn, isExchanged || Plans.groupsRows(unary), depth + 1);

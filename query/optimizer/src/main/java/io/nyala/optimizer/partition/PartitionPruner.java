@@ -1,5 +1,6 @@
 package io.nyala.optimizer.partition;
 
+import io.nyala.optimizer.tree.DeferredConditions;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
@@ -145,7 +146,7 @@ public final class PartitionPruner {
         }
         List<Expression> keyConjuncts = new ArrayList<>();
         for (Expression conjunct : splitConjuncts(scan.filter())) {
-            if (Predicates.dependsOnlyOn(conjunct, keyColumns)) {
+            if (Predicates.dependsOnlyOn(conjunct, keyColumns) && !DeferredConditions.isDeferred(conjunct)) {
                 keyConjuncts.add(conjunct);
             } else if (conjunct instanceof Or && Predicates.usesAny(conjunct, keyColumns)) {
                 keyConjuncts.addAll(splitConjuncts(Predicates.weakenCondition(conjunct, keyColumns)));

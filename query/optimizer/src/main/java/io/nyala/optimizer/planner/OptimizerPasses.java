@@ -1,5 +1,6 @@
 package io.nyala.optimizer.planner;
 
+import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.join.ChooseBuildSides;
 import io.nyala.optimizer.join.DeduplicateBuildSides;
@@ -183,6 +184,7 @@ final class OptimizerPasses {
             SIMPLIFY_EXPRESSIONS,
             PUSH_PREDICATES,
             INFER_PREDICATES,
+            runAlways(_ -> DeferredConditions::unwrapScans),
             PRUNE_COLUMNS,
             MERGE_PROJECTIONS));
 

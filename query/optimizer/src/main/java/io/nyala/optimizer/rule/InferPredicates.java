@@ -1,5 +1,6 @@
 package io.nyala.optimizer.rule;
 
+import io.nyala.optimizer.tree.DeferredConditions;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
@@ -30,7 +31,7 @@ import java.util.stream.Collectors;
 /**
  * Adds to scans the filters that conditions elsewhere imply: a condition on one join key holds for the other, and an
  * OR over several tables restricts each of them. The original conditions stay, so an implied filter that does not reach
- * a scan is dropped. Below a security barrier, only LeakproofConditions on the columns that it permits are added.
+ * a scan is dropped. Below a security barrier, only LeakproofConditions are added, as DeferredConditions if it hides rows.
  */
 public final class InferPredicates implements OptimizerRule {
     private final EvaluationContext context;
@@ -51,15 +52,17 @@ public final class InferPredicates implements OptimizerRule {
     /** @param implied conditions on the outputs of node; a row that fails one cannot affect the result */
     private PlanNode rewriteNode(PlanNode node, List<Expression> implied) {
         return switch (node) {
-            case TableScan scan -> addToScan(scan, barrierDepth == 0 ? implied : selectPermitted(scan, implied));
+            case TableScan scan -> addToScan(scan, barrierDepth == 0 ? implied : Plans.filterList(implied, LeakproofConditions::isLeakproof));
             case SecurityBarrier barrier
-            when barrier.pruning() == SecurityBarrier.Pruning.NONE || implied.isEmpty() ->
+            when !barrier.permitsPruning() || implied.isEmpty() ->
                 PlanTraversal.replaceInput(barrier, new InferPredicates(context).rewritePlan(barrier.input()));
             case SecurityBarrier barrier -> {
+                // What the view's own conditions imply is not deferred.
+                PlanNode view = barrierDepth == 0 ? new InferPredicates(context).rewritePlan(barrier.input()) : barrier.input();
                 boolean wereRowsHidden = areRowsHidden;
                 areRowsHidden = wereRowsHidden || barrier.hidesRows();
                 barrierDepth++;
-                PlanNode input = rewriteNode(barrier.input(), implied);
+                PlanNode input = rewriteNode(view, implied);
                 areRowsHidden = wereRowsHidden;
                 barrierDepth--;
                 yield PlanTraversal.replaceInput(barrier, input);
@@ -97,17 +100,6 @@ public final class InferPredicates implements OptimizerRule {
         };
     }
 
-    private List<Expression> selectPermitted(TableScan scan, List<Expression> implied) {
-        Set<Column> permittedColumns = scan.columns().stream()
-                .filter(column -> !areRowsHidden || column.partitionKeyIndex() >= 0)
-                .map(PlanNode.ScanColumn::column)
-                .collect(Collectors.toSet());
-        return Plans.filterList(
-                implied,
-                conjunct ->
-                        LeakproofConditions.isLeakproof(conjunct) && Predicates.usesOnly(conjunct, permittedColumns));
-    }
-
     private PlanNode rewriteJoin(Join join, List<Expression> implied) {
         boolean discardsUnmatched = join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
         Set<Column> leftColumns = implied.isEmpty() ? Set.of() : Plans.getOutputSet(join.left());
@@ -131,8 +123,11 @@ public final class InferPredicates implements OptimizerRule {
         List<Expression> conjuncts = new ArrayList<>(splitConjuncts(scan.filter()));
         Set<Expression> present = new HashSet<>(conjuncts);
         for (Expression conjunct : implied) {
-            if (present.add(conjunct)) {
-                conjuncts.addAll(splitConjuncts(simplifier.simplifyCondition(conjunct)));
+            if (!DeferredConditions.isDeferred(conjunct) && present.add(conjunct)) {
+                for (Expression simplified : splitConjuncts(simplifier.simplifyCondition(conjunct))) {
+                    boolean isDeferred = areRowsHidden && !(simplified instanceof Expression.Literal) && !conjuncts.contains(simplified);
+                    conjuncts.add(isDeferred ? DeferredConditions.deferCondition(simplified) : simplified);
+                }
             }
         }
         return ExpressionRewrites.replaceFilter(

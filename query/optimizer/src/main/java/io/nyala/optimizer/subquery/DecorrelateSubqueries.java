@@ -174,7 +174,7 @@ public final class DecorrelateSubqueries implements OptimizerRule {
                 new DomainSource(join.left(), new Filter(join.right(), condition), sharedPlans, allocator);
         // The subquery's own conditions must not move down to the rows that guard excludes.
         PlanNode domain =
-                new SecurityBarrier(source.createDomain(guard), "guard", SecurityBarrier.Pruning.ALL_COLUMNS, false);
+                new SecurityBarrier(source.createDomain(guard), "guard", SecurityBarrier.Pruning.UNRESTRICTED, false);
         Map<Column, Column> bindings = Plans.zipColumns(source.getColumns(), domain.getOutputColumns());
         UnaryOperator<Expression> binder = expression -> Expressions.replaceColumns(expression, bindings);
         PlanNode subquery = PlanTraversal.rewriteBottomUp(

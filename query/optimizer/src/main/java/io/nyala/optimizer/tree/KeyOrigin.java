@@ -1,5 +1,6 @@
 package io.nyala.optimizer.tree;
 
+import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKey.NullMatching;
@@ -68,6 +69,8 @@ public record KeyOrigin(TableScan scan, Column column, boolean isNullExtended, b
                 case Aggregate aggregate
                 when aggregate.keys().contains(column) -> visitNode(aggregate.input(), column, depth + 1);
                 case PlanNode.SecurityBarrier barrier when barrier.hidesRows() -> null;
+                // The same barrier in a fragment. The choice of a route must not depend on the bounds of hidden rows.
+                case PlanNode.Filter filter when filter.condition().equals(Literal.TRUE) -> null;
                 case PlanNode.Filter _, PlanNode.Unnest _, PlanNode.SecurityBarrier _ ->
                     visitNode(((Unary) node).input(), column, depth + 1);
                 case PlanNode.Window _, PlanNode.RankFilter _ ->

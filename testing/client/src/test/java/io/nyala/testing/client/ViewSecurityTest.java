@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a role learns from a view whose tables it cannot read. Only the excluded rows have codes that are not numbers. */
 class ViewSecurityTest extends ClientTestBase {
     private static final String PASSWORD = "password-for-tests";
-    private static final List<String> VIEW_NAMES = List.of("filtered", "joined", "ranked", "nested");
+    private static final List<String> VIEW_NAMES = List.of("compared", "filtered", "joined", "ranked", "nested");
 
     private String readerName;
     private Connection reader;
@@ -38,6 +38,7 @@ class ViewSecurityTest extends ClientTestBase {
                 SELECT n AS id, n % 2 AS tenant, CASE n % 2 WHEN 0 THEN (n % 3)::text ELSE 'secret' END AS code, n % 3 AS part
                 FROM generate_series(1, 6000) n""",
                 "CREATE TABLE allowed AS SELECT 2 * n AS id FROM generate_series(1, 3000) n",
+                "CREATE VIEW compared AS SELECT * FROM t WHERE tenant = 0",
                 "CREATE VIEW filtered AS SELECT * FROM t WHERE md5(tenant::text) = md5('0')",
                 "CREATE VIEW joined AS SELECT t.* FROM t JOIN allowed USING (id)",
                 "CREATE VIEW ranked AS SELECT * FROM t WHERE id IN (SELECT id FROM allowed) ORDER BY id",
@@ -62,6 +63,8 @@ class ViewSecurityTest extends ClientTestBase {
                 "SELECT count(*) FROM %s WHERE (tenant + 2147483647) > 0",
                 "SELECT count(code::int) FROM %s",
                 "SELECT count(*) FROM %s JOIN generate_series(0, 2) n ON n = code::int",
+                "SELECT count(*) FROM %s JOIN generate_series(1, 2) n ON n = 1 / (1 - tenant)",
+                "SELECT count(*) FROM (SELECT id FROM %s ORDER BY 1 / (1 - tenant) LIMIT 4000) s",
                 "SELECT count(*) FROM %s v WHERE EXISTS (SELECT FROM generate_series(0, v.code::int))",
                 "SELECT sum((SELECT count(*) FROM %s WHERE code::int = n)) FROM generate_series(0, 2) n",
                 "SELECT sum(k) FROM (SELECT code, count(*) AS k FROM %s GROUP BY code) s WHERE code::int >= 0",
@@ -110,7 +113,7 @@ class ViewSecurityTest extends ClientTestBase {
         assertThat(explainScan(sql.formatted("projected")))
                 .contains("part IN", "id < 5")
                 .doesNotContain("long");
-        assertThat(explainScan(sql.formatted("joined"))).contains("part IN").doesNotContain("id < 5", "long");
+        assertThat(explainScan(sql.formatted("joined"))).contains("part IN", "id < 5").doesNotContain("long");
     }
 
     private String explainScan(String sql) throws SQLException {
@@ -189,7 +192,44 @@ class ViewSecurityTest extends ClientTestBase {
         }
     }
 
-    /** The scan emits all 3000 rows of the view, so it has skipped none by the values of the statement. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WHERE id > 5990",
+                "WHERE id > 7000",
+                "WHERE part = 7",
+                "WHERE part = 8",
+                "WHERE id > (SELECT max(n) FROM generate_series(5990, 5990) n)",
+                "WHERE id IN (SELECT n FROM generate_series(2, 5) n)",
+                "JOIN (VALUES (2), (7001)) AS keys (id) USING (id)",
+                "JOIN (SELECT id FROM allowed WHERE id < 9) AS keys USING (id)"
+            })
+    void comparisonsOfTheReaderSkipRowsOfTheView(String clause) throws SQLException {
+        execute("INSERT INTO t VALUES (7001, 1, 'secret', 7)", "GRANT SELECT ON allowed TO " + readerName);
+        String sql = "SELECT id FROM compared " + clause + " ORDER BY id";
+
+        for (String rules : List.of("", "check_benefits")) {
+            query(reader, "SET disabled_optimizer_rules = '" + rules + "'");
+            assertThat(countScannedRows(sql)).isLessThan(100);
+            assertThat(query(reader, sql)).isEqualTo(query(sql));
+            assertThat(query(reader, sql + " DESC LIMIT 2")).isEqualTo(query(sql + " DESC LIMIT 2"));
+        }
+    }
+
+    /** A plan that omitted a join whose input has no file would raise the error only if the partition exists. */
+    @Test
+    void errorOfTheReaderDoesNotShowWhetherAPartitionExists() throws SQLException {
+        execute("INSERT INTO t VALUES (7001, 1, 'secret', 7), (7002, -1, 'secret', 7)");
+
+        for (int part : List.of(7, 8)) {
+            assertFails(
+                    reader,
+                    "SELECT id FROM compared WHERE part = " + part + " AND id > (SELECT max(1 / n) FROM generate_series(0, 1) n)",
+                    "22012");
+        }
+    }
+
+    /** md5 counts as fallible. The scan emits all 3000 rows of the view, so it has skipped none by the values of the statement. */
     @ParameterizedTest
     @ValueSource(
             strings = {
