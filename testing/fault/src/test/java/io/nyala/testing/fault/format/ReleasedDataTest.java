@@ -78,7 +78,8 @@ class ReleasedDataTest {
             startOnFreePorts(root).close();
         }
         deleteOtherMetadata(root, source == MetadataSource.BACKUP_AFTER_UPGRADE ? MetadataSource.BACKUP : source);
-        boolean hasLinkedReplicas = source == MetadataSource.ALL_NODES;
+        // A release that writes this marker links no replica to a source.
+        boolean hasLinkedReplicas = source == MetadataSource.ALL_NODES && !Files.exists(root.resolve("data/worker-1/files/links-copied"));
         List<Path> linkedReplicas = hasLinkedReplicas ? linkReplicas(root) : List.of();
         try (LocalCluster cluster = startOnFreePorts(root)) {
             try (Connection connection = cluster.openConnection(0)) {
