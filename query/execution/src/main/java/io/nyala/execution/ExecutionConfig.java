@@ -1,5 +1,6 @@
 package io.nyala.execution;
 
+import io.nyala.common.HeapBudget;
 import io.nyala.execution.spill.SpillConfig;
 
 /**
@@ -20,8 +21,8 @@ public record ExecutionConfig(int threadCount, long memoryLimitBytes, long query
      */
     public static ExecutionConfig createDefault() {
         Runtime runtime = Runtime.getRuntime();
-        long memoryLimitBytes =
-                Math.min(runtime.maxMemory() / 2, MAX_BYTES_PER_PROCESSOR * runtime.availableProcessors());
+        long memoryLimitBytes = Math.min(
+                HeapBudget.QUERY_POOL.getLimitBytes(), MAX_BYTES_PER_PROCESSOR * runtime.availableProcessors());
         return new ExecutionConfig(runtime.availableProcessors(), memoryLimitBytes, memoryLimitBytes / 10 * 9);
     }
 }

@@ -2,6 +2,7 @@ package io.nyala.function;
 
 import static io.nyala.common.SqlState.OUT_OF_MEMORY;
 
+import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 
 /** Connects the evaluation of expressions to the memory limit and the cancellation of their query. Thread-safe. */
@@ -10,7 +11,7 @@ public interface EvaluationMonitor {
     EvaluationMonitor DETACHED = new EvaluationMonitor() {
         @Override
         public void resizeReservation(long oldBytes, long newBytes) {
-            long limitBytes = Runtime.getRuntime().maxMemory() / 4;
+            long limitBytes = HeapBudget.UNMONITORED_EVALUATION.getLimitBytes();
             if (newBytes > limitBytes) {
                 throw new NyalaException(
                         OUT_OF_MEMORY,

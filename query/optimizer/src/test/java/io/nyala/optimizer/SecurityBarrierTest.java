@@ -1,20 +1,20 @@
 package io.nyala.optimizer;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.nyala.plan.Fragment;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanTraversal;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SecurityBarrierTest {
     /** planView replaces each ORDER BY of two keys with a barrier. */
@@ -24,7 +24,8 @@ class SecurityBarrierTest {
 
     @Test
     void onlyLeakproofConditionsReachTheScanOfAViewThatHidesRows() {
-        PlannedQuery planned = planView("SELECT id FROM " + SHIPMENTS + " WHERE day = date '2026-01-02' AND weight > 5 AND 1 / weight > 0");
+        PlannedQuery planned = planView(
+                "SELECT id FROM " + SHIPMENTS + " WHERE day = date '2026-01-02' AND weight > 5 AND 1 / weight > 0");
 
         assertThat(planned.scans().getFirst().files()).hasSize(1);
         assertThat(PlannerFixture.formatPlan(planned).lines())
@@ -37,19 +38,24 @@ class SecurityBarrierTest {
 
     @Test
     void boundsSelectTheFilesOfALookup() {
-        assertThat(planView("SELECT * FROM " + ORDERS + " WHERE id = 123456").scans().getFirst().files()).hasSize(1);
+        assertThat(planView("SELECT * FROM " + ORDERS + " WHERE id = 123456")
+                        .scans()
+                        .getFirst()
+                        .files())
+                .hasSize(1);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SELECT v.id FROM %s WHERE %s",
-        "SELECT v.id, count(*) FROM %s WHERE %s GROUP BY 1",
-        "SELECT v.id FROM %s WHERE %s ORDER BY 1 LIMIT 10",
-        "SELECT max(v.id) FROM %s WHERE %s",
-        "SELECT capacity FROM %s JOIN depots d ON v.id = 1 / d.capacity WHERE %s",
-        "SELECT delay FROM %s JOIN events e ON v.id = e.delay + 1 WHERE %s",
-        "SELECT v.id FROM %1$s WHERE %2$s UNION ALL SELECT v.id FROM %1$s WHERE %2$s"
-    })
+    @ValueSource(
+            strings = {
+                "SELECT v.id FROM %s WHERE %s",
+                "SELECT v.id, count(*) FROM %s WHERE %s GROUP BY 1",
+                "SELECT v.id FROM %s WHERE %s ORDER BY 1 LIMIT 10",
+                "SELECT max(v.id) FROM %s WHERE %s",
+                "SELECT capacity FROM %s JOIN depots d ON v.id = 1 / d.capacity WHERE %s",
+                "SELECT delay FROM %s JOIN events e ON v.id = e.delay + 1 WHERE %s",
+                "SELECT v.id FROM %1$s WHERE %2$s UNION ALL SELECT v.id FROM %1$s WHERE %2$s"
+            })
     void fragmentsDoNotDependOnWhetherAFileMatches(String template) {
         for (String operator : List.of("=", ">=")) {
             assertThat(describeShape(template.formatted(ORDERS, "v.id " + operator + " 100000000")))
@@ -68,7 +74,8 @@ class SecurityBarrierTest {
         List<String> lines = new ArrayList<>();
         for (Fragment fragment : planned.plan().fragments()) {
             lines.add(fragment.placement() + " " + fragment.output() + " " + fragment.estimatedInputBytes());
-            PlanTraversal.visitNodes(fragment.root(), node -> lines.add(node.getClass().getSimpleName()));
+            PlanTraversal.visitNodes(
+                    fragment.root(), node -> lines.add(node.getClass().getSimpleName()));
         }
         return lines;
     }

@@ -1,5 +1,6 @@
 package io.nyala.daemon;
 
+import io.nyala.common.HeapBudget;
 import io.nyala.daemon.http.HttpResponse;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerState;
@@ -90,7 +91,7 @@ final class Metrics {
                 "nyala_heap_used_bytes",
                 "Java heap in use, including garbage",
                 runtime.totalMemory() - runtime.freeMemory());
-        addGauge("nyala_heap_max_bytes", "The limit of the Java heap", runtime.maxMemory());
+        addGauge("nyala_heap_max_bytes", "The limit of the Java heap", HeapBudget.getHeapBytes());
         addCounter(
                 "nyala_gc_seconds",
                 "Time spent in garbage collection",

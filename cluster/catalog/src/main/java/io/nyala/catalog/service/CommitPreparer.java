@@ -1,5 +1,6 @@
 package io.nyala.catalog.service;
 
+import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
@@ -76,6 +77,6 @@ final class CommitPreparer {
                 .filter(worker -> state.getWorkerLifecycle(worker.getName()) != WorkerLifecycle.REMOVED)
                 .mapToLong(worker -> worker.report().getMaxHeapBytes())
                 .filter(heapBytes -> heapBytes > 0)
-                .reduce(Runtime.getRuntime().maxMemory(), Math::min);
+                .reduce(HeapBudget.getHeapBytes(), Math::min);
     }
 }

@@ -1,6 +1,7 @@
 package io.nyala.metadata.store;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.HeapBudget;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import java.io.IOException;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class BlobSpiller {
     private static final Logger LOG = LoggerFactory.getLogger(BlobSpiller.class);
-    private static final long MAX_HEAP_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 64 << 20);
+    private static final long MAX_HEAP_BYTES = HeapBudget.UNSPILLED_BLOBS.getLimitBytes();
 
     private final Path file;
 

@@ -1,5 +1,6 @@
 package io.nyala.parquet.write;
 
+import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.parquet.encoding.ByteSink;
@@ -48,8 +49,7 @@ public final class BatchFileWriter implements Closeable {
     private static final long MAX_PAGE_BYTES = 2 << 20;
     private static final long MAX_VALUE_BYTES = 128 << 20;
     private static final long MAX_ROW_GROUP_BYTES = 96L << 20;
-    /** No memory budget covers the row group of a compaction or an export, so it takes only a share of the heap. */
-    private static final long MAX_RETAINED_BYTES = Runtime.getRuntime().maxMemory() / 10;
+    private static final long MAX_RETAINED_BYTES = HeapBudget.UNMONITORED_ROW_GROUP.getLimitBytes();
 
     private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
 

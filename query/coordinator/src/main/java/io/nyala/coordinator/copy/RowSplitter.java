@@ -1,5 +1,6 @@
 package io.nyala.coordinator.copy;
 
+import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.copy.InputBuffer.IncompleteInputException;
@@ -7,8 +8,7 @@ import io.nyala.vector.BytesVectorBuilder;
 
 /** Splits the input of COPY into rows. */
 interface RowSplitter {
-    /** A row is in the heap several times while it is decoded. */
-    int MAX_ROW_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 32, 64 << 20, 512 << 20);
+    int MAX_ROW_BYTES = Math.toIntExact(HeapBudget.COPY_ROW.getLimitBytes());
 
     /**
      * Appends the bytes of the next row to rows and marks its end in the input, or returns false at the end of the input.

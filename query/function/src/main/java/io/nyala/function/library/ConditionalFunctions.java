@@ -62,7 +62,12 @@ final class ConditionalFunctions {
                 .evaluateRows(row -> {
                     throw new NyalaException(SqlState.NOT_NULL_VIOLATION, row.getString(0));
                 });
-        FUNCTIONS.declareStable("$deferred(bool) bool", "The condition, which the optimizer must not compare with the data.").markInternal().markInfallible().bindKernel(_ -> (arguments, _) -> arguments[0]);
+        FUNCTIONS
+                .declareStable(
+                        "$deferred(bool) bool", "The condition, which the optimizer must not compare with the data.")
+                .markInternal()
+                .markInfallible()
+                .bindKernel(_ -> (arguments, _) -> arguments[0]);
         declareCountCheck("limit", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
         declareCountCheck("offset", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
     }

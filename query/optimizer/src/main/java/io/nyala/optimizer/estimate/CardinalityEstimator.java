@@ -1,7 +1,5 @@
 package io.nyala.optimizer.estimate;
 
-import java.time.Duration;
-import io.nyala.optimizer.tree.DeferredConditions;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.expression.Expression;
@@ -12,6 +10,7 @@ import io.nyala.metadata.statistics.TableStatistics;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.partition.PrunedScan;
+import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.optimizer.tree.SharedPlans;
@@ -46,6 +45,7 @@ import io.nyala.plan.PlanNode.WorkTableScan;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.Interval;
+import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -93,8 +93,7 @@ public final class CardinalityEstimator {
 
     private int estimateNodeCount(PlanNode node, double rowCount, double rowBytes) {
         return switch (node) {
-            case TableScan scan ->
-                costModel.estimateScanNodeCount(estimateFileCount(scan, rowCount));
+            case TableScan scan -> costModel.estimateScanNodeCount(estimateFileCount(scan, rowCount));
             case SharedScan scan ->
                 estimateNode(sharedPlans.getPlan(scan.sharedId())).nodeCount();
             case Aggregate aggregate -> {
@@ -177,8 +176,7 @@ public final class CardinalityEstimator {
                 columns.putEstimate(column.column(), hideRange(column, columns.estimateExpression(column.column())));
             }
         }
-        double selectivity = FilterSelectivity.applyScanConjuncts(
-                conjuncts, columns, (double) pruned.getRowCount());
+        double selectivity = FilterSelectivity.applyScanConjuncts(conjuncts, columns, (double) pruned.getRowCount());
         source.filteredRowCount = Math.max(
                 1,
                 files.getRowConjuncts(scan).isEmpty()
@@ -189,12 +187,15 @@ public final class CardinalityEstimator {
 
     /** The extremes may be those of hidden rows. A partition key of time keeps rounded ones, or recent days would seem a third of the table. */
     private static ColumnEstimate hideRange(ScanColumn column, ColumnEstimate estimate) {
-        double step = column.partitionKeyIndex() < 0 ? Double.NaN : switch (column.column().type().kind()) {
-            case DATE -> (double) HIDDEN_RANGE_STEP.toDays();
-            case TIMESTAMP, TIMESTAMPTZ -> HIDDEN_RANGE_STEP.toSeconds() * 1e6;
-            default -> Double.NaN;
-        };
-        return estimate.withRange(Math.floor(estimate.minimum() / step) * step, Math.floor(estimate.maximum() / step + 1) * step);
+        double step = column.partitionKeyIndex() < 0
+                ? Double.NaN
+                : switch (column.column().type().kind()) {
+                    case DATE -> (double) HIDDEN_RANGE_STEP.toDays();
+                    case TIMESTAMP, TIMESTAMPTZ -> HIDDEN_RANGE_STEP.toSeconds() * 1e6;
+                    default -> Double.NaN;
+                };
+        return estimate.withRange(
+                Math.floor(estimate.minimum() / step) * step, Math.floor(estimate.maximum() / step + 1) * step);
     }
 
     private double estimateUnary(Unary node, ColumnEstimates columns) {

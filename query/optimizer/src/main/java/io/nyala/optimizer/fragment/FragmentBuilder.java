@@ -1,7 +1,5 @@
 package io.nyala.optimizer.fragment;
 
-import io.nyala.optimizer.estimate.CardinalityEstimator;
-import io.nyala.optimizer.tree.DeferredConditions;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 
 import io.nyala.function.expression.Expression;
@@ -12,6 +10,7 @@ import io.nyala.metadata.file.ScanFile;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.ScanFiles;
+import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.partition.PartitionPruner;
@@ -19,6 +18,7 @@ import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.partition.ScanRanges;
 import io.nyala.optimizer.state.JoinRoute;
 import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.tree.KeyOrigin;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
@@ -93,7 +93,9 @@ final class FragmentBuilder {
                 scans.size(), scan.tableId(), scan.tableName(), columns, filter, scan.outputs(), isReplicated);
         scans.add(new ScanFiles(pruned.getTable(), files));
         logicalScans.add(scan);
-        int nodeCount = scan == plannedScan ? costModel.estimateScanNodeCount(files.size()) : estimator.estimateNode(plannedScan).nodeCount();
+        int nodeCount = scan == plannedScan
+                ? costModel.estimateScanNodeCount(files.size())
+                : estimator.estimateNode(plannedScan).nodeCount();
         return new Branch(node, Placement.SOURCE, 0, nodeCount, Branch.ANY_GROUP);
     }
 

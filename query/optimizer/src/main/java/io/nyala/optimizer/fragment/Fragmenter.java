@@ -1,7 +1,7 @@
 package io.nyala.optimizer.fragment;
 
-import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlannedQuery;

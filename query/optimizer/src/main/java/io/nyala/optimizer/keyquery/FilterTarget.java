@@ -45,7 +45,8 @@ record FilterTarget(TableScan scan, Column column, boolean isExchanged) {
             switch (node) {
                 case TableScan scan -> targets.add(new FilterTarget(scan, column, isExchanged));
                 case SecurityBarrier barrier
-                when barrier.pruning() == SecurityBarrier.Pruning.DEFERRED -> visitNode(barrier.input(), column, isExchanged, depth + 1);
+                when barrier.pruning() == SecurityBarrier.Pruning.DEFERRED ->
+                    visitNode(barrier.input(), column, isExchanged, depth + 1);
                 case Unary unary
                 when new PredicateTransfer(unary).transferConjunct(column) instanceof Column inputColumn ->
                     visitNode(unary.input(), inputColumn, isExchanged || Plans.groupsRows(unary), depth + 1);

@@ -1,6 +1,5 @@
 package io.nyala.optimizer.partition;
 
-import io.nyala.optimizer.tree.DeferredConditions;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
@@ -19,6 +18,7 @@ import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.PlanNode.ScanColumn;

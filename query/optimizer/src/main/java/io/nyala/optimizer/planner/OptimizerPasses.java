@@ -1,6 +1,5 @@
 package io.nyala.optimizer.planner;
 
-import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.join.ChooseBuildSides;
 import io.nyala.optimizer.join.DeduplicateBuildSides;
@@ -37,6 +36,7 @@ import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.subquery.BalanceScalarSubqueries;
 import io.nyala.optimizer.subquery.CorrelateVolatileCalls;
 import io.nyala.optimizer.subquery.DecorrelateSubqueries;
+import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.tree.OptimizerRule;
 import java.util.List;
 import java.util.function.Function;

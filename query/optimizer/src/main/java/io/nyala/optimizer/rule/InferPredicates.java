@@ -1,6 +1,5 @@
 package io.nyala.optimizer.rule;
 
-import io.nyala.optimizer.tree.DeferredConditions;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
@@ -8,6 +7,7 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
+import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
@@ -26,7 +26,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Adds to scans the filters that conditions elsewhere imply: a condition on one join key holds for the other, and an
@@ -52,13 +51,17 @@ public final class InferPredicates implements OptimizerRule {
     /** @param implied conditions on the outputs of node; a row that fails one cannot affect the result */
     private PlanNode rewriteNode(PlanNode node, List<Expression> implied) {
         return switch (node) {
-            case TableScan scan -> addToScan(scan, barrierDepth == 0 ? implied : Plans.filterList(implied, LeakproofConditions::isLeakproof));
+            case TableScan scan ->
+                addToScan(
+                        scan,
+                        barrierDepth == 0 ? implied : Plans.filterList(implied, LeakproofConditions::isLeakproof));
             case SecurityBarrier barrier
             when !barrier.permitsPruning() || implied.isEmpty() ->
                 PlanTraversal.replaceInput(barrier, new InferPredicates(context).rewritePlan(barrier.input()));
             case SecurityBarrier barrier -> {
                 // What the view's own conditions imply is not deferred.
-                PlanNode view = barrierDepth == 0 ? new InferPredicates(context).rewritePlan(barrier.input()) : barrier.input();
+                PlanNode view =
+                        barrierDepth == 0 ? new InferPredicates(context).rewritePlan(barrier.input()) : barrier.input();
                 boolean wereRowsHidden = areRowsHidden;
                 areRowsHidden = wereRowsHidden || barrier.hidesRows();
                 barrierDepth++;
@@ -125,7 +128,9 @@ public final class InferPredicates implements OptimizerRule {
         for (Expression conjunct : implied) {
             if (!DeferredConditions.isDeferred(conjunct) && present.add(conjunct)) {
                 for (Expression simplified : splitConjuncts(simplifier.simplifyCondition(conjunct))) {
-                    boolean isDeferred = areRowsHidden && !(simplified instanceof Expression.Literal) && !conjuncts.contains(simplified);
+                    boolean isDeferred = areRowsHidden
+                            && !(simplified instanceof Expression.Literal)
+                            && !conjuncts.contains(simplified);
                     conjuncts.add(isDeferred ? DeferredConditions.deferCondition(simplified) : simplified);
                 }
             }

@@ -1,14 +1,14 @@
 package io.nyala.optimizer.tree;
 
-import io.nyala.plan.PlanTraversal;
-import io.nyala.plan.PlanNode;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.plan.ExpressionRewrites;
+import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanTraversal;
 import io.nyala.vector.type.DataType;
 import java.util.List;
 
@@ -41,7 +41,8 @@ public final class DeferredConditions {
     public static TableScan unwrapScan(TableScan scan) {
         List<Expression> conjuncts = splitConjuncts(scan.filter());
         return conjuncts.stream().anyMatch(DeferredConditions::isDeferred)
-                ? ExpressionRewrites.replaceFilter(scan, combineConjuncts(Plans.mapList(conjuncts, DeferredConditions::unwrapCondition)))
+                ? ExpressionRewrites.replaceFilter(
+                        scan, combineConjuncts(Plans.mapList(conjuncts, DeferredConditions::unwrapCondition)))
                 : scan;
     }
 }

@@ -1,7 +1,7 @@
 package io.nyala.optimizer.tree;
 
-import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKey.NullMatching;
 import io.nyala.plan.JoinKind;

@@ -3,6 +3,7 @@ package io.nyala.runtime.cache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import io.nyala.common.HeapBudget;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.metadata.ScanTableIds;
@@ -28,7 +29,6 @@ import java.util.concurrent.atomic.LongAdder;
  * invalidation. Thread-safe.
  */
 public final class PreparedPlans {
-    private static final int HEAP_SHARE_DIVISOR = 200;
     private static final int BYTES_PER_OBJECT = 128;
     private static final int FINGERPRINT_SLOT_COUNT = 1 << 12;
 
@@ -52,7 +52,7 @@ public final class PreparedPlans {
     private final RecentFingerprints fingerprints = new RecentFingerprints(FINGERPRINT_SLOT_COUNT);
     private final LongAdder reuseCount = new LongAdder();
     private final Cache<Key, PlannedQuery> plans = Caffeine.newBuilder()
-            .maximumWeight(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR)
+            .maximumWeight(HeapBudget.PREPARED_PLAN_CACHE.getLimitBytes())
             .weigher(PreparedPlans::estimateEntryBytes)
             .expireAfterAccess(IDLE_TIMEOUT)
             .scheduler(Scheduler.systemScheduler())

@@ -113,7 +113,9 @@ class ViewSecurityTest extends ClientTestBase {
         assertThat(explainScan(sql.formatted("projected")))
                 .contains("part IN", "id < 5")
                 .doesNotContain("long");
-        assertThat(explainScan(sql.formatted("joined"))).contains("part IN", "id < 5").doesNotContain("long");
+        assertThat(explainScan(sql.formatted("joined")))
+                .contains("part IN", "id < 5")
+                .doesNotContain("long");
     }
 
     private String explainScan(String sql) throws SQLException {
@@ -224,7 +226,8 @@ class ViewSecurityTest extends ClientTestBase {
         for (int part : List.of(7, 8)) {
             assertFails(
                     reader,
-                    "SELECT id FROM compared WHERE part = " + part + " AND id > (SELECT max(1 / n) FROM generate_series(0, 1) n)",
+                    "SELECT id FROM compared WHERE part = " + part
+                            + " AND id > (SELECT max(1 / n) FROM generate_series(0, 1) n)",
                     "22012");
         }
     }

@@ -79,7 +79,8 @@ class ReleasedDataTest {
         }
         deleteOtherMetadata(root, source == MetadataSource.BACKUP_AFTER_UPGRADE ? MetadataSource.BACKUP : source);
         // A release that writes this marker links no replica to a source.
-        boolean hasLinkedReplicas = source == MetadataSource.ALL_NODES && !Files.exists(root.resolve("data/worker-1/files/links-copied"));
+        boolean hasLinkedReplicas =
+                source == MetadataSource.ALL_NODES && !Files.exists(root.resolve("data/worker-1/files/links-copied"));
         List<Path> linkedReplicas = hasLinkedReplicas ? linkReplicas(root) : List.of();
         try (LocalCluster cluster = startOnFreePorts(root)) {
             try (Connection connection = cluster.openConnection(0)) {

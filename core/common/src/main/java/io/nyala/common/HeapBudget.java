@@ -1,0 +1,43 @@
+package io.nyala.common;
+
+/** Every limit that is a share of the Java heap. WorkerMemory divides QUERY_POOL further, and docs/memory.md describes both. */
+public enum HeapBudget {
+    /** The default of the setting query-memory. */
+    QUERY_POOL(2),
+    /** The values that one evaluation builds where no query's memory covers them. */
+    UNMONITORED_EVALUATION(4),
+    /** The row group of a compaction or an export, which no query's memory covers. */
+    UNMONITORED_ROW_GROUP(10),
+    /** Other workers' small files that are open in memory. */
+    REMOTE_FILES(16, 0, 1 << 30),
+    /** Metadata blobs that no pack holds yet. */
+    UNSPILLED_BLOBS(16, 0, 64 << 20),
+    FOOTER_CACHE(24),
+    IMPORT_CHECKSUM_CACHE(32),
+    /** One row of COPY, which is in the heap several times while it is decoded. */
+    COPY_ROW(32, 64 << 20, 512 << 20),
+    /**
+     * The encoded commits that a catalog leader has accepted and not applied. A decoded file list takes about 15 times its
+     * encoded size, and an entry that exhausts the heap would do so at every replay.
+     */
+    PENDING_COMMITS(32),
+    PREPARED_PLAN_CACHE(200);
+
+    private final long limitBytes;
+
+    HeapBudget(int heapDivisor) {
+        this(heapDivisor, 0, Long.MAX_VALUE);
+    }
+
+    HeapBudget(int heapDivisor, long minBytes, long maxBytes) {
+        limitBytes = Math.clamp(getHeapBytes() / heapDivisor, minBytes, maxBytes);
+    }
+
+    public static long getHeapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+}
