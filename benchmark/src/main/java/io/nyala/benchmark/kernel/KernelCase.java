@@ -87,7 +87,7 @@ public enum KernelCase {
     ADD_INTERVAL_MULTIPLE(Form.PROJECTION, "moment + quantity * INTERVAL '1 hour'"),
     SPLIT_PART(Form.PROJECTION, "split_part(moment_text, ' ', 2)"),
     POSITION(Form.PROJECTION, "strpos(remark, 'ab')"),
-    TRIM(Form.PROJECTION, "btrim(remark, '0123456789')"),
+    TRIM(Form.PROJECTION, "trim(BOTH '0123456789' FROM remark)"),
     REVERSE(Form.PROJECTION, "reverse(remark)"),
     TRANSLATE(Form.PROJECTION, "translate(remark, 'abc', 'xy')"),
     REPEAT(Form.PROJECTION, "repeat(code, 3)"),

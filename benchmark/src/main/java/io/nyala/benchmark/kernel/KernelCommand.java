@@ -1,15 +1,17 @@
 package io.nyala.benchmark.kernel;
 
+import io.nyala.benchmark.jmh.JmhRunner;
 import io.nyala.vector.Batch;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.openjdk.jmh.results.RunResult;
-import org.openjdk.jmh.runner.Runner;
 import org.openjdk.jmh.runner.RunnerException;
+import org.openjdk.jmh.runner.options.ChainedOptionsBuilder;
 import org.openjdk.jmh.runner.options.OptionsBuilder;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -25,16 +27,18 @@ public final class KernelCommand implements Callable<Integer> {
     @Option(names = "--batches", description = "The table's size in batches of 4,096 rows. Default: ${DEFAULT-VALUE}.")
     private int batchCount = 250;
 
+    @Mixin
+    private JmhRunner runner = new JmhRunner();
+
     @Override
     public Integer call() throws RunnerException {
         int rowCount = batchCount * Batch.TARGET_ROW_COUNT;
-        Runner runner = new Runner(new OptionsBuilder()
+        ChainedOptionsBuilder options = new OptionsBuilder()
                 .include(KernelBenchmark.class.getName() + (skipsDuckDb ? ".runNyala" : ""))
                 .param("kernel", kernels.stream().map(KernelCase::name).toArray(String[]::new))
-                .param("rowCount", Integer.toString(rowCount))
-                .build());
+                .param("rowCount", Integer.toString(rowCount));
         Map<KernelCase, double[]> nanosByKernel = new EnumMap<>(KernelCase.class);
-        for (RunResult result : runner.run()) {
+        for (RunResult result : runner.runBenchmarks(options)) {
             double[] nanos = nanosByKernel.computeIfAbsent(
                     KernelCase.valueOf(result.getParams().getParam("kernel")),
                     _ -> new double[] {Double.NaN, Double.NaN});

@@ -18,17 +18,21 @@ final class ChangeMeasurements {
     private static final String METADATA_BYTES = "nyala_topic_received_bytes_total{topic=\"metadata\"}";
     private static final String STATE_COPY_MESSAGE = "with a copy of version";
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
-    private static final int SAMPLE_COUNT = 100;
-    private static final int BACKLOG_CHANGE_COUNT = 10_000;
+    /** A pair adds and drops a column. */
+    private static final int SAMPLE_PAIR_COUNT = 50;
+
+    private static final int CHANGES_PER_BACKLOG_ROUND = 500;
     private static final int BACKLOG_ROUND_COUNT = 20;
     private static final int BACKLOG_SESSION_COUNT = 10;
 
     private final MeasuredCluster cluster;
+    private final RunLength length;
     private final Figures figures;
     private final NodeSpec writer;
 
-    ChangeMeasurements(MeasuredCluster cluster, Figures figures) {
+    ChangeMeasurements(MeasuredCluster cluster, RunLength length, Figures figures) {
         this.cluster = cluster;
+        this.length = length;
         this.figures = figures;
         this.writer = cluster.listCoordinators().getLast();
     }
@@ -71,7 +75,7 @@ final class ChangeMeasurements {
         List<Double> latencies = new ArrayList<>();
         try (Connection connection = cluster.openConnection(writer)) {
             cluster.sendSignal("STOP", victims);
-            for (int index = 0; index < SAMPLE_COUNT; index++) {
+            for (int index = 0; index < 2 * length.scaleCount(SAMPLE_PAIR_COUNT); index++) {
                 long startNanos = System.nanoTime();
                 alterLargestTable(connection, index);
                 latencies.add(Figures.getElapsedMillis(startNanos));
@@ -86,7 +90,7 @@ final class ChangeMeasurements {
     void measureVisibility() throws Exception {
         List<Double> delays = new ArrayList<>();
         try (Connection connection = openUnsynchronizedConnection(writer)) {
-            for (int index = 0; index < SAMPLE_COUNT; index++) {
+            for (int index = 0; index < 2 * length.scaleCount(SAMPLE_PAIR_COUNT); index++) {
                 delays.add(measureDelay(connection, cluster.workers, index));
             }
         }
@@ -103,11 +107,10 @@ final class ChangeMeasurements {
         long version;
         try (Connection connection = openUnsynchronizedConnection(writer)) {
             cluster.sendSignal("STOP", List.of(victim));
-            for (int round = 0; round < BACKLOG_ROUND_COUNT; round++) {
+            for (int round = 0; round < length.scaleCount(BACKLOG_ROUND_COUNT); round++) {
                 MeasuredCluster.mapNodes(
                         writers,
-                        worker -> sendChanges(
-                                worker, Math.ceilDiv(BACKLOG_CHANGE_COUNT, BACKLOG_ROUND_COUNT * writers.size())));
+                        worker -> sendChanges(worker, Math.ceilDiv(CHANGES_PER_BACKLOG_ROUND, writers.size())));
                 delays.add(measureDelay(connection, others, round));
             }
             version = MeasuredCluster.readVersion(connection);
@@ -117,7 +120,7 @@ final class ChangeMeasurements {
         long startNanos = System.nanoTime();
         cluster.waitForVersion(List.of(victim), version);
         figures.addFigure(
-                "Catch-up of a worker frozen through " + BACKLOG_CHANGE_COUNT + " changes",
+                "Catch-up of a worker frozen through " + delays.size() * CHANGES_PER_BACKLOG_ROUND + " changes",
                 "%.0f ms, %s"
                         .formatted(
                                 Figures.getElapsedMillis(startNanos),
@@ -129,9 +132,10 @@ final class ChangeMeasurements {
 
     /** Uses the planning time that EXPLAIN ANALYZE reports, which excludes parsing and the fence. */
     void measurePlanning(FreightData data) throws Exception {
+        int warmUpCount = length.scaleCount(2000);
         List<Double> times = new ArrayList<>();
         try (Connection connection = cluster.openConnection(writer)) {
-            for (int index = 0; index < 3000; index++) {
+            for (int index = 0; index < warmUpCount + length.scaleCount(1000); index++) {
                 String sql =
                         "EXPLAIN ANALYZE SELECT avg(temperature_c) FROM sensor_readings WHERE reading_day = DATE '%s' AND gateway_id = %d"
                                 .formatted(
@@ -144,7 +148,9 @@ final class ChangeMeasurements {
             }
         }
         figures.addDistribution(
-                "Planning a one-partition query, after 2,000 others", times.subList(2000, times.size()), "ms");
+                "Planning a one-partition query, after %,d others".formatted(warmUpCount),
+                times.subList(warmUpCount, times.size()),
+                "ms");
     }
 
     private List<Double> readReceivedBytes(Connection connection) throws Exception {

@@ -17,10 +17,12 @@ final class FootprintMeasurements {
     private static final int HEAP_SAMPLE_COUNT = 3;
 
     private final MeasuredCluster cluster;
+    private final RunLength length;
     private final Figures figures;
 
-    FootprintMeasurements(MeasuredCluster cluster, Figures figures) {
+    FootprintMeasurements(MeasuredCluster cluster, RunLength length, Figures figures) {
         this.cluster = cluster;
+        this.length = length;
         this.figures = figures;
     }
 
@@ -57,16 +59,16 @@ final class FootprintMeasurements {
 
     /** Skips one window, and then takes one sample of the processor time per worker and window. */
     void measureIdleWorkers(String condition) throws Exception {
-        Thread.sleep(IDLE_WINDOW);
+        length.sleepFor(IDLE_WINDOW);
         List<Double> percentages = new ArrayList<>();
         List<Duration> before = MeasuredCluster.mapNodes(cluster.workers, this::readProcessorTime);
         for (int window = 0; window < IDLE_WINDOW_COUNT; window++) {
-            Thread.sleep(IDLE_WINDOW);
+            length.sleepFor(IDLE_WINDOW);
             List<Duration> after = MeasuredCluster.mapNodes(cluster.workers, this::readProcessorTime);
             for (int index = 0; index < after.size(); index++) {
                 percentages.add(100.0
                         * (double) after.get(index).minus(before.get(index)).toMillis()
-                        / (double) IDLE_WINDOW.toMillis());
+                        / (double) length.scaleDuration(IDLE_WINDOW).toMillis());
             }
             before = after;
         }

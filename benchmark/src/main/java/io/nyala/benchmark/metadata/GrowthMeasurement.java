@@ -2,7 +2,9 @@ package io.nyala.benchmark.metadata;
 
 import io.nyala.catalog.CatalogServer;
 import io.nyala.catalog.service.CatalogConfig;
+import io.nyala.health.FailureDetectorConfig;
 import io.nyala.health.FileViewStore;
+import io.nyala.health.HealthServer;
 import io.nyala.health.MembershipClient;
 import io.nyala.health.MembershipConfig;
 import io.nyala.metadata.Change;
@@ -57,29 +59,37 @@ final class GrowthMeasurement {
 
     private final Path directory;
     private final int partitionCount;
+    private final RunLength length;
     private final Figures figures;
     private final String prefix;
     private int catalogPort;
 
     /** The largest table has a twentieth of the partitions, and the others share the rest equally. */
-    GrowthMeasurement(Path directory, int partitionCount, Figures figures) {
+    GrowthMeasurement(Path directory, int partitionCount, RunLength length, Figures figures) {
         this.directory = directory;
         this.partitionCount = partitionCount;
+        this.length = length;
         this.figures = figures;
         this.prefix = "%,d partitions: ".formatted(partitionCount);
     }
 
     void measureGrowth() throws Exception {
-        measureLoad();
-        measureRestarts();
+        try (NettyTransport transport = NettyTransport.start(TransportConfig.forLoopback("health"));
+                HealthServer _ = new HealthServer(transport, FailureDetectorConfig.DEFAULT, new SplittableRandom())) {
+            measureLoad(transport.getLocalAddress());
+            measureRestarts(transport.getLocalAddress());
+        }
     }
 
-    private void measureLoad() throws Exception {
+    private void measureLoad(NodeAddress healthAddress) throws Exception {
         CatalogServer.bootstrapStorage(directory.resolve("catalog"), "admin", "none");
         try (NettyTransport catalogTransport = startCatalogTransport();
                 CatalogServer _ = startCatalog(catalogTransport);
                 NettyTransport workerTransport = NettyTransport.start(TransportConfig.forLoopback("worker"));
-                WorkerMetadataService worker = startWorker(workerTransport)) {
+                MembershipClient membership = startMembership(workerTransport, healthAddress);
+                WorkerMetadataService worker = startWorker(workerTransport, membership)) {
+            MeasuredCluster.waitUntil(
+                    () -> !worker.getSnapshot().getWitnessNames().isEmpty());
             long startNanos = System.nanoTime();
             int largestTableId = loadTables(worker);
             figures.addFigure(
@@ -89,13 +99,14 @@ final class GrowthMeasurement {
         }
     }
 
-    private void measureRestarts() throws Exception {
+    private void measureRestarts(NodeAddress healthAddress) throws Exception {
         // The closed nodes stay reachable until their last threads have ended, which would distort the differences.
-        Thread.sleep(Duration.ofSeconds(30));
+        length.sleepFor(Duration.ofSeconds(30));
         long baseHeapBytes = measureLiveHeap();
         long startNanos = System.nanoTime();
         try (NettyTransport transport = NettyTransport.start(TransportConfig.forLoopback("worker"));
-                WorkerMetadataService worker = startWorker(transport)) {
+                MembershipClient membership = startMembership(transport, healthAddress);
+                WorkerMetadataService worker = startWorker(transport, membership)) {
             reportRestart("worker", startNanos, baseHeapBytes);
             baseHeapBytes = measureLiveHeap();
             startNanos = System.nanoTime();
@@ -119,17 +130,18 @@ final class GrowthMeasurement {
 
     private int loadTables(MetadataService worker) throws InterruptedException, ExecutionException {
         int largestTableId = createTable(worker, "largest");
+        int tableCount = length.scaleCount(TABLE_COUNT);
         int largestCount = partitionCount / 20;
         for (int start = 0; start < largestCount; start += PARTITIONS_PER_BULK_COMMIT) {
             addPartitions(worker, largestTableId, start, Math.min(PARTITIONS_PER_BULK_COMMIT, largestCount - start));
         }
         try (ExecutorService executor = Executors.newFixedThreadPool(LOADER_COUNT)) {
-            for (Future<CommitResult> load : executor.invokeAll(IntStream.range(1, TABLE_COUNT)
+            for (Future<CommitResult> load : executor.invokeAll(IntStream.range(1, tableCount)
                     .<Callable<CommitResult>>mapToObj(index -> () -> addPartitions(
                             worker,
                             createTable(worker, "table_" + index),
                             0,
-                            Math.ceilDiv(partitionCount - largestCount, TABLE_COUNT - 1)))
+                            Math.ceilDiv(partitionCount - largestCount, tableCount - 1)))
                     .toList())) {
                 load.get();
             }
@@ -140,7 +152,7 @@ final class GrowthMeasurement {
     private void measureChanges(MetadataService worker, int tableId) {
         List<Double> alterTimes = new ArrayList<>();
         List<Double> appendTimes = new ArrayList<>();
-        for (int index = 0; index < SAMPLE_COUNT; index++) {
+        for (int index = 0; index < length.scaleCount(SAMPLE_COUNT); index++) {
             long startNanos = System.nanoTime();
             worker.commitChanges(List.of(new Change.RenameColumn(tableId, 3, "renamed_" + index)), List.of(), true);
             alterTimes.add(Figures.getElapsedMillis(startNanos));
@@ -195,12 +207,16 @@ final class GrowthMeasurement {
                 new CatalogConfig(directory.resolve("catalog"), List.of(transport.getLocalAddress())), transport, true);
     }
 
-    /** The membership client is never started, so it knows only the local worker and contacts nothing. */
-    private WorkerMetadataService startWorker(RpcTransport transport) throws IOException {
+    private MembershipClient startMembership(RpcTransport transport, NodeAddress healthAddress) {
         MembershipClient membership = new MembershipClient(
                 transport,
-                MembershipConfig.forWorker(transport.getLocalAddress(), "rack"),
+                MembershipConfig.forWorker(healthAddress, "rack"),
                 new FileViewStore(directory.resolve("membership"), ""));
+        membership.start();
+        return membership;
+    }
+
+    private WorkerMetadataService startWorker(RpcTransport transport, MembershipClient membership) throws IOException {
         WorkerMetadataService worker = WorkerMetadataService.start(
                 new MetadataConfig(
                         directory.resolve("worker"),
@@ -208,6 +224,7 @@ final class GrowthMeasurement {
                 transport,
                 membership);
         worker.setDeletionListener(_ -> {});
+        membership.joinCluster();
         return worker;
     }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Measures how metadata and membership behave at full size, under checked query load. */
@@ -82,6 +83,9 @@ public final class MetadataCommand implements Callable<Integer> {
     @Option(names = "--keep-running", description = "Leaves the cluster running")
     private boolean keepsRunning;
 
+    @Mixin
+    private RunLength length = new RunLength();
+
     private final Figures figures = new Figures();
     private boolean hasFailed;
 
@@ -94,7 +98,7 @@ public final class MetadataCommand implements Callable<Integer> {
             }
             for (int partitionCount : steps.contains(Step.GROWTH) ? growthPartitionCounts : List.<Integer>of()) {
                 Path growthDirectory = Files.createTempDirectory(Files.createDirectories(directory), "growth-");
-                new GrowthMeasurement(growthDirectory, partitionCount, figures).measureGrowth();
+                new GrowthMeasurement(growthDirectory, partitionCount, length, figures).measureGrowth();
                 FileTrees.deleteTree(growthDirectory);
             }
         } finally {
@@ -142,16 +146,16 @@ public final class MetadataCommand implements Callable<Integer> {
 
     private void runStep(Step step, MeasuredCluster cluster, FreightData data) throws Exception {
         QueryLoad load = new QueryLoad(cluster, data, rate, figures);
-        ChangeMeasurements changes = new ChangeMeasurements(cluster, figures);
-        OutageMeasurements outages = new OutageMeasurements(cluster, figures);
-        FootprintMeasurements footprint = new FootprintMeasurements(cluster, figures);
+        ChangeMeasurements changes = new ChangeMeasurements(cluster, length, figures);
+        OutageMeasurements outages = new OutageMeasurements(cluster, length, figures);
+        FootprintMeasurements footprint = new FootprintMeasurements(cluster, length, figures);
         switch (step) {
             case IDLE -> footprint.measureIdleWorkers("after start");
             case IDLE_AFTER_LOAD -> footprint.measureIdleWorkers("after load");
             case FOOTPRINT -> footprint.measureMetadata();
             case BASELINE -> {
-                load.runBeside("while warming up", () -> Thread.sleep(Duration.ofSeconds(60)));
-                load.runBeside("without a fault", () -> Thread.sleep(Duration.ofSeconds(30)));
+                load.runBeside("while warming up", () -> length.sleepFor(Duration.ofSeconds(60)));
+                load.runBeside("without a fault", () -> length.sleepFor(Duration.ofSeconds(30)));
             }
             case BYTES -> changes.measureBytes();
             case SYNC -> load.runBeside("beside the frozen workers", () -> changes.measureSyncAlter(20));

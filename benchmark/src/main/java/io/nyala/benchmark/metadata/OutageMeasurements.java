@@ -25,18 +25,20 @@ final class OutageMeasurements {
     private static final int RESTART_COUNT = 5;
 
     private final MeasuredCluster cluster;
+    private final RunLength length;
     private final Figures figures;
     private final NodeSpec writer;
 
-    OutageMeasurements(MeasuredCluster cluster, Figures figures) {
+    OutageMeasurements(MeasuredCluster cluster, RunLength length, Figures figures) {
         this.cluster = cluster;
+        this.length = length;
         this.figures = figures;
         this.writer = cluster.listCoordinators().getLast();
     }
 
     /** A worker that has been marked dead rejoins under a new incarnation, so a false death cannot go unnoticed. */
     void measureHealthFaults() throws Exception {
-        for (int pauseSeconds : List.of(10, 60, 0)) {
+        for (int pauseSeconds : List.of(length.scaleCount(10), length.scaleCount(60), 0)) {
             List<Double> before = readIncarnations();
             if (pauseSeconds > 0) {
                 cluster.sendSignal("STOP", cluster.healthServices);
@@ -46,7 +48,7 @@ final class OutageMeasurements {
                 cluster.killNodes(cluster.healthServices);
                 cluster.startNode(cluster.healthServices.getFirst());
             }
-            Thread.sleep(OBSERVATION_TIME);
+            length.sleepFor(OBSERVATION_TIME);
             List<Double> after = readIncarnations();
             figures.addFigure(
                     "Health service "
@@ -85,7 +87,7 @@ final class OutageMeasurements {
         for (String signal : List.of("KILL", "STOP")) {
             List<Double> delays = new ArrayList<>();
             try (Connection connection = cluster.openConnection(writer)) {
-                for (int round = 0; round < 3; round++) {
+                for (int round = 0; round < length.scaleCount(3); round++) {
                     MeasuredCluster.executeSql(connection, ALTER_SQL);
                     List<Double> leaderFlags = MeasuredCluster.mapNodes(
                             cluster.catalogs, catalog -> cluster.readMetric(catalog, "nyala_catalog_leader"));
@@ -96,7 +98,7 @@ final class OutageMeasurements {
                     delays.add(Figures.getElapsedMillis(startNanos));
                     cluster.sendSignal("CONT", leader);
                     cluster.startAllNodes();
-                    Thread.sleep(Duration.ofSeconds(2));
+                    length.sleepFor(Duration.ofSeconds(2));
                 }
             }
             figures.addDistribution(
@@ -155,7 +157,7 @@ final class OutageMeasurements {
 
     void measureRestarts(String condition) throws Exception {
         List<Double> times = new ArrayList<>();
-        for (NodeSpec worker : cluster.chooseVictims(RESTART_COUNT)) {
+        for (NodeSpec worker : cluster.chooseVictims(length.scaleCount(RESTART_COUNT))) {
             times.add(measureRestart(worker));
         }
         figures.addDistribution("start-node until a worker answers a query, " + condition, times, "ms");

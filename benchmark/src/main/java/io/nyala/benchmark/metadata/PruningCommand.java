@@ -33,6 +33,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Plans queries over one table that has manifests but no data, in this JVM. */
@@ -55,6 +56,9 @@ public final class PruningCommand implements Runnable {
     @Option(names = "--files", split = ",", description = "The sizes of the table; default ${DEFAULT-VALUE}")
     List<Integer> fileCounts = List.of(100_000, 2_000_000);
 
+    @Mixin
+    private RunLength length = new RunLength();
+
     @Override
     public void run() {
         Figures figures = new Figures();
@@ -71,10 +75,12 @@ public final class PruningCommand implements Runnable {
         }
     }
 
-    private static void measureQuery(MetadataSnapshot snapshot, String sql, String prefix, Figures figures) {
+    private void measureQuery(MetadataSnapshot snapshot, String sql, String prefix, Figures figures) {
         List<Double> times = new ArrayList<>();
         int selectedCount = 0;
-        for (long endNanos = System.nanoTime() + DURATION_PER_QUERY.toNanos(); System.nanoTime() < endNanos; ) {
+        for (long endNanos = System.nanoTime()
+                        + length.scaleDuration(DURATION_PER_QUERY).toNanos();
+                times.isEmpty() || System.nanoTime() < endNanos; ) {
             long startNanos = System.nanoTime();
             selectedCount = planQuery(snapshot, sql).scans().stream()
                     .mapToInt(scan -> scan.files().size())

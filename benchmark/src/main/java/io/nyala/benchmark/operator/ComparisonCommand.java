@@ -20,8 +20,11 @@ import picocli.CommandLine.Parameters;
         name = "compare",
         description = "Measures the CPU time of each operator beside DuckDB, on a small and a ten times larger input.")
 public final class ComparisonCommand implements Callable<Integer> {
-    /** Process CPU time advances in steps of 10 ms, so a sample repeats its query for at least this long. */
-    private static final long MIN_SAMPLE_MILLIS = 150;
+    @Option(
+            names = "--sample-millis",
+            description =
+                    "A sample repeats its query for this much CPU time, which advances in steps of 10 ms; default ${DEFAULT-VALUE}")
+    private long minSampleMillis = 150;
 
     @Option(names = "--dir", required = true, description = "Holds the cluster and its data")
     private Path directory = Path.of("");
@@ -45,14 +48,14 @@ public final class ComparisonCommand implements Callable<Integer> {
 
     /** The least CPU time of each case in one engine at one size. */
     private record Series(Connection connection, ProcessHandle process, double[] cpuMillis) {
-        QueryAnswer measureQuery(int caseIndex, String sql) throws SQLException {
+        QueryAnswer measureQuery(int caseIndex, String sql, long minSampleMillis) throws SQLException {
             long startMillis = getCpuMillis();
             QueryAnswer answer;
             int runCount = 0;
             do {
                 answer = QueryAnswer.fetchAnswer(connection, sql);
                 runCount++;
-            } while (getCpuMillis() - startMillis < MIN_SAMPLE_MILLIS);
+            } while (getCpuMillis() - startMillis < minSampleMillis);
             double millis = (double) (getCpuMillis() - startMillis) / runCount;
             cpuMillis[caseIndex] = cpuMillis[caseIndex] == 0 ? millis : Math.min(cpuMillis[caseIndex], millis);
             return answer;
@@ -110,7 +113,9 @@ public final class ComparisonCommand implements Callable<Integer> {
             for (int pass = 0; pass < passCount; pass++) {
                 for (int index = 0; index < cases.size(); index++) {
                     String sql = cases.get(index).formatQuery(data);
-                    if (!nyalaSeries.measureQuery(index, sql).equals(duckDbSeries.measureQuery(index, sql))) {
+                    if (!nyalaSeries
+                            .measureQuery(index, sql, minSampleMillis)
+                            .equals(duckDbSeries.measureQuery(index, sql, minSampleMillis))) {
                         System.out.printf("The answers of %s differ at %,d rows%n", cases.get(index), rowCount);
                         hasDifference = true;
                     }

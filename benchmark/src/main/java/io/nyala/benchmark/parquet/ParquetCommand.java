@@ -1,14 +1,16 @@
 package io.nyala.benchmark.parquet;
 
+import io.nyala.benchmark.jmh.JmhRunner;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.openjdk.jmh.results.RunResult;
-import org.openjdk.jmh.runner.Runner;
 import org.openjdk.jmh.runner.RunnerException;
+import org.openjdk.jmh.runner.options.ChainedOptionsBuilder;
 import org.openjdk.jmh.runner.options.OptionsBuilder;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** Runs ParquetBenchmark under JMH, and prints a table of both engines last. */
@@ -25,15 +27,16 @@ public final class ParquetCommand implements Callable<Integer> {
     @Parameters(description = "The columns to time; all by default: ${COMPLETION-CANDIDATES}.")
     private List<ColumnCase> columns = List.of(ColumnCase.values());
 
+    @Mixin
+    private JmhRunner runner = new JmhRunner();
+
     @Override
     public Integer call() throws RunnerException {
-        Runner runner = new Runner(new OptionsBuilder()
+        ChainedOptionsBuilder options = new OptionsBuilder()
                 .include(ParquetBenchmark.class.getName())
-                .param("column", columns.stream().map(ColumnCase::name).toArray(String[]::new))
-                .shouldFailOnError(true)
-                .build());
+                .param("column", columns.stream().map(ColumnCase::name).toArray(String[]::new));
         Map<ColumnCase, double[]> nanosByColumn = new EnumMap<>(ColumnCase.class);
-        for (RunResult result : runner.run()) {
+        for (RunResult result : runner.runBenchmarks(options)) {
             double[] nanos = nanosByColumn.computeIfAbsent(
                     ColumnCase.valueOf(result.getParams().getParam("column")), _ -> new double[METHOD_NAMES.size()]);
             nanos[METHOD_NAMES.indexOf(result.getPrimaryResult().getLabel())] =

@@ -75,6 +75,11 @@ public final class PostgresServer implements AutoCloseable {
                 "jdbc:postgresql://127.0.0.1:" + port + "/" + databaseName, USER_NAME, password);
     }
 
+    /** Returns a libpq URI with the superuser's credentials. */
+    public String getSqlUrl() {
+        return "postgresql://%s:%s@127.0.0.1:%d/postgres".formatted(USER_NAME, password, port);
+    }
+
     /** Removes PARTITIONED BY, so that one CREATE TABLE statement serves both systems. */
     public static String removePartitioning(String sql) {
         return PARTITION_CLAUSE.matcher(sql).replaceAll("");
