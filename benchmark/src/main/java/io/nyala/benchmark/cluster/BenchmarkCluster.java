@@ -19,16 +19,29 @@ import tools.jackson.databind.json.JsonMapper;
 public final class BenchmarkCluster implements AutoCloseable {
     public record Worker(String name, long pid, String sqlUrl, String httpUrl, Path importDirectory) {}
 
+    private final Path nyalaCommand;
     private final Path directory;
 
-    private BenchmarkCluster(Path directory) {
+    private BenchmarkCluster(Path nyalaCommand, Path directory) {
+        this.nyalaCommand = nyalaCommand;
         this.directory = directory;
     }
 
     /** Creates the cluster in directory, or restarts the one that is there. */
     public static BenchmarkCluster startCluster(Path directory, int workerCount, List<String> extraArguments)
             throws IOException, InterruptedException {
-        BenchmarkCluster cluster = new BenchmarkCluster(directory);
+        return startCluster(getOwnCommand(), directory, workerCount, extraArguments);
+    }
+
+    /** Returns the bin/nyala of the checkout that runs the benchmark. */
+    public static Path getOwnCommand() {
+        return Path.of(System.getProperty("nyala.home"), "bin", "nyala");
+    }
+
+    public static BenchmarkCluster startCluster(
+            Path nyalaCommand, Path directory, int workerCount, List<String> extraArguments)
+            throws IOException, InterruptedException {
+        BenchmarkCluster cluster = new BenchmarkCluster(nyalaCommand, directory);
         cluster.runCommand(
                 "start",
                 Stream.concat(Stream.of("--workers", Integer.toString(workerCount)), extraArguments.stream())
@@ -84,12 +97,8 @@ public final class BenchmarkCluster implements AutoCloseable {
 
     /** Runs a cluster subcommand, such as start-node, and returns its standard output. */
     public String runCommand(String subcommand, List<String> arguments) throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("nyala.home"), "bin", "nyala").toString(),
-                "cluster",
-                subcommand,
-                "--dir",
-                directory.toString()));
+        List<String> command =
+                new ArrayList<>(List.of(nyalaCommand.toString(), "cluster", subcommand, "--dir", directory.toString()));
         command.addAll(arguments);
         Process process = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)

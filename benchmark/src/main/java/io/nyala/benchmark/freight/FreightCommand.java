@@ -1,18 +1,18 @@
 package io.nyala.benchmark.freight;
 
 import io.nyala.benchmark.cluster.BenchmarkCluster;
-import io.nyala.benchmark.cluster.BenchmarkCluster.Worker;
 import io.nyala.benchmark.freight.data.DataOptions;
 import io.nyala.benchmark.freight.data.FileGenerator;
 import io.nyala.benchmark.freight.data.FreightData;
-import io.nyala.benchmark.freight.driver.AnswerChecker;
 import io.nyala.benchmark.freight.driver.FreightLoader;
+import io.nyala.benchmark.freight.driver.RunEvaluation;
 import io.nyala.benchmark.freight.driver.RunRecord;
 import io.nyala.benchmark.freight.driver.RunReport;
 import io.nyala.benchmark.freight.driver.TrafficOptions;
 import io.nyala.benchmark.freight.driver.WorkloadDriver;
 import io.nyala.benchmark.freight.peer.CacheCommand;
 import io.nyala.benchmark.freight.peer.CompareCommand;
+import io.nyala.benchmark.freight.slice.SliceCommand;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "freight",
         description = "The benchmark of the main job",
-        subcommands = {CompareCommand.class, CacheCommand.class})
+        subcommands = {CompareCommand.class, CacheCommand.class, SliceCommand.class})
 public final class FreightCommand {
     private static final String URLS_DESCRIPTION = "A file with the SQL URL of one worker per line";
 
@@ -55,25 +55,14 @@ public final class FreightCommand {
                 Objects.requireNonNullElse(clusterArguments, List.of()));
         RunRecord run;
         try {
-            List<Worker> workers = cluster.listWorkers();
-            List<String> urls = workers.stream().map(Worker::sqlUrl).toList();
-            Path urlsFile = directory.resolve("urls");
-            if (!Files.exists(urlsFile)) {
-                FreightLoader.generateAndImport(
-                        data,
-                        urls,
-                        workers.stream().map(Worker::importDirectory).toList(),
-                        directory.resolve("staging"),
-                        copyDirectory);
-                Files.write(urlsFile, urls);
-            }
+            List<String> urls = FreightLoader.loadLocalCluster(data, cluster, directory, copyDirectory);
             run = new WorkloadDriver(data, urls, traffic).runWorkload();
         } finally {
             if (!keepsRunning) {
                 cluster.close();
             }
         }
-        return checkAndReport(run);
+        return RunEvaluation.evaluateRun(run, traffic.checkedShare, Set.of());
     }
 
     @Command(name = "generate", description = "Writes the files of one worker into its import directory")
@@ -114,7 +103,7 @@ public final class FreightCommand {
         RunRecord run =
                 new WorkloadDriver(dataOptions.createData(), Files.readAllLines(urlsFile), traffic).runWorkload();
         if (recordFile == null) {
-            return checkAndReport(run);
+            return RunEvaluation.evaluateRun(run, traffic.checkedShare, Set.of());
         }
         run.writeFile(recordFile);
         System.out.println("Answers are not checked yet.");
@@ -132,6 +121,11 @@ public final class FreightCommand {
                     int shardCount,
             @Option(names = "--shard-index", defaultValue = "0") int shardIndex,
             @Option(
+                            names = "--check-share",
+                            defaultValue = "1",
+                            description = "Checks this share of the answers, drawn at random")
+                    double checkedShare,
+            @Option(
                             names = "--faulted-workers",
                             split = ",",
                             description =
@@ -139,19 +133,6 @@ public final class FreightCommand {
                     @Nullable
                     Set<Integer> faultedIndexes) {
         RunRecord run = RunRecord.readFile(recordFile).selectShard(shardIndex, shardCount);
-        if (faultedIndexes == null) {
-            return checkAndReport(run);
-        }
-        System.out.println("Sessions on the faulted workers:");
-        int faultedStatus = checkAndReport(run.selectWorkers(faultedIndexes::contains));
-        System.out.println("Other sessions:");
-        return faultedStatus | checkAndReport(run.selectWorkers(index -> !faultedIndexes.contains(index)));
-    }
-
-    private static int checkAndReport(RunRecord run) {
-        RunRecord checkedRun = new AnswerChecker(run).checkAnswers();
-        RunReport report = new RunReport(checkedRun);
-        report.printReport(System.out);
-        return report.hasFailures() ? 1 : 0;
+        return RunEvaluation.evaluateRun(run, checkedShare, Objects.requireNonNullElse(faultedIndexes, Set.of()));
     }
 }

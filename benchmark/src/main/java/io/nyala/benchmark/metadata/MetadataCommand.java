@@ -113,20 +113,7 @@ public final class MetadataCommand implements Callable<Integer> {
                 .toList();
         BenchmarkCluster launched = BenchmarkCluster.startCluster(directory.resolve("cluster"), workerCount, arguments);
         try {
-            if (!Files.exists(directory.resolve("urls"))) {
-                List<BenchmarkCluster.Worker> workers = launched.listWorkers();
-                List<String> urls =
-                        workers.stream().map(BenchmarkCluster.Worker::sqlUrl).toList();
-                FreightLoader.generateAndImport(
-                        data,
-                        urls,
-                        workers.stream()
-                                .map(BenchmarkCluster.Worker::importDirectory)
-                                .toList(),
-                        directory.resolve("staging"),
-                        null);
-                Files.write(directory.resolve("urls"), urls);
-            }
+            FreightLoader.loadLocalCluster(data, launched, directory, null);
             MeasuredCluster cluster = new MeasuredCluster(launched, directory.resolve("cluster"));
             for (Step step : steps) {
                 try {

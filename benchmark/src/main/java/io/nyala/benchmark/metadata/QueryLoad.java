@@ -45,7 +45,7 @@ final class QueryLoad {
         options.sessionCount = 2 * urls.size();
         WorkloadDriver driver = new WorkloadDriver(data, urls, options);
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
-            Future<RunRecord> run = executor.submit(driver::runWorkload);
+            Future<RunRecord> run = executor.submit(() -> driver.runWorkload());
             try {
                 MeasuredCluster.waitUntil(() -> driver.hasOutcomes() || run.isDone());
                 measurement.runMeasurement();

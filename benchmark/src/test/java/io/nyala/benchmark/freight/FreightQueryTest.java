@@ -45,13 +45,13 @@ class FreightQueryTest {
             Set<String> templatesWithRows = new HashSet<>();
             for (QueryClass queryClass : QueryClass.values()) {
                 for (int seed = 0; seed < QUERIES_PER_CLASS; seed++) {
-                    FreightQuery query = FreightQuery.createQuery(data, queryClass, seed);
+                    FreightQuery query = FreightQuery.createQuery(data, 1, queryClass, seed);
                     if (!compareRows(statement, query).isEmpty()) {
                         templatesWithRows.add(query.templateName());
                     }
                 }
             }
-            assertThat(templatesWithRows).hasSize(26);
+            assertThat(templatesWithRows).hasSize(27);
         }
     }
 
@@ -60,7 +60,7 @@ class FreightQueryTest {
         FreightData data = new FreightData(7, 0.02, true);
         String tableName = ColdTables.getTableName(200);
         List<FreightQuery> queries = IntStream.range(0, 200_000)
-                .mapToObj(seed -> FreightQuery.createQuery(data, QueryClass.LOOKUP, seed))
+                .mapToObj(seed -> FreightQuery.createQuery(data, 1, QueryClass.LOOKUP, seed))
                 .filter(query -> query.sql().contains(tableName))
                 .toList();
         assertThat(queries.stream().map(FreightQuery::templateName).distinct()).hasSize(3);

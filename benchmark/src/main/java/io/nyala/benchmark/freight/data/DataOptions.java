@@ -4,6 +4,9 @@ import picocli.CommandLine.Option;
 
 /** The options that identify a freight data set. Every step of one benchmark needs the same values. */
 public final class DataOptions {
+    /** The five classes read no earlier shipment or event. */
+    private static final int QUERIED_DAY_COUNT = 230;
+
     @Option(names = "--configuration", description = "${COMPLETION-CANDIDATES}; default ${DEFAULT-VALUE}")
     FreightConfiguration configuration = FreightConfiguration.BASELINE;
 
@@ -16,8 +19,25 @@ public final class DataOptions {
     @Option(names = "--data-seed", description = "Default ${DEFAULT-VALUE}")
     long seed = 1;
 
+    @Option(
+            names = "--skip-old-days",
+            description = "Generates no day that only tracking lookups scan, which halves the data")
+    boolean skipsOldDays;
+
     public FreightData createData() {
-        return new FreightData(seed, scale > 0 ? scale : configuration.getScale(), configuration.hasAllTables());
+        return new FreightData(
+                seed, scale > 0 ? scale : configuration.getScale(), configuration.hasAllTables(), 1, getFirstDay());
+    }
+
+    /** Returns the part of the fleet's hot tables that getWorkerCount of its workers hold. */
+    public FreightData createSlice() {
+        double share = (double) getWorkerCount() / FreightConfiguration.FLEET.getWorkerCount();
+        return new FreightData(
+                seed, share * (scale > 0 ? scale : FreightConfiguration.FLEET.getScale()), false, share, getFirstDay());
+    }
+
+    private int getFirstDay() {
+        return skipsOldDays ? FreightData.DAY_COUNT - QUERIED_DAY_COUNT : 0;
     }
 
     public int getWorkerCount() {

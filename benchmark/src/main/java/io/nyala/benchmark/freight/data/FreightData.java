@@ -22,6 +22,11 @@ public final class FreightData {
     public final long seed;
     public final double scale;
     public final boolean hasAllTables;
+    /** The part of the fleet's workers that a slice has, which scale already includes, or 1. */
+    public final double sliceShare;
+    /** Earlier days of shipments and events have no files. */
+    final int firstStoredDay;
+
     public final Dimensions dimensions;
     public final Shipments shipments;
     public final ShipmentEvents events;
@@ -29,6 +34,12 @@ public final class FreightData {
     public final ColdTables coldTables;
 
     public FreightData(long seed, double scale, boolean hasAllTables) {
+        this(seed, scale, hasAllTables, 1, 0);
+    }
+
+    public FreightData(long seed, double scale, boolean hasAllTables, double sliceShare, int firstStoredDay) {
+        this.sliceShare = sliceShare;
+        this.firstStoredDay = firstStoredDay;
         this.seed = seed;
         this.scale = scale;
         this.hasAllTables = hasAllTables;
@@ -37,6 +48,11 @@ public final class FreightData {
         this.events = new ShipmentEvents(this);
         this.readings = new SensorReadings(this);
         this.coldTables = new ColdTables(this);
+    }
+
+    /** Whether each worker has the fleet's number of partitions of sensor readings. */
+    public boolean hasFleetPartitions() {
+        return hasAllTables || sliceShare < 1;
     }
 
     public List<TableSpec> getHotTables() {

@@ -18,7 +18,8 @@ public final class LiveShipments {
                 .formatted(
                         writeIndex % OVERWRITE_PERIOD == 0 ? "OVERWRITE" : "INTO",
                         columns,
-                        columns,
+                        // No tracking lookup finds a copy.
+                        columns.replace("tracking_code", "lower(tracking_code)"),
                         FreightData.getDate(FreightData.DAY_COUNT),
                         FreightData.getDate(getSourceDay(writeIndex)),
                         SLICE_COUNT,

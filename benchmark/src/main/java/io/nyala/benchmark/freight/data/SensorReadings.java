@@ -18,8 +18,8 @@ public final class SensorReadings {
 
     SensorReadings(FreightData data) {
         this.data = data;
-        this.gatewayCount = data.hasAllTables ? 200 : 20;
-        this.dayCount = data.hasAllTables ? 500 : 100;
+        this.gatewayCount = data.hasFleetPartitions() ? (int) Math.round(200 * data.sliceShare) : 20;
+        this.dayCount = data.hasFleetPartitions() ? 500 : 100;
     }
 
     /** Partitions are numbered by day and then gateway, which is also the order in which the loader adds new ones. */

@@ -67,7 +67,7 @@ public final class ShipmentEvents {
         return data.drawUniform(id, 47, 20_000);
     }
 
-    TableSpec getTable() {
+    public TableSpec getTable() {
         List<ColumnSpec> columns = List.of(
                 ColumnSpec.of("event_id", DataType.BIGINT, id -> id),
                 ColumnSpec.of("shipment_id", DataType.BIGINT, this::getShipmentId),
@@ -97,7 +97,7 @@ public final class ShipmentEvents {
                 "shipment_events",
                 columns,
                 List.of(ColumnSpec.of("event_day", DataType.DATE, id -> FreightData.getEpochDay(getDay(id)))),
-                () -> IntStream.range(0, FreightData.DAY_COUNT)
+                () -> IntStream.range(data.firstStoredDay, FreightData.DAY_COUNT)
                         .boxed()
                         .flatMap(day -> FileSpec.splitPartition(
                                 "event_day=" + FreightData.getDate(day), (long) day << rowBits, getRowCount(day))));

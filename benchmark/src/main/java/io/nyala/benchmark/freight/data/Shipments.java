@@ -64,6 +64,15 @@ public final class Shipments {
         return data.drawUniform(id, 24, Dimensions.DEPOT_COUNT);
     }
 
+    public long getDestinationDepotId(long id) {
+        return data.drawUniform(id, 33, Dimensions.DEPOT_COUNT);
+    }
+
+    /** The multiplier is coprime to the modulus, so the codes are unique, and those of any file span their whole range. */
+    public static String getTrackingCode(long id) {
+        return ColumnSpec.formatSerial("NY", 11, id * 61_803_399 % 100_000_000_000L);
+    }
+
     public long getStatus(long id) {
         return data.drawUniform(id, 25, STATUSES.size());
     }
@@ -91,15 +100,12 @@ public final class Shipments {
     public TableSpec getTable() {
         List<ColumnSpec> columns = List.of(
                 ColumnSpec.of("shipment_id", DataType.BIGINT, id -> id),
-                ColumnSpec.ofSerial("tracking_code", "NY", 11, id -> data.drawUniform(id, 32, 100_000_000_000L)),
+                new ColumnSpec("tracking_code", DataType.TEXT, id -> id, Shipments::getTrackingCode),
                 ColumnSpec.of("customer_id", DataType.INTEGER, this::getCustomerId),
                 ColumnSpec.of("lane_id", DataType.INTEGER, this::getLaneId),
                 ColumnSpec.of("carrier_id", DataType.INTEGER, this::getCarrierId),
                 ColumnSpec.of("origin_depot_id", DataType.INTEGER, this::getOriginDepotId),
-                ColumnSpec.of(
-                        "destination_depot_id",
-                        DataType.INTEGER,
-                        id -> data.drawUniform(id, 33, Dimensions.DEPOT_COUNT)),
+                ColumnSpec.of("destination_depot_id", DataType.INTEGER, this::getDestinationDepotId),
                 ColumnSpec.ofLabel("status", STATUSES, this::getStatus),
                 ColumnSpec.ofLabel("service_level", SERVICE_LEVELS, this::getServiceLevel),
                 ColumnSpec.ofLabel("currency", CURRENCIES, id -> data.drawUniform(id, 34, CURRENCIES.size())),
@@ -121,7 +127,7 @@ public final class Shipments {
                 "shipments",
                 columns,
                 List.of(ColumnSpec.of("ship_day", DataType.DATE, id -> FreightData.getEpochDay(getDay(id)))),
-                () -> IntStream.range(0, FreightData.DAY_COUNT)
+                () -> IntStream.range(data.firstStoredDay, FreightData.DAY_COUNT)
                         .boxed()
                         .flatMap(day -> FileSpec.splitPartition(
                                 "ship_day=" + FreightData.getDate(day), getFirstId(day), getRowCount(day))));

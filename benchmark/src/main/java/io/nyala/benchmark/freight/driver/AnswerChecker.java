@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
@@ -27,13 +28,23 @@ public final class AnswerChecker {
 
     public AnswerChecker(RunRecord run) {
         this.run = run;
-        this.data = new FreightData(run.dataSeed(), run.scale(), run.hasAllTables());
+        this.data = new FreightData(run.dataSeed(), run.scale(), run.hasAllTables(), run.sliceShare(), 0);
     }
 
     /** Returns the run with an error on each query whose answer is wrong. */
     public RunRecord checkAnswers() {
-        return run.withQueries(
-                run.queries().parallelStream().map(this::checkAnswer).toList());
+        return checkSample(1);
+    }
+
+    /** Checks each answer with probability share, independently of its class and its latency. */
+    RunRecord checkSample(double share) {
+        return run.withQueries(run.queries().parallelStream()
+                .map(query -> isSampled(query, share) ? checkAnswer(query) : query)
+                .toList());
+    }
+
+    static boolean isSampled(QueryOutcome query, double share) {
+        return new SplittableRandom(Long.reverse(query.seed())).nextDouble() < share;
     }
 
     public static List<String> readRows(ResultSet result) throws SQLException {
@@ -61,12 +72,19 @@ public final class AnswerChecker {
 
     private long getExpectedDigest(FreightQuery query, int writeCount) {
         return EXPECTED_DIGESTS.computeIfAbsent(
-                List.of(run.dataSeed(), run.scale(), run.hasAllTables(), query.sql(), writeCount),
+                List.of(
+                        run.dataSeed(),
+                        run.scale(),
+                        run.hasAllTables(),
+                        run.sliceShare(),
+                        run.upsertPeriod(),
+                        query.sql(),
+                        writeCount),
                 _ -> computeDigest(query.expectedRows().apply(writeCount)));
     }
 
     private QueryOutcome checkAnswer(QueryOutcome outcome) {
-        FreightQuery query = FreightQuery.createQuery(data, outcome.queryClass(), outcome.seed());
+        FreightQuery query = FreightQuery.createQuery(data, run.upsertPeriod(), outcome.queryClass(), outcome.seed());
         if (outcome.error() != null
                 || IntStream.rangeClosed(outcome.minWriteCount(), outcome.maxWriteCount())
                         .anyMatch(writeCount -> getExpectedDigest(query, writeCount) == outcome.resultDigest())) {

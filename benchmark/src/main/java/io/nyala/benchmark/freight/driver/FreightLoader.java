@@ -1,11 +1,14 @@
 package io.nyala.benchmark.freight.driver;
 
 import io.nyala.benchmark.cluster.BenchmarkCluster;
+import io.nyala.benchmark.cluster.BenchmarkCluster.Worker;
 import io.nyala.benchmark.freight.data.FileGenerator;
 import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.data.TableSpec;
 import io.nyala.common.FileTrees;
 import io.nyala.common.SqlState;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -42,8 +45,29 @@ public final class FreightLoader {
                 .toList();
     }
 
-    /** Loads a cluster whose workers are all on this machine. Without copyDirectory, it resumes an interrupted load. */
-    public static void generateAndImport(
+    /**
+     * Loads a local cluster unless the file urls in directory shows that it is loaded, and returns the workers' URLs.
+     * Without copyDirectory, it resumes an interrupted load.
+     */
+    public static List<String> loadLocalCluster(
+            FreightData data, BenchmarkCluster cluster, Path directory, @Nullable Path copyDirectory)
+            throws IOException, InterruptedException, ExecutionException, SQLException {
+        List<Worker> workers = cluster.listWorkers();
+        List<String> urls = workers.stream().map(Worker::sqlUrl).toList();
+        Path urlsFile = directory.resolve("urls");
+        if (!Files.exists(urlsFile)) {
+            generateAndImport(
+                    data,
+                    urls,
+                    workers.stream().map(Worker::importDirectory).toList(),
+                    directory.resolve("staging"),
+                    copyDirectory);
+            Files.write(urlsFile, urls);
+        }
+        return urls;
+    }
+
+    private static void generateAndImport(
             FreightData data,
             List<String> urls,
             List<Path> importDirectories,

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -20,16 +20,21 @@ public record RunRecord(
         long dataSeed,
         double scale,
         boolean hasAllTables,
+        double sliceShare,
+        int upsertPeriod,
         double rate,
         long startEpochMillis,
         int warmupSeconds,
         List<QueryOutcome> queries,
         List<WriteOutcome> writes,
+        List<Fault> faults,
         Map<Long, QueryBreakdown> breakdowns) {
     /**
      * @param minWriteCount the writes to the query's live table that were acknowledged before it was sent
      * @param maxWriteCount the writes to that table that had been sent when its last row arrived
      * @param workerIndex the worker of the query's session, or -1 if it got none
+     * @param sessionOpenSeconds when that session connected, on the clock of arrivalSeconds
+     * @param isGreedy whether the role that exceeds its share sent the query
      * @param error null if the query returned rows and, once checked, the right ones
      */
     public record QueryOutcome(
@@ -42,6 +47,8 @@ public record RunRecord(
             int minWriteCount,
             int maxWriteCount,
             int workerIndex,
+            double sessionOpenSeconds,
+            boolean isGreedy,
             @Nullable String error) {
         QueryOutcome withError(String message) {
             return new QueryOutcome(
@@ -54,12 +61,17 @@ public record RunRecord(
                     minWriteCount,
                     maxWriteCount,
                     workerIndex,
+                    sessionOpenSeconds,
+                    isGreedy,
                     message);
         }
     }
 
     public record WriteOutcome(
             String kind, double latencyMillis, @Nullable String error) {}
+
+    /** A period in which a worker was down or impaired. */
+    public record Fault(int workerIndex, double startSeconds, double endSeconds) {}
 
     public static RunRecord readFile(Path file) {
         return JsonMapper.shared().readValue(file, RunRecord.class);
@@ -79,15 +91,31 @@ public record RunRecord(
                 .toList());
     }
 
-    /** Keeps the queries whose session was on a worker that isSelected accepts. */
-    public RunRecord selectWorkers(IntPredicate isSelected) {
-        return withQueries(queries.stream()
-                .filter(query -> isSelected.test(query.workerIndex()))
-                .toList());
+    public RunRecord selectQueries(Predicate<QueryOutcome> isSelected) {
+        return withQueries(queries.stream().filter(isSelected).toList());
+    }
+
+    /** Whether a fault hit the worker of the query's session, between the session's start and the query's end. */
+    public boolean hasFaultedSession(QueryOutcome query) {
+        return faults.stream()
+                .anyMatch(fault -> fault.workerIndex == query.workerIndex
+                        && fault.endSeconds >= query.sessionOpenSeconds
+                        && fault.startSeconds <= query.arrivalSeconds + query.latencyMillis / 1000);
     }
 
     RunRecord withQueries(List<QueryOutcome> newQueries) {
         return new RunRecord(
-                dataSeed, scale, hasAllTables, rate, startEpochMillis, warmupSeconds, newQueries, writes, breakdowns);
+                dataSeed,
+                scale,
+                hasAllTables,
+                sliceShare,
+                upsertPeriod,
+                rate,
+                startEpochMillis,
+                warmupSeconds,
+                newQueries,
+                writes,
+                faults,
+                breakdowns);
     }
 }

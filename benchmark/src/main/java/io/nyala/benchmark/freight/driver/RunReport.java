@@ -2,6 +2,7 @@ package io.nyala.benchmark.freight.driver;
 
 import io.nyala.benchmark.freight.driver.RunRecord.QueryOutcome;
 import io.nyala.benchmark.freight.driver.RunRecord.WriteOutcome;
+import io.nyala.benchmark.freight.query.QueryClass;
 import java.io.PrintStream;
 import java.time.Instant;
 import java.util.List;
@@ -23,7 +24,8 @@ public final class RunReport {
     public RunReport(RunRecord run) {
         this.run = run;
         this.measured = run.queries().stream()
-                .filter(query -> query.arrivalSeconds() >= run.warmupSeconds())
+                .filter(query ->
+                        query.arrivalSeconds() >= run.warmupSeconds() && query.queryClass() != QueryClass.TRACKING)
                 .toList();
     }
 
@@ -69,11 +71,22 @@ public final class RunReport {
                                         write.error() == null ? write.latencyMillis() : Double.POSITIVE_INFINITY)
                                 .sorted()
                                 .toArray()));
+        printQueryRows(output);
+    }
+
+    void printQueryRows(PrintStream output) {
+        printRow(
+                output,
+                "tracking",
+                getLatencies(run.selectQueries(query -> query.arrivalSeconds() >= run.warmupSeconds()
+                                && query.queryClass() == QueryClass.TRACKING)
+                        .queries()));
         printRow(
                 output,
                 "warm-up",
                 getLatencies(run.queries().stream()
-                        .filter(query -> query.arrivalSeconds() < run.warmupSeconds())
+                        .filter(query -> query.arrivalSeconds() < run.warmupSeconds()
+                                && query.queryClass() != QueryClass.TRACKING)
                         .toList()));
         groupQueries(measured, QueryOutcome::queryClass)
                 .forEach((queryClass, queries) ->

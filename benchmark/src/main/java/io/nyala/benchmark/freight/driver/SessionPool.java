@@ -18,7 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
-/** The analysts' sessions. One whose connection breaks or times out reconnects to another worker, as a client would. */
+/** The sessions of one kind of client. One whose connection breaks or times out reconnects to another worker, as a client would. */
 final class SessionPool implements AutoCloseable {
     /** An arrival that finds no session for this long counts as failed, which bounds the time of an overloaded run. */
     private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(30);
@@ -26,24 +26,26 @@ final class SessionPool implements AutoCloseable {
     private static final int CONNECTING_THREAD_COUNT = 16;
 
     /** @param index the argument of Target.openSession */
-    record Session(int index, Connection connection) {}
+    record Session(int index, Connection connection, long openNanos) {}
 
     private final WorkloadDriver.Target target;
-    private final TrafficOptions options;
+    private final int sessionCount;
+    private final List<String> settings;
     private final BlockingQueue<Session> idleSessions = new LinkedBlockingQueue<>();
     private volatile boolean isClosed;
 
-    SessionPool(WorkloadDriver.Target target, TrafficOptions options) {
+    SessionPool(WorkloadDriver.Target target, int sessionCount, List<String> settings) {
         this.target = target;
-        this.options = options;
+        this.sessionCount = sessionCount;
+        this.settings = settings;
     }
 
-    void openSessions() throws InterruptedException, ExecutionException {
+    void openSessions(long seed) throws InterruptedException, ExecutionException {
         try (ExecutorService executor = Executors.newFixedThreadPool(CONNECTING_THREAD_COUNT)) {
-            List<Future<Session>> sessions = new ArrayList<>(executor.invokeAll(IntStream.range(0, options.sessionCount)
+            List<Future<Session>> sessions = new ArrayList<>(executor.invokeAll(IntStream.range(0, sessionCount)
                     .<Callable<Session>>mapToObj(index -> () -> openSession(index))
                     .toList()));
-            Collections.shuffle(sessions, new SplittableRandom(options.seed));
+            Collections.shuffle(sessions, new SplittableRandom(seed));
             for (Future<Session> session : sessions) {
                 idleSessions.add(session.get());
             }
@@ -89,10 +91,10 @@ final class SessionPool implements AutoCloseable {
     private Session openSession(int index) throws SQLException {
         Connection connection = target.openSession(index);
         try (Statement statement = connection.createStatement()) {
-            for (String setting : options.settings) {
+            for (String setting : settings) {
                 statement.execute("SET " + setting);
             }
         }
-        return new Session(index, connection);
+        return new Session(index, connection, System.nanoTime());
     }
 }

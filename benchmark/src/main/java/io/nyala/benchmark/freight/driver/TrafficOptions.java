@@ -43,8 +43,9 @@ public final class TrafficOptions {
     @Option(
             names = "--classes",
             split = ",",
-            description = "Sends only these of ${COMPLETION-CANDIDATES}, each at its share of the rate")
-    public List<QueryClass> classes = List.of(QueryClass.values());
+            description =
+                    "Sends only these of LOOKUP, DASHBOARD, DRILL_DOWN, SWEEP and HEAVY, each at its share of the rate")
+    public List<QueryClass> classes = QueryClass.listAnalystClasses();
 
     @Option(
             names = "--repeat-share",
@@ -52,6 +53,47 @@ public final class TrafficOptions {
                     "This share of the queries refreshes one of 1,000 standing queries, and the others share no cache"
                             + " entry. Default: literals repeat only by chance")
     public @Nullable Double repeatShare;
+
+    @Option(names = "--tracking-rate", description = "Lookups by tracking code per second; default ${DEFAULT-VALUE}")
+    public double trackingRate;
+
+    @Option(
+            names = "--append-rate",
+            description = "Appended events per second, in commits of 5,000; default ${DEFAULT-VALUE}")
+    public double appendRate;
+
+    @Option(
+            names = "--upsert-rate",
+            description = "Upserted shipments per second, in one commit; default ${DEFAULT-VALUE}")
+    public double upsertRate;
+
+    @Option(
+            names = "--greedy-rate",
+            description = "Queries per second of a further role, which are reported apart; default ${DEFAULT-VALUE}")
+    public double greedyRate;
+
+    @Option(
+            names = "--check-share",
+            description = "Checks this share of the answers, drawn at random; default ${DEFAULT-VALUE}")
+    public double checkedShare = 1;
+
+    /** Whether writes carry load labels, so that one with an unknown outcome can be repeated. */
+    public boolean usesLabels;
+
+    @Option(
+            names = "--live",
+            description =
+                    "Short for --rate 150 --sessions 1000 --tracking-rate 500 --append-rate 250000 --upsert-rate 5000 --greedy-rate 150. Later options override these")
+    void applyLiveMix(boolean isLive) {
+        if (isLive) {
+            rate = 150;
+            sessionCount = 1000;
+            trackingRate = 500;
+            appendRate = 250_000;
+            upsertRate = 5000;
+            greedyRate = 150;
+        }
+    }
 
     /** Returns these options with another rate and duration, and without a warm-up or a burst. */
     public TrafficOptions withRate(double newRate, int newDurationSeconds) {
@@ -64,6 +106,11 @@ public final class TrafficOptions {
         options.seed = seed;
         options.settings = new ArrayList<>(settings);
         options.classes = classes;
+        options.trackingRate = trackingRate;
+        options.appendRate = appendRate;
+        options.upsertRate = upsertRate;
+        options.greedyRate = greedyRate;
+        options.usesLabels = usesLabels;
         options.repeatShare = repeatShare;
         return options;
     }

@@ -2,6 +2,9 @@ package io.nyala.benchmark.freight.driver;
 
 import io.nyala.benchmark.cluster.BenchmarkCluster;
 import io.nyala.benchmark.freight.data.FreightData;
+import io.nyala.benchmark.freight.data.ShipmentUpserts;
+import io.nyala.benchmark.freight.driver.RunObserver.Timeline;
+import io.nyala.benchmark.freight.driver.RunRecord.Fault;
 import io.nyala.benchmark.freight.driver.RunRecord.QueryOutcome;
 import io.nyala.benchmark.freight.driver.SessionPool.Session;
 import io.nyala.benchmark.freight.query.FreightQuery;
@@ -20,7 +23,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Sends open-loop traffic. Arrivals follow a Poisson process, with dashboards in bursts, and wait for an idle session.
@@ -28,6 +34,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class WorkloadDriver {
     private static final int DASHBOARD_BURST_SIZE = 4;
+    private static final String GREEDY_ROLE = "greedy";
     private static final int STANDING_QUERY_COUNT = 1000;
     /** A session that waits this long for a byte gives up its query and its connection. */
     private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(30);
@@ -43,13 +50,16 @@ public final class WorkloadDriver {
         }
     }
 
-    private record Arrival(double seconds, QueryClass queryClass, long seed, boolean isStanding) {}
+    private record Arrival(double seconds, QueryClass queryClass, long seed, boolean isStanding, boolean isGreedy) {}
 
     private final FreightData data;
     private final Target target;
     private final TrafficOptions options;
     private final WriteTraffic writes;
     private final SessionPool sessions;
+    private final SessionPool trackingSessions;
+    private final SessionPool greedySessions;
+    private final int upsertPeriod;
     private final List<String> workerUrls;
     private final long runId = System.currentTimeMillis();
     private final Queue<QueryOutcome> outcomes = new ConcurrentLinkedQueue<>();
@@ -65,26 +75,45 @@ public final class WorkloadDriver {
         this.data = data;
         this.target = target;
         this.options = options;
-        this.sessions = new SessionPool(target, options);
+        this.sessions = new SessionPool(target, options.sessionCount, options.settings);
+        this.trackingSessions = new SessionPool(target, (int) Math.ceil(options.trackingRate), options.settings);
+        this.greedySessions = new SessionPool(
+                target,
+                (int) Math.ceil(options.sessionCount * options.greedyRate / options.rate),
+                Stream.concat(options.settings.stream(), Stream.of("ROLE " + GREEDY_ROLE))
+                        .toList());
+        this.upsertPeriod = ShipmentUpserts.computePeriod(data, options.upsertRate * data.sliceShare);
         this.workerUrls = writeUrls;
         this.writes = new WriteTraffic(data, writeUrls);
     }
 
-    public RunRecord runWorkload() throws SQLException, InterruptedException, ExecutionException {
+    public RunRecord runWorkload(RunObserver... observers)
+            throws SQLException, InterruptedException, ExecutionException {
         writes.resetTables();
-        sessions.openSessions();
+        if (options.greedyRate > 0) {
+            createGreedyRole();
+        }
+        for (SessionPool pool : List.of(sessions, trackingSessions, greedySessions)) {
+            pool.openSessions(options.seed);
+        }
         List<Arrival> arrivals = drawArrivals();
         int sentCount = 0;
         long startEpochMillis = System.currentTimeMillis();
         long startNanos = System.nanoTime();
+        long measuredNanos =
+                startNanos + Duration.ofSeconds(options.warmupSeconds).toNanos();
+        Timeline timeline = new Timeline(
+                startNanos,
+                measuredNanos,
+                measuredNanos + Duration.ofSeconds(options.durationSeconds).toNanos());
+        List<Future<List<Fault>>> observations = new ArrayList<>();
         try (ExecutorService executor = Executors.newCachedThreadPool();
                 ExecutorService queryExecutor = Executors.newVirtualThreadPerTaskExecutor()) {
             if (!options.isReadOnly) {
-                writes.startWrites(
-                        executor,
-                        startNanos
-                                + Duration.ofSeconds((long) options.warmupSeconds + options.durationSeconds)
-                                        .toNanos());
+                writes.startWrites(executor, options, new ShipmentUpserts(data, upsertPeriod), timeline.endNanos());
+            }
+            for (RunObserver observer : observers) {
+                observations.add(executor.submit(() -> observer.observeRun(timeline)));
             }
             for (Arrival arrival : arrivals) {
                 if (stopped) {
@@ -97,22 +126,31 @@ public final class WorkloadDriver {
             }
         }
         Map<Long, QueryBreakdown> breakdowns;
-        try (sessions) {
+        try (sessions;
+                trackingSessions;
+                greedySessions) {
             breakdowns = readBreakdowns();
         }
         if (outcomes.size() != sentCount) {
             throw new IllegalStateException(
                     "%d of %d arrivals have no outcome".formatted(sentCount - outcomes.size(), sentCount));
         }
+        List<Fault> faults = new ArrayList<>();
+        for (Future<List<Fault>> observation : observations) {
+            faults.addAll(observation.get());
+        }
         return new RunRecord(
                 data.seed,
                 data.scale,
                 data.hasAllTables,
+                data.sliceShare,
+                upsertPeriod,
                 options.rate,
                 startEpochMillis,
                 options.warmupSeconds,
                 List.copyOf(outcomes),
                 List.copyOf(writes.outcomes),
+                faults,
                 breakdowns);
     }
 
@@ -130,7 +168,7 @@ public final class WorkloadDriver {
         new WriteTraffic(data, urls).resetTables();
     }
 
-    static void sleepUntil(long dueNanos) {
+    public static void sleepUntil(long dueNanos) {
         while (dueNanos - System.nanoTime() > 0) {
             LockSupport.parkNanos(dueNanos - System.nanoTime());
         }
@@ -146,61 +184,82 @@ public final class WorkloadDriver {
         return connection;
     }
 
-    private Map<Long, QueryBreakdown> readBreakdowns() throws SQLException, InterruptedException {
+    private Map<Long, QueryBreakdown> readBreakdowns() throws SQLException {
         if (workerUrls.isEmpty()) {
             return Map.of();
         }
-        Session session = sessions.takeSession();
-        try {
-            return QueryBreakdown.readBreakdowns(session.connection(), runId);
-        } finally {
-            sessions.returnSession(session);
+        try (Connection connection = WriterSession.connectToAnyWorker(workerUrls)) {
+            return QueryBreakdown.readBreakdowns(connection, runId);
+        }
+    }
+
+    private void createGreedyRole() throws SQLException {
+        try (Connection connection = target.openSession(0);
+                Statement statement = connection.createStatement()) {
+            if (AnswerChecker.readRows(statement.executeQuery(
+                            "SELECT 1 FROM pg_roles WHERE rolname = '%s'".formatted(GREEDY_ROLE)))
+                    .isEmpty()) {
+                statement.execute(
+                        "CREATE ROLE %s; GRANT SELECT ON ALL TABLES IN SCHEMA public TO %1$s".formatted(GREEDY_ROLE));
+            }
         }
     }
 
     private List<Arrival> drawArrivals() {
         List<Arrival> arrivals = new ArrayList<>();
         for (QueryClass queryClass : options.classes) {
-            // With one stream per class, runs of one seed send the same sequence of queries at any rate.
-            SplittableRandom random = new SplittableRandom(options.seed + queryClass.ordinal()).split();
-            int burstSize = queryClass == QueryClass.DASHBOARD ? DASHBOARD_BURST_SIZE : 1;
-            double meanGapQueryCount = burstSize / queryClass.getShare();
-            double queryCount = 0;
-            while (true) {
-                queryCount += meanGapQueryCount * random.nextExponential();
-                double seconds = options.getArrivalSeconds(queryCount);
-                if (seconds >= options.warmupSeconds + options.durationSeconds) {
-                    break;
-                }
-                for (int index = 0; index < burstSize; index++) {
-                    arrivals.add(createArrival(seconds, queryClass, random.nextLong()));
-                }
-            }
+            // A lookup's work does not shrink with the data, so a slice gets only its share of the lookups.
+            double share = queryClass.getShare() * (queryClass == QueryClass.LOOKUP ? data.sliceShare : 1);
+            arrivals.addAll(drawStream(queryClass, false, count -> options.getArrivalSeconds(count / share)));
+            arrivals.addAll(drawStream(queryClass, true, count -> count / share / options.greedyRate));
         }
+        arrivals.addAll(drawStream(QueryClass.TRACKING, false, count -> count / options.trackingRate));
         arrivals.sort(Comparator.comparingDouble(Arrival::seconds));
         return arrivals;
     }
 
+    /**
+     * With one stream per class, runs of one seed send the same sequence of queries at any rate.
+     *
+     * @param arrivalSeconds the time by which a number of the stream's queries is expected
+     */
+    private List<Arrival> drawStream(QueryClass queryClass, boolean isGreedy, DoubleUnaryOperator arrivalSeconds) {
+        SplittableRandom random =
+                new SplittableRandom(options.seed + (isGreedy ? ~queryClass.ordinal() : queryClass.ordinal())).split();
+        int burstSize = queryClass == QueryClass.DASHBOARD ? DASHBOARD_BURST_SIZE : 1;
+        List<Arrival> arrivals = new ArrayList<>();
+        for (double count = burstSize * random.nextExponential();
+                arrivalSeconds.applyAsDouble(count) < options.warmupSeconds + options.durationSeconds;
+                count += burstSize * random.nextExponential()) {
+            for (int index = 0; index < burstSize; index++) {
+                arrivals.add(
+                        createArrival(arrivalSeconds.applyAsDouble(count), queryClass, random.nextLong(), isGreedy));
+            }
+        }
+        return arrivals;
+    }
+
     /** With probability repeatShare, the arrival is one of the standing queries of queryClass. */
-    private Arrival createArrival(double seconds, QueryClass queryClass, long freshSeed) {
+    private Arrival createArrival(double seconds, QueryClass queryClass, long freshSeed, boolean isGreedy) {
         SplittableRandom random = new SplittableRandom(~freshSeed);
         if (options.repeatShare == null || random.nextDouble() >= options.repeatShare) {
-            return new Arrival(seconds, queryClass, freshSeed, false);
+            return new Arrival(seconds, queryClass, freshSeed, false, isGreedy);
         }
         long standingIndex = random.nextLong(Math.round(STANDING_QUERY_COUNT * queryClass.getShare()));
         long seed = options.seed + (long) queryClass.ordinal() * STANDING_QUERY_COUNT + standingIndex;
-        return new Arrival(seconds, queryClass, seed, true);
+        return new Arrival(seconds, queryClass, seed, true, isGreedy);
     }
 
     private QueryOutcome runQuery(Arrival arrival, long dueNanos) {
-        FreightQuery query = FreightQuery.createQuery(data, arrival.queryClass(), arrival.seed());
+        FreightQuery query = FreightQuery.createQuery(data, upsertPeriod, arrival.queryClass(), arrival.seed());
         WriteCounter counter = switch (query.liveTable()) {
             case NONE -> new WriteCounter();
             case SHIPMENTS -> writes.shipmentWrites;
+            case UPSERTED_SHIPMENTS -> writes.upserts;
             case SENSOR_READINGS -> writes.partitionLoads;
         };
         String sql = QueryBreakdown.addTag(target.formatSql(query), runId, arrival.seed());
-        if (arrival.queryClass() == QueryClass.SWEEP && data.hasAllTables) {
+        if (arrival.queryClass() == QueryClass.SWEEP && data.hasFleetPartitions()) {
             sql = "SET LOCAL instances_per_node = %d; SET LOCAL node_opening_micros = 0; %s"
                     .formatted(SWEEP_INSTANCES_PER_NODE, sql);
         }
@@ -211,13 +270,18 @@ public final class WorkloadDriver {
         }
         int minWriteCount = 0;
         int workerIndex = -1;
+        double sessionOpenSeconds = 0;
+        SessionPool pool = arrival.isGreedy()
+                ? greedySessions
+                : arrival.queryClass() == QueryClass.TRACKING ? trackingSessions : sessions;
         List<String> rows = List.of();
         String error = null;
         try {
-            Session session = sessions.takeSession();
+            Session session = pool.takeSession();
+            sessionOpenSeconds = arrival.seconds() + (double) (session.openNanos() - dueNanos) / 1e9;
             workerIndex = session.index() % Math.max(1, workerUrls.size());
             minWriteCount = counter.acknowledgedCount.get();
-            rows = executeQuery(session, sql);
+            rows = executeQuery(pool, session, sql);
         } catch (SQLException | InterruptedException e) {
             error = query.templateName() + ": " + e.getMessage();
         }
@@ -231,10 +295,12 @@ public final class WorkloadDriver {
                 minWriteCount,
                 counter.sentCount.get(),
                 workerIndex,
+                sessionOpenSeconds,
+                arrival.isGreedy(),
                 error);
     }
 
-    private List<String> executeQuery(Session session, String sql) throws SQLException {
+    private static List<String> executeQuery(SessionPool pool, Session session, String sql) throws SQLException {
         try (Statement statement = session.connection().createStatement()) {
             boolean hasRows = statement.execute(sql);
             while (!hasRows && statement.getUpdateCount() >= 0) {
@@ -242,7 +308,7 @@ public final class WorkloadDriver {
             }
             return AnswerChecker.readRows(statement.getResultSet());
         } finally {
-            sessions.returnSession(session);
+            pool.returnSession(session);
         }
     }
 }

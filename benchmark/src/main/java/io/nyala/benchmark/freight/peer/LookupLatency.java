@@ -23,7 +23,7 @@ final class LookupLatency {
 
     LookupLatency(FreightData data, long seed) {
         this.queries = LongStream.iterate(seed, querySeed -> querySeed + 1)
-                .mapToObj(querySeed -> FreightQuery.createQuery(data, QueryClass.LOOKUP, querySeed))
+                .mapToObj(querySeed -> FreightQuery.createQuery(data, 1, QueryClass.LOOKUP, querySeed))
                 .filter(query -> query.templateName().equals("gateway_summary"))
                 .limit(QUERY_COUNT)
                 .toList();

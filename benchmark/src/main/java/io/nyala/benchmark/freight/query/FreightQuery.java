@@ -1,6 +1,7 @@
 package io.nyala.benchmark.freight.query;
 
 import io.nyala.benchmark.freight.data.FreightData;
+import io.nyala.benchmark.freight.data.ShipmentUpserts;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -17,6 +18,7 @@ public record FreightQuery(
     public enum LiveTable {
         NONE,
         SHIPMENTS,
+        UPSERTED_SHIPMENTS,
         SENSOR_READINGS
     }
 
@@ -25,13 +27,14 @@ public record FreightQuery(
     }
 
     /** Draws a template of queryClass and its literals. Equal arguments give the same query. */
-    public static FreightQuery createQuery(FreightData data, QueryClass queryClass, long seed) {
+    public static FreightQuery createQuery(FreightData data, int upsertPeriod, QueryClass queryClass, long seed) {
         Literals literals = new Literals(data, new SplittableRandom(seed));
         List<Supplier<FreightQuery>> templates = switch (queryClass) {
             case LOOKUP -> new LookupQueries(data, literals).getTemplates();
             case DASHBOARD -> new DashboardQueries(data, literals).getTemplates();
             case DRILL_DOWN -> new DrillDownQueries(data, literals).getTemplates();
             case SWEEP -> new SweepQueries(data, literals).getTemplates();
+            case TRACKING -> new TrackingQueries(new ShipmentUpserts(data, upsertPeriod), literals).getTemplates();
             case HEAVY -> new HeavyQueries(data, literals).getTemplates();
         };
         return templates.get(literals.drawInteger(templates.size())).get();

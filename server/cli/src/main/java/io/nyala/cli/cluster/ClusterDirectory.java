@@ -121,7 +121,7 @@ public final class ClusterDirectory {
         return root.resolve("restore-incomplete");
     }
 
-    Path getRunFile(NodeSpec node, String extension) {
+    public Path getRunFile(NodeSpec node, String extension) {
         return root.resolve("run").resolve(node.name() + "." + extension);
     }
 

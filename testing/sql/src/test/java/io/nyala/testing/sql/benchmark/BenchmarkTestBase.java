@@ -87,7 +87,8 @@ abstract class BenchmarkTestBase {
                 #!/bin/sh
                 %s
                 exec '%s/bin/java' --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \\
-                  -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmx3g '-Dnyala.home=%s' -Djmh.ignoreLock=true -cp '%s' %s "$@"
+                  -XX:TieredStopAtLevel=1 -XX:+UseParallelGC -XX:ParallelGCThreads=2 $NYALA_JAVA_OPTS -Xmx3g \
+                  '-Dnyala.home=%s' -Djmh.ignoreLock=true -cp '%s' %s "$@"
                 """.formatted(
                         preamble,
                         System.getProperty("java.home"),

@@ -2,11 +2,26 @@ package io.nyala.testing.sql.benchmark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FreightBenchmarkTest extends BenchmarkTestBase {
     private static final String DATA = " --configuration small --workers 1 --scale 0.0001";
     private static final String TRAFFIC = " --rate 20 --sessions 4 --warmup-seconds 0 --seconds 2 --seed 1";
+
+    @Test
+    void sliceRunsTheLiveMixThroughEveryFault() throws Exception {
+        // Queries may fail, since the faults together can make every replica of a file unavailable.
+        String output = runBenchmark(
+                "freight slice --dir . --workers 4 --scale 0.01 --skip-old-days --live --rate 10 --sessions 8 --tracking-rate 4"
+                        + " --greedy-rate 5 --warmup-seconds 5 --seconds 3 --seed 1 --faults worker_loss,packet_loss,slow_disk --cluster-argument=--catalog-replicas=1"
+                        + getClusterArguments(),
+                List.of(0, 1));
+        assertThat(output)
+                .contains("worker-1 was down", "The greedy role:", "\ntracking ", "\nappend ", "\nupsert ")
+                .containsPattern("checked ([1-9]\\d*) of \\1 answers: 0 wrong")
+                .containsPattern("second: [1-9]\\d* socket calls");
+    }
 
     @Test
     void everyCommandRunsOnOneCluster() throws Exception {

@@ -1,0 +1,46 @@
+package io.nyala.benchmark.freight.driver;
+
+import io.nyala.benchmark.freight.driver.RunRecord.QueryOutcome;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Checks the answers of a run, and prints its report. */
+public final class RunEvaluation {
+    private RunEvaluation() {}
+
+    /**
+     * Returns the exit status, which is 1 if an answer is wrong, or if a write or a query on a session without a fault failed.
+     *
+     * @param faultedIndexes workers that count as faulted throughout the run
+     */
+    public static int evaluateRun(RunRecord run, double checkedShare, Set<Integer> faultedIndexes) {
+        RunRecord checkedRun = new AnswerChecker(run).checkSample(checkedShare);
+        Predicate<QueryOutcome> isFaulted =
+                query -> faultedIndexes.contains(query.workerIndex()) || run.hasFaultedSession(query);
+        printPart("Sessions on the faulted workers", checkedRun.selectQueries(isFaulted));
+        RunRecord unfaultedRun = checkedRun.selectQueries(isFaulted.negate());
+        printPart("The greedy role", unfaultedRun.selectQueries(QueryOutcome::isGreedy));
+        RunReport report = new RunReport(unfaultedRun.selectQueries(query -> !query.isGreedy()));
+        report.printReport(System.out);
+        List<QueryOutcome> answers =
+                run.selectQueries(query -> query.error() == null).queries();
+        long wrongCount = new RunReport(checkedRun).countWrongAnswers();
+        System.out.printf(
+                "checked %d of %d answers: %d wrong%n",
+                answers.stream()
+                        .filter(query -> AnswerChecker.isSampled(query, checkedShare))
+                        .count(),
+                answers.size(),
+                wrongCount);
+        return wrongCount > 0 || report.hasFailures() ? 1 : 0;
+    }
+
+    private static void printPart(String title, RunRecord part) {
+        if (!part.queries().isEmpty()) {
+            System.out.println(title + ":");
+            new RunReport(part).printQueryRows(System.out);
+            System.out.println();
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.nyala.benchmark.freight.slice;
+
+import io.nyala.benchmark.freight.driver.RunObserver;
+import io.nyala.benchmark.freight.driver.RunRecord.Fault;
+import io.nyala.benchmark.freight.driver.WorkloadDriver;
+import io.nyala.benchmark.freight.slice.EmulatedMachine.Field;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The workers' processor time by kind of thread, and their network traffic, in the measured part of a run. */
+final class ProcessorAccount implements RunObserver {
+    private final SliceCluster cluster;
+    private final Map<String, ThreadTime> timesByName = new HashMap<>();
+    private double workerSeconds;
+    private long messageCount;
+    private long byteCount;
+
+    ProcessorAccount(SliceCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Samples once a second, since threads and workers come and go. */
+    @Override
+    public List<Fault> observeRun(Timeline timeline) throws IOException {
+        WorkloadDriver.sleepUntil(timeline.measuredNanos());
+        messageCount = -sumField(Field.MESSAGE_COUNT);
+        byteCount = -sumField(Field.BYTE_COUNT);
+        Map<Path, ThreadTime> lastTimes = readTimes();
+        do {
+            WorkloadDriver.sleepUntil(Math.min(timeline.endNanos(), System.nanoTime() + 1_000_000_000));
+            readTimes().forEach((path, time) -> {
+                ThreadTime lastTime = lastTimes.put(path, time);
+                timesByName.merge(
+                        time.name(),
+                        lastTime == null ? time : time.addTime(lastTime, -1),
+                        (left, right) -> left.addTime(right, 1));
+            });
+        } while (System.nanoTime() < timeline.endNanos());
+        messageCount += sumField(Field.MESSAGE_COUNT);
+        byteCount += sumField(Field.BYTE_COUNT);
+        workerSeconds = cluster.workers.size() * (double) (System.nanoTime() - timeline.measuredNanos()) / 1e9;
+        return List.of();
+    }
+
+    /** A tick is 10 ms, so ticks per second are a percentage. */
+    void printAccount() {
+        System.out.println(timesByName.values().stream()
+                .sorted(Comparator.comparingLong(ThreadTime::getTicks).reversed())
+                .filter(time -> time.getTicks() / workerSeconds >= 0.1)
+                .map(time -> "%s %.1f (%.1f)"
+                        .formatted(time.name(), time.getTicks() / workerSeconds, time.systemTicks() / workerSeconds))
+                .collect(Collectors.joining(", ", "% of a worker's processor (in the kernel): ", "")));
+        System.out.printf(
+                "per worker and second: %.0f socket calls, %.2f MB sent or received%n",
+                messageCount / workerSeconds, byteCount / workerSeconds / 1e6);
+    }
+
+    private long sumField(Field field) {
+        return cluster.machines.stream()
+                .mapToLong(machine -> machine.getField(field))
+                .sum();
+    }
+
+    private Map<Path, ThreadTime> readTimes() throws IOException {
+        Map<Path, ThreadTime> times = new HashMap<>();
+        for (ProcessHandle process : cluster.launcher.findProcesses(cluster.workers)) {
+            times.putAll(ThreadTime.readTimes(process));
+        }
+        return times;
+    }
+}

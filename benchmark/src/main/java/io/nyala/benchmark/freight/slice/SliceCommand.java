@@ -1,0 +1,109 @@
+package io.nyala.benchmark.freight.slice;
+
+import io.nyala.benchmark.cluster.BenchmarkCluster;
+import io.nyala.benchmark.freight.data.DataOptions;
+import io.nyala.benchmark.freight.data.FreightData;
+import io.nyala.benchmark.freight.driver.FreightLoader;
+import io.nyala.benchmark.freight.driver.RunEvaluation;
+import io.nyala.benchmark.freight.driver.RunObserver;
+import io.nyala.benchmark.freight.driver.RunRecord;
+import io.nyala.benchmark.freight.driver.TrafficOptions;
+import io.nyala.benchmark.freight.driver.WorkloadDriver;
+import io.nyala.benchmark.freight.slice.EmulatedMachine.Field;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The command "benchmark freight slice". See journal/slices.md. */
+@Command(
+        name = "slice",
+        description = {
+            "Runs --workers of the fleet's 250 workers on this machine, with their share of the rows at --scale, default 1.",
+            "Each has one processor, and the fleet's JVM options and network cost. Rates are those of the whole fleet. Needs Linux and gcc."
+        })
+public final class SliceCommand implements Callable<Integer> {
+    @Mixin
+    private DataOptions dataOptions = new DataOptions();
+
+    @Mixin
+    private TrafficOptions traffic = new TrafficOptions();
+
+    @Mixin
+    private LastingFaults faults = new LastingFaults();
+
+    @Option(names = "--dir", required = true, description = "Holds the cluster and its data")
+    private Path directory = Path.of("");
+
+    @Option(names = "--nyala", description = "The bin/nyala of the build to measure; default this one")
+    private @Nullable Path otherCommand;
+
+    @Option(
+            names = "--message-micros",
+            description = "Processor time charged for each read or write of a socket; default ${DEFAULT-VALUE}")
+    private double messageMicros = 35;
+
+    @Option(
+            names = "--byte-nanos",
+            description = "Processor time charged for each byte sent or received; default ${DEFAULT-VALUE}")
+    private double byteNanos = 15;
+
+    @Option(
+            names = "--free-compilers",
+            description = "Runs the JIT compilers on the spare processors, to approximate warm workers")
+    private boolean hasFreeCompilers;
+
+    @Option(names = "--later-rates", split = ",", description = "Further runs on the same workers, without a warm-up")
+    private List<Double> laterRates = List.of();
+
+    @Option(names = "--cluster-argument", description = "Passed on to nyala cluster start")
+    private List<String> clusterArguments = new ArrayList<>();
+
+    @Override
+    public Integer call() throws Exception {
+        FreightData data = dataOptions.createSlice();
+        Path nyalaCommand = otherCommand == null ? BenchmarkCluster.getOwnCommand() : otherCommand;
+        List<String> arguments =
+                Stream.concat(Stream.of("--tls"), clusterArguments.stream()).toList();
+        List<TrafficOptions> stages = new ArrayList<>(List.of(traffic));
+        laterRates.forEach(rate -> stages.add(traffic.withRate(rate, traffic.durationSeconds)));
+        List<Map.Entry<RunRecord, ProcessorAccount>> results = new ArrayList<>();
+        try (BenchmarkCluster launched = BenchmarkCluster.startCluster(
+                nyalaCommand, directory.resolve("cluster"), dataOptions.getWorkerCount(), arguments)) {
+            List<String> urls = FreightLoader.loadLocalCluster(data, launched, directory, null);
+            SliceCluster cluster = new SliceCluster(directory.resolve("cluster"));
+            cluster.launcher.stopNodes(cluster.workers);
+            cluster.startNodes(nyalaCommand, cluster.workers);
+            cluster.launcher.awaitCluster(cluster.directory.readSpec(), Map.of());
+            if (hasFreeCompilers) {
+                cluster.moveCompilerThreads();
+            }
+            for (EmulatedMachine machine : cluster.machines) {
+                machine.setField(Field.MESSAGE_NANOS, Math.round(messageMicros * 1000));
+                machine.setField(Field.BYTE_PICOS, Math.round(byteNanos * 1000));
+            }
+            for (TrafficOptions stage : stages) {
+                List<RunObserver> observers = new ArrayList<>(faults.createObservers(cluster, nyalaCommand));
+                stage.usesLabels = !observers.isEmpty();
+                ProcessorAccount account = new ProcessorAccount(cluster);
+                observers.add(account);
+                results.add(Map.entry(
+                        new WorkloadDriver(data, urls, stage).runWorkload(observers.toArray(RunObserver[]::new)),
+                        account));
+            }
+        }
+        int exitStatus = 0;
+        for (Map.Entry<RunRecord, ProcessorAccount> result : results) {
+            exitStatus |= RunEvaluation.evaluateRun(result.getKey(), traffic.checkedShare, Set.of());
+            result.getValue().printAccount();
+        }
+        return exitStatus;
+    }
+}
