@@ -59,7 +59,12 @@ public interface FileStore {
         return future;
     }
 
-    /** Returns an unused path for a new file. The caller deletes the file unless it passes it to storeFile. */
+    /** Returns future, which writes to temporaryPath, and fails if the disk of that path is blocked before it completes. */
+    default <T> CompletableFuture<T> watchTemporaryFile(Path temporaryPath, CompletableFuture<T> future) {
+        return future;
+    }
+
+    /** Blocks. Returns an unused path for a new file. The caller deletes the file unless it passes it to storeFile. */
     Path createTemporaryPath();
 
     /**

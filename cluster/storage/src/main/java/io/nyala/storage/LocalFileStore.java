@@ -31,7 +31,7 @@ public final class LocalFileStore implements FileStore {
     private final FileOpener opener = new FileOpener();
 
     public LocalFileStore(Path root, String workerName) throws IOException {
-        this.directory = new ReplicaDirectory(root);
+        this.directory = ReplicaDirectory.openDirectory(root);
         this.workerName = workerName;
     }
 

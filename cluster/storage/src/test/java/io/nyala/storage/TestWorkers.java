@@ -26,7 +26,8 @@ import io.nyala.rpc.NodeIdentity;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.config.StorageConfig;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.DiskSet;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
@@ -66,7 +67,7 @@ public final class TestWorkers implements AutoCloseable {
     public record Worker(
             NettyTransport transport,
             ClusterServices services,
-            ReplicaDirectory directory,
+            LocalReplicas replicas,
             SuspectReplicas suspects,
             ReplicaPins pins,
             ReplicaCopier copier) {}
@@ -118,13 +119,14 @@ public final class TestWorkers implements AutoCloseable {
         infosByName.put(name, WorkerInfo.createAlive(name, lastIncarnation, transport.getLocalAddress(), name));
         ClusterServices services =
                 new ClusterServices(transport, new FixedMembership(infosByName, name), new SharedMetadata());
-        ReplicaDirectory directory = callUnchecked(() -> new ReplicaDirectory(root.resolve(name)));
+        LocalReplicas replicas = new LocalReplicas(
+                DiskSet.openDisks(name, List.of(root.resolve(name)), new StorageConfig(root, root).reservedBytes()));
         SuspectReplicas suspects = new SuspectReplicas();
         ReplicaPins pins = new ReplicaPins(getClock());
         ReplicaCopier copier = new ReplicaCopier(
                 new StorageConfig(root, root),
                 services,
-                directory,
+                replicas,
                 suspects,
                 pins,
                 new RestoreSource(transport, catalogAddresses),
@@ -133,9 +135,9 @@ public final class TestWorkers implements AutoCloseable {
                     task.run();
                 }));
         copier.registerHandler();
-        FileSearch.registerHandler(transport, directory::containsFile);
-        new ReplicaServer(directory, suspects::addFile).registerHandlers(transport, executor);
-        workersByName.put(name, new Worker(transport, services, directory, suspects, pins, copier));
+        FileSearch.registerHandler(transport, replicas::containsFile);
+        new ReplicaServer(replicas, suspects::addFile).registerHandlers(transport, executor);
+        workersByName.put(name, new Worker(transport, services, replicas, suspects, pins, copier));
     }
 
     /** Makes all workers ask address for the backup directory of a restore. */
@@ -165,7 +167,7 @@ public final class TestWorkers implements AutoCloseable {
     /** Overwrites the replicas of fileId on holderNames with zeros, and keeps their size. */
     public void corruptFile(long fileId, String... holderNames) {
         for (String name : holderNames) {
-            Path path = getWorker(name).directory.getPath(fileId);
+            Path path = getWorker(name).replicas.getPath(fileId);
             callUnchecked(() -> Files.write(path, new byte[(int) Files.size(path)]));
         }
     }
@@ -186,7 +188,7 @@ public final class TestWorkers implements AutoCloseable {
         workersByName
                 .values()
                 .forEach(worker -> callUnchecked(() -> {
-                    worker.directory.deleteFile(fileId);
+                    worker.replicas.deleteFile(fileId);
                     return fileId;
                 }));
     }
@@ -214,9 +216,9 @@ public final class TestWorkers implements AutoCloseable {
         CRC32C checksum = new CRC32C();
         checksum.update(content);
         for (String name : holderNames) {
-            ReplicaDirectory directory = getWorker(name).directory;
+            LocalReplicas replicas = getWorker(name).replicas;
             callUnchecked(() -> {
-                directory.installFile(fileId, Files.write(directory.createTemporaryPath(), content));
+                replicas.installFile(fileId, Files.write(replicas.createTemporaryPath(), content));
                 return fileId;
             });
         }
@@ -253,7 +255,7 @@ public final class TestWorkers implements AutoCloseable {
     /** Returns the running workers whose disks have the file. */
     public List<String> findHolders(long fileId) {
         return workersByName.keySet().stream()
-                .filter(name -> Files.exists(getWorker(name).directory.getPath(fileId)))
+                .filter(name -> Files.exists(getWorker(name).replicas.getPath(fileId)))
                 .sorted()
                 .toList();
     }

@@ -23,7 +23,7 @@ public final class ThreadPools {
     }
 
     @SuppressWarnings("ThreadPriorityCheck")
-    public static ExecutorService createOnDemandPool(String name, int threadCount, int threadPriority) {
+    public static ThreadPoolExecutor createOnDemandPool(String name, int threadCount, int threadPriority) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,

@@ -39,7 +39,8 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.config.TlsConfig;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.storage.config.StorageConfig;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.DiskSet;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.service.StorageService;
 import io.nyala.topic.Topic;
 import java.io.IOException;
@@ -48,6 +49,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -93,7 +95,8 @@ final class WorkerNode implements Node {
         membership.setCalibrationSupplier(new ProcessorMeter()::measureMicros);
         StorageConfig storageConfig = createStorageConfig(settings, dataDirectory);
         // A recovering catalog acts on this worker's first report, so the data files are listed before it is sent.
-        ReplicaDirectory replicas = new ReplicaDirectory(storageConfig.dataDirectory());
+        LocalReplicas replicas = new LocalReplicas(DiskSet.openDisks(
+                transport.getLocalIdentity().name(), List.of(dataDirectory), storageConfig.reservedBytes()));
         FileSearch.registerHandler(transport, replicas::containsFile);
         metadata = context.addResource(WorkerMetadataService.start(
                 new MetadataConfig(

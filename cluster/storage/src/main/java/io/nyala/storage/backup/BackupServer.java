@@ -7,8 +7,9 @@ import io.nyala.rpc.Connection;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.BackupDirectory;
+import io.nyala.storage.local.Disk;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.proto.BackupRequest;
 import io.nyala.storage.proto.BackupResponse;
@@ -20,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Copies this worker's replicas into a backup directory. */
-public record BackupServer(ReplicaDirectory directory, SuspectReplicas suspects) {
+public record BackupServer(LocalReplicas replicas, SuspectReplicas suspects) {
     private static final int THREAD_COUNT = 4;
 
     /** Copies on threads of its own, since a blocked mount would hold the carriers of all virtual threads. */
@@ -55,12 +56,13 @@ public record BackupServer(ReplicaDirectory directory, SuspectReplicas suspects)
 
     /** Returns false if the replica is missing, corrupt or unreadable, and throws for an error of backup. */
     private boolean copyReplica(FileIdentity file, BackupDirectory backup) {
-        Path replicaPath = directory.getPath(file.fileId());
+        Disk disk = replicas.getDisk(file.fileId());
+        Path replicaPath = disk.getDirectory().getPath(file.fileId());
         try {
-            return backup.addFile(file, replicaPath);
+            return disk.runCall(() -> backup.addFile(file, replicaPath));
         } catch (IOException e) {
             // The exception does not say whether the read or the write has failed.
-            if (!directory.hasIntactCopy(file, _ -> {})) {
+            if (!replicas.hasIntactCopy(file, _ -> {})) {
                 return false;
             }
             throw new NyalaException(

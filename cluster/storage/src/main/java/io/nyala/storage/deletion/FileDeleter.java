@@ -9,9 +9,8 @@ import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.state.ForkHolds;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.transfer.ClusterServices;
@@ -46,7 +45,7 @@ public final class FileDeleter {
     public final LongAdder deletedCount = new LongAdder();
 
     private final ClusterServices services;
-    private final ReplicaDirectory directory;
+    private final LocalReplicas replicas;
     private final ReplicaCopier copier;
     private final ReplicaPins pins;
     private final Executor executor;
@@ -59,13 +58,13 @@ public final class FileDeleter {
 
     public FileDeleter(
             ClusterServices services,
-            ReplicaDirectory directory,
+            LocalReplicas replicas,
             ReplicaCopier copier,
             ReplicaPins pins,
             Executor executor,
             MonotonicClock clock) {
         this.services = services;
-        this.directory = directory;
+        this.replicas = replicas;
         this.copier = copier;
         this.pins = pins;
         this.executor = executor;
@@ -76,11 +75,11 @@ public final class FileDeleter {
     public void submitDeletion(FileDeletion deletion) {
         switch (deletion) {
             case FileDeletion.ClosedWrite write -> {
-                if (directory.containsWrite(write.writeId())) {
+                if (replicas.containsWrite(write.writeId())) {
                     MetadataSnapshot snapshot = services.metadata().getSnapshot();
                     executor.execute(() -> deleteWhenDurable(
                             snapshot,
-                            LongStream.of(directory.listFileIds(write.writeId()))
+                            LongStream.of(replicas.listFileIds(write.writeId()))
                                     .filter(write.isCommitted().negate())));
                 }
             }
@@ -102,12 +101,12 @@ public final class FileDeleter {
      * may have committed are kept.
      */
     public void reclaimFiles() {
-        long firstWriteId = claimDirectory();
-        LongSet unreferencedIds = directory.copyFileIds();
+        claimDisks();
+        LongSet unreferencedIds = replicas.copyFileIds();
         MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
         IntSet storedSetIds = new IntOpenHashSet();
         FileReferences.ofSnapshot(snapshot).forEachFile((fileId, setId) -> {
-            if (unreferencedIds.remove(fileId) && FileIds.getWriteId(fileId) >= firstWriteId) {
+            if (unreferencedIds.remove(fileId) && replicas.isOwnFile(fileId)) {
                 storedSetIds.add(setId);
             }
         });
@@ -119,7 +118,7 @@ public final class FileDeleter {
         LongStream.Builder closedFileIds = LongStream.builder();
         for (long fileId : unreferencedIds) {
             long writeId = FileIds.getWriteId(fileId);
-            if (writeId >= firstWriteId && snapshot.isWriteClosed(writeId)) {
+            if (replicas.isOwnFile(fileId) && snapshot.isWriteClosed(writeId)) {
                 closedFileIds.add(fileId);
             } else if (!snapshot.getOpenWriteIds().contains(writeId)) {
                 keptCount++;
@@ -160,18 +159,15 @@ public final class FileDeleter {
         return ForkHolds.readFrom(services.metadata().getSnapshot());
     }
 
-    /** Waits until the cluster has an id. Returns the least write id from which all local files are of this cluster. */
-    private long claimDirectory() {
+    /** Waits until the cluster has an id. */
+    private void claimDisks() {
         while (true) {
             long clusterId = ((MetadataState) services.awaitCurrentSnapshot())
                     .getLineage()
                     .getClusterId();
-            try {
-                if (clusterId != 0) {
-                    return directory.claimForCluster(clusterId);
-                }
-            } catch (IOException e) {
-                throw StorageErrors.createWriteError(e);
+            if (clusterId != 0) {
+                replicas.claimForCluster(clusterId);
+                return;
             }
             Throttle.sleepFor(RETRY_DELAY);
         }
@@ -197,7 +193,7 @@ public final class FileDeleter {
 
     /** Ignores the replica sets, so that copies from an unfinished repair go too. */
     private LongStream streamLocalFileIds(FileDeletion.RemovedFiles deletion) {
-        return FileReferences.streamFreedFileIds(deletion).filter(directory::containsFile);
+        return FileReferences.streamFreedFileIds(deletion).filter(replicas::containsFile);
     }
 
     /** Returns false if it has to be called again. */
@@ -208,7 +204,7 @@ public final class FileDeleter {
             return true;
         }
         List<FileIdentity> files =
-                FileReferences.ofLiveFiles(snapshot).findFiles(IntSet.of(setId), directory::containsFile).stream()
+                FileReferences.ofLiveFiles(snapshot).findFiles(IntSet.of(setId), replicas::containsFile).stream()
                         .map(StoredFile::identity)
                         .toList();
         ForkHolds holds = readHolds();
@@ -257,13 +253,13 @@ public final class FileDeleter {
 
     private void deleteFile(long fileId) {
         try {
-            if (directory.containsFile(fileId)) {
-                directory.deleteFile(fileId);
+            if (replicas.containsFile(fileId)) {
+                replicas.deleteFile(fileId);
                 deletedCount.increment();
                 FileReferences.yieldCarrier();
             }
         } catch (IOException e) {
-            LOG.warn("Could not delete {}: {}", directory.getPath(fileId), e.toString());
+            LOG.warn("Could not delete {}: {}", replicas.getPath(fileId), e.toString());
         }
     }
 }

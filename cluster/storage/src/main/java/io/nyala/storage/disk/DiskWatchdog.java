@@ -123,6 +123,18 @@ public final class DiskWatchdog {
         return isBlocked() ? Optional.of(message) : Optional.empty();
     }
 
+    /** Starts a probe unless one is running. */
+    synchronized void startProbe() {
+        if (probeStarter != null && runningCallCount == 0) {
+            probeStarter.run();
+        }
+    }
+
+    /** Whether calls have run for PROBE_CHECK_COUNT checks without progress. */
+    synchronized boolean isLate() {
+        return runningCallCount > 0 && checkCount - progressCount >= PROBE_CHECK_COUNT;
+    }
+
     /** Call every CHECK_INTERVAL. */
     public void checkDisk() {
         List<Consumer<NyalaException>> failedListeners = List.of();

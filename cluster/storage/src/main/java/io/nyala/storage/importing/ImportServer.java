@@ -20,6 +20,7 @@ import io.nyala.storage.local.BlockChecksums;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.Inode;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.ImportEntry;
@@ -68,7 +69,7 @@ public final class ImportServer {
     private final Path importDirectory;
     private final Path checksumDirectory;
     private final ClusterServices services;
-    private final ReplicaDirectory directory;
+    private final LocalReplicas replicas;
     private final ReplicaCopier copier;
     private final MovedSources movedSources;
     private final Executor fileExecutor;
@@ -89,7 +90,7 @@ public final class ImportServer {
             Path importDirectory,
             Path checksumDirectory,
             ClusterServices services,
-            ReplicaDirectory directory,
+            LocalReplicas replicas,
             ReplicaCopier copier,
             MovedSources movedSources,
             Executor fileExecutor) {
@@ -98,7 +99,7 @@ public final class ImportServer {
         this.movedSources = movedSources;
         this.importDirectory = importDirectory;
         this.services = services;
-        this.directory = directory;
+        this.replicas = replicas;
         this.fileExecutor = fileExecutor;
     }
 
@@ -269,7 +270,7 @@ public final class ImportServer {
                         InspectionKey key = new InspectionKey(
                                 inode, link.getEntry().getChecksum(), layout, request.getExcludedNamesList());
                         Inspection inspection =
-                                inspectFile(directory.getPath(link.getFileId()), key, request.getKeepsHardLinks());
+                                inspectFile(replicas.getPath(link.getFileId()), key, request.getKeepsHardLinks());
                         if (request.getRefusesTableFormats()) {
                             TableFormats.checkDataFile(link.getEntry().getPath(), inspection.origin());
                         }
@@ -281,7 +282,7 @@ public final class ImportServer {
                     throw StorageErrors.addFileName(link.getEntry().getPath(), e);
                 }
             });
-            directory.syncDirectory();
+            replicas.syncDirectories(request.getLinksList().stream().mapToLong(ImportLink::getFileId));
             return response.build();
         } catch (IOException e) {
             throw StorageErrors.createWriteError(e);
@@ -291,19 +292,20 @@ public final class ImportServer {
     /** A source becomes the replica itself only if the import takes away the last path by which a user could write to it. */
     private Inode linkFile(ImportLink link, LinkImportRequest request) throws IOException {
         ImportEntry entry = link.getEntry();
-        Path path = directory.getPath(link.getFileId());
+
         Path source = importDirectory.resolve(entry.getPath());
         FileIdentity file = new FileIdentity(link.getFileId(), entry.getSizeBytes(), entry.getChecksum());
         boolean isLinked = request.getIsMove()
                 && (request.getKeepsHardLinks() || !ReplicaDirectory.hasOtherLinks(source))
-                && directory.linkFile(file.fileId(), source);
+                && replicas.linkFile(file.fileId(), source);
         if (!isLinked) {
             copier.checkFreeSpace(file.sizeBytes());
-            if (!directory.copyFile(file, source)) {
+            if (!replicas.copyFile(file, source)) {
                 throw createChangedError();
             }
         }
         copier.checkWriteIsOpen(file.fileId());
+        Path path = replicas.getPath(link.getFileId());
         Inode inode = Inode.readFrom(path);
         if (isLinked) {
             ChecksumFiles.saveChecksums(path, verifyContent(getChecksums(path, inode), entry));
@@ -388,7 +390,7 @@ public final class ImportServer {
     private BlockChecksums computeChecksums(Path path, Inode inode, Consumer<ByteBuffer> contentListener)
             throws IOException {
         // Before the link, which dirties the inode, this costs no journal commit for a file that is on the disk.
-        directory.syncFile(path);
+        replicas.syncFile(path);
         BlockChecksums value = ChecksumFiles.computeSourceChecksums(path, contentListener);
         checksums.put(inode, value);
         return value;

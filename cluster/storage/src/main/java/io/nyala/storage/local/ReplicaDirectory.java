@@ -7,14 +7,14 @@ import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.file.FileIds;
+import io.nyala.storage.disk.DiskProbes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -28,50 +28,90 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The data files on one worker's disk: replicas in "files", and everything that a restart may discard in "temporary".
+ * The data files on one disk: replicas in "files", and everything that a restart may discard in "temporary".
  * Thread-safe.
  */
 public final class ReplicaDirectory {
     private static final String FORMAT_VERSION = "1";
     private static final String SUFFIX = ".parquet";
-    private static final String PROBE_NAME = "probe";
-    private static final String LATENCY_PROBE_NAME = "latency-probe";
+
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaDirectory.class);
     private static final String OWNER_HEADER = "format-version 2\n";
     private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.parquet");
 
     private final Path ownerFile;
-    private final long initialEndWriteId;
+    private final Path root;
     private final Path fileDirectory;
     private final Path temporaryDirectory;
-    private final FileSyncer syncer = new FileSyncer();
+
     private final AtomicLong temporaryCount = new AtomicLong();
 
     @GuardedBy("this")
     private final Long2ObjectMap<LongSet> fileIdsByWriteId = new Long2ObjectOpenHashMap<>();
 
     private volatile long maxWriteId;
+    private volatile long initialEndWriteId;
+
+    /** Does no I/O. The directory is empty until loadFileIds. */
+    public ReplicaDirectory(Path root) {
+        this.root = root;
+        fileDirectory = root.resolve("files");
+        temporaryDirectory = root.resolve("temporary");
+        ownerFile = root.resolve("owner");
+    }
 
     /** Creates the layout under root if it is absent, and deletes the temporary files of the previous process. */
-    public ReplicaDirectory(Path root) throws IOException {
-        fileDirectory = Files.createDirectories(root.resolve("files"));
-        temporaryDirectory = Files.createDirectories(root.resolve("temporary"));
+    public static ReplicaDirectory openDirectory(Path root) throws IOException {
+        ReplicaDirectory directory = new ReplicaDirectory(root);
+        directory.createLayout();
+        directory.loadFileIds();
+        directory.deleteTemporaryFiles();
+        return directory;
+    }
+
+    void createLayout() throws IOException {
+        Files.createDirectories(fileDirectory);
+        Files.createDirectories(temporaryDirectory);
         checkFormatVersion(root);
+    }
+
+    void deleteTemporaryFiles() throws IOException {
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(temporaryDirectory)) {
             for (Path path : paths) {
                 Files.delete(path);
             }
+        } catch (DirectoryIteratorException e) {
+            throw new IOException(e);
         }
+    }
+
+    /** Lists the replicas on disk, and forgets those that are no longer there. */
+    void loadFileIds() throws IOException {
+        LongSet absentIds = copyFileIds();
+        long endWriteId = 1;
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(fileDirectory)) {
             for (Path path : paths) {
                 String name = path.getFileName().toString();
                 if (FILE_NAME.matcher(name).matches()) {
-                    registerFile(HexFormat.fromHexDigitsToLong(name, 0, name.length() - SUFFIX.length()));
+                    long fileId = HexFormat.fromHexDigitsToLong(name, 0, name.length() - SUFFIX.length());
+                    registerFile(fileId);
+                    absentIds.remove(fileId);
+                    endWriteId = Math.max(endWriteId, FileIds.getWriteId(fileId) + 1);
                 }
             }
+        } catch (DirectoryIteratorException e) {
+            throw new IOException(e);
         }
-        ownerFile = root.resolve("owner");
-        initialEndWriteId = maxWriteId + 1;
+        absentIds.forEach(this::unregisterFile);
+        initialEndWriteId = endWriteId;
+    }
+
+    public DiskProbes getProbes() {
+        return new DiskProbes(fileDirectory, temporaryDirectory, this::createTemporaryPath);
+    }
+
+    boolean containsPath(Path path) {
+        return path.startsWith(root);
     }
 
     public static String getFileName(long fileId) {
@@ -161,63 +201,9 @@ public final class ReplicaDirectory {
         return (Integer) Files.getAttribute(path, "unix:nlink") > 1;
     }
 
-    /** Returns the path of the empty file that LinkedReplicaCopier writes when its work is done. */
-    public Path getLinksCopiedMarker() {
-        return ownerFile.resolveSibling("links-copied");
-    }
-
-    /** Calls fsync on a replica or on the source of one. */
-    public void syncFile(Path path) throws IOException {
-        syncer.syncFile(path);
-    }
-
     /** Whether the replica exists with the size of file. */
     public boolean hasRightSize(FileIdentity file) {
         return containsFile(file.fileId()) && getPath(file.fileId()).toFile().length() == file.sizeBytes();
-    }
-
-    /** Writes nothing. A file system that was remounted read-only after an error is not writable. */
-    public boolean isWritable() {
-        return Files.isWritable(fileDirectory);
-    }
-
-    /** Stores, reads and deletes a small file by the steps that a replica takes. */
-    public void probeDisk() throws IOException {
-        Path temporaryPath = temporaryDirectory.resolve(PROBE_NAME);
-        Path path = fileDirectory.resolve(PROBE_NAME);
-        DurableFiles.syncPath(Files.writeString(temporaryPath, PROBE_NAME));
-        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-        Files.readAllBytes(path);
-        Files.delete(path);
-    }
-
-    /** Returns once the disk has fsynced a small file. progressListener runs between the system calls. */
-    public void probeLatency(Runnable progressListener) throws IOException {
-        Path path = temporaryDirectory.resolve(LATENCY_PROBE_NAME);
-        writeProbeFile(path, progressListener);
-        try (FileChannel channel = FileChannel.open(path)) {
-            progressListener.run();
-            channel.force(true);
-            progressListener.run();
-        }
-        progressListener.run();
-        Files.delete(path);
-    }
-
-    /** Like probeLatency, without the fsync. */
-    public void probeBufferedWrite(Runnable progressListener) throws IOException {
-        Path path = createTemporaryPath();
-        writeProbeFile(path, progressListener);
-        Files.delete(path);
-    }
-
-    private static void writeProbeFile(Path path, Runnable progressListener) throws IOException {
-        try (OutputStream output = Files.newOutputStream(path)) {
-            progressListener.run();
-            output.write(LATENCY_PROBE_NAME.getBytes(StandardCharsets.UTF_8));
-            progressListener.run();
-        }
-        progressListener.run();
     }
 
     public void syncDirectory() throws IOException {
@@ -288,7 +274,7 @@ public final class ReplicaDirectory {
                 .add(fileId);
     }
 
-    private synchronized void unregisterFile(long fileId) {
+    synchronized void unregisterFile(long fileId) {
         LongSet fileIds = fileIdsByWriteId.get(FileIds.getWriteId(fileId));
         if (fileIds != null && fileIds.remove(fileId) && fileIds.isEmpty()) {
             fileIdsByWriteId.remove(FileIds.getWriteId(fileId));

@@ -9,7 +9,7 @@ import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.transfer.ClusterServices;
@@ -18,6 +18,7 @@ import io.nyala.storage.transfer.ReplicaCopier;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -32,23 +33,28 @@ public final class LinkedReplicaCopier {
     private static final int BATCH_FILE_COUNT = 16;
 
     private final ClusterServices services;
-    private final ReplicaDirectory directory;
+    private final LocalReplicas replicas;
     private final ReplicaCopier copier;
+
+    /** An empty file that exists once the work is done. */
+    private final Path marker;
 
     /** Whether no link is left, and the marker has yet to be written. */
     private volatile boolean isMarkerPending;
 
-    public LinkedReplicaCopier(ClusterServices services, ReplicaDirectory directory, ReplicaCopier copier) {
+    public LinkedReplicaCopier(ClusterServices services, LocalReplicas replicas, ReplicaCopier copier, Path marker) {
+        this.marker = marker;
         this.services = services;
-        this.directory = directory;
+        this.replicas = replicas;
         this.copier = copier;
     }
 
     public void copyLinkedReplicas() {
         try {
-            if (!isMarkerPending && !FileLookups.exists(directory.getLinksCopiedMarker())) {
+            if (!isMarkerPending && !FileLookups.exists(marker)) {
                 copyCommittedFiles();
-                isMarkerPending = directory.copyFileIds().longStream().noneMatch(this::mayBeHardLinked);
+                isMarkerPending = !replicas.getDisks().hasOfflineDisk()
+                        && replicas.copyFileIds().longStream().noneMatch(this::mayBeHardLinked);
             }
         } catch (IOException e) {
             throw StorageErrors.createWriteError(e);
@@ -61,7 +67,7 @@ public final class LinkedReplicaCopier {
             // After an error, the next call of copyLinkedReplicas starts over.
             isMarkerPending = false;
             try {
-                DurableFiles.replaceFile(directory.getLinksCopiedMarker(), new byte[0]);
+                DurableFiles.replaceFile(marker, new byte[0]);
             } catch (IOException e) {
                 throw StorageErrors.createWriteError(e);
             }
@@ -80,7 +86,7 @@ public final class LinkedReplicaCopier {
 
     private boolean mayBeHardLinked(long fileId) {
         try {
-            return directory.isHardLinked(fileId);
+            return replicas.isHardLinked(fileId);
         } catch (NoSuchFileException _) {
             // The inventory restores a missing replica as a copy.
             return false;

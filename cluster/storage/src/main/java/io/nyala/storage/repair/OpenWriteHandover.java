@@ -10,7 +10,7 @@ import io.nyala.metadata.protocol.FileSearch;
 import io.nyala.storage.local.BlockChecksums;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.proto.HandoverRequest;
 import io.nyala.storage.proto.HandoverResponse;
 import io.nyala.storage.transfer.ClusterServices;
@@ -38,10 +38,7 @@ import org.slf4j.LoggerFactory;
  * checksums, so each file goes to a worker that lacks it, and replaces no other copy.
  */
 public record OpenWriteHandover(
-        ClusterServices services,
-        ReplicaDirectory directory,
-        ReplicaCopier copier,
-        Supplier<MembershipView> repairView) {
+        ClusterServices services, LocalReplicas replicas, ReplicaCopier copier, Supplier<MembershipView> repairView) {
     private static final Logger LOG = LoggerFactory.getLogger(OpenWriteHandover.class);
 
     /** Each copy has a timeout of its own, and the connection's watch detects a worker that has stopped. */
@@ -109,7 +106,7 @@ public record OpenWriteHandover(
     /** Tries the active workers until each file is copied, or all of them have it. Returns those that have taken part. */
     private Set<String> handOverWrite(long writeId) {
         List<Long> pendingIds =
-                LongStream.of(directory.listFileIds(writeId)).boxed().collect(Collectors.toCollection(ArrayList::new));
+                LongStream.of(replicas.listFileIds(writeId)).boxed().collect(Collectors.toCollection(ArrayList::new));
         ReplicaPlacement placement =
                 new ReplicaPlacement(repairView.get(), services.metadata().getSnapshot());
         Set<String> triedNames = new HashSet<>(Set.of(services.getLocalName()));
@@ -148,10 +145,11 @@ public record OpenWriteHandover(
     /** Returns empty for an unreadable file, which must not block the removal of its disk. */
     private Optional<FileIdentity> readIdentity(long fileId) {
         try {
-            BlockChecksums checksums = ChecksumFiles.computeChecksums(directory.getPath(fileId));
+            BlockChecksums checksums =
+                    replicas.getDisk(fileId).runCall(() -> ChecksumFiles.computeChecksums(replicas.getPath(fileId)));
             return Optional.of(new FileIdentity(fileId, checksums.sizeBytes(), checksums.fileChecksum()));
         } catch (IOException e) {
-            LOG.warn("Could not hand over {}: {}", directory.getPath(fileId), e.toString());
+            LOG.warn("Could not hand over {}: {}", replicas.getPath(fileId), e.toString());
             return Optional.empty();
         }
     }

@@ -2,7 +2,7 @@ package io.nyala.storage.repair;
 
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.transfer.ClusterServices;
@@ -23,7 +23,7 @@ public final class ReplicaAuditor {
     public final LongAdder scrubbedCount = new LongAdder();
 
     private final ClusterServices services;
-    private final ReplicaDirectory directory;
+    private final LocalReplicas replicas;
     private final SuspectReplicas suspects;
     private final Throttle throttle;
 
@@ -34,14 +34,15 @@ public final class ReplicaAuditor {
     private int knownSetCount;
     private long checkedVersion = -1;
     private long searchedIncarnation = -1;
+    private long searchedDiskChangeCount;
     private long firstSearchNanos;
     private boolean isSecondSearchDone;
 
     /** @param throttle limits the inventory and the scrub together */
     public ReplicaAuditor(
-            ClusterServices services, ReplicaDirectory directory, SuspectReplicas suspects, Throttle throttle) {
+            ClusterServices services, LocalReplicas replicas, SuspectReplicas suspects, Throttle throttle) {
         this.services = services;
-        this.directory = directory;
+        this.replicas = replicas;
         this.suspects = suspects;
         this.throttle = throttle;
     }
@@ -49,11 +50,12 @@ public final class ReplicaAuditor {
     /**
      * Finds the replicas that were absent when this process listed its directory. The first call waits for the current
      * metadata and searches all of it. Later calls follow the writes that were open then, and the sets that this worker joins.
-     * A new incarnation searches again, because another process may have had the name meanwhile.
+     * A new incarnation searches again, because another process may have had the name meanwhile, and so does a change of the disks.
      */
     public void findMissingReplicas() {
         long incarnation = services.transport().getLocalIdentity().incarnation();
-        boolean isFirstSearch = incarnation != searchedIncarnation;
+        long diskChangeCount = replicas.getDisks().getChangeCount();
+        boolean isFirstSearch = incarnation != searchedIncarnation || diskChangeCount != searchedDiskChangeCount;
         boolean isSecondSearch = !isFirstSearch
                 && !isSecondSearchDone
                 && System.nanoTime() - firstSearchNanos >= SECOND_SEARCH_DELAY.toNanos();
@@ -66,11 +68,14 @@ public final class ReplicaAuditor {
         }
         if (isFirstSearch || isSecondSearch) {
 
+            // Their restoration keeps one verified copy.
+            replicas.findDuplicateIds().forEach(suspects::addFile);
             earlierWriteIds.addAll(snapshot.getOpenWriteIds());
             isSecondSearchDone = isSecondSearch;
         }
         checkJoinedSets(snapshot);
         searchedIncarnation = incarnation;
+        searchedDiskChangeCount = diskChangeCount;
     }
 
     /** Compares the names and sizes on disk with the current metadata, slowly. */
@@ -78,7 +83,7 @@ public final class ReplicaAuditor {
         findMissingFiles(services.awaitCurrentSnapshot());
         checkAllReplicas(file -> {
             throttle.acquireBytes(Throttle.FILE_OVERHEAD_BYTES);
-            return directory.hasRightSize(file);
+            return replicas.hasRightSize(file);
         });
     }
 
@@ -86,7 +91,7 @@ public final class ReplicaAuditor {
     public void scrubReplicas() {
         checkAllReplicas(file -> {
             scrubbedCount.increment();
-            return directory.hasIntactCopy(file, throttle::acquireBytes);
+            return replicas.hasIntactCopy(file, throttle::acquireBytes);
         });
     }
 
@@ -102,7 +107,7 @@ public final class ReplicaAuditor {
         IntSet joinedIds = new IntOpenHashSet(setIds);
         joinedIds.removeIf(setId -> setId >= knownSetCount || knownSetIds.contains(setId));
         if (!joinedIds.isEmpty()) {
-            checkReplicas(snapshot, joinedIds, directory::hasRightSize);
+            checkReplicas(snapshot, joinedIds, replicas::hasRightSize);
         }
         checkedVersion = snapshot.getVersion();
         knownSetIds = setIds;
@@ -112,7 +117,7 @@ public final class ReplicaAuditor {
     private void findMissingFiles(MetadataSnapshot snapshot) {
         IntSet setIds = FileReferences.findSetIds(snapshot, services.getLocalName());
         FileReferences.ofSnapshot(snapshot)
-                .findFiles(setIds, fileId -> !directory.containsFile(fileId))
+                .findFiles(setIds, fileId -> !replicas.containsFile(fileId))
                 .forEach(file -> suspects.addFile(file.getFileId()));
     }
 

@@ -2,6 +2,7 @@ package io.nyala.storage.repair;
 
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataSnapshot;
@@ -46,11 +47,17 @@ public final class ReplicaRestorer {
     private final ReplicaCopier copier;
     private final SuspectReplicas suspects;
     private long retrySeconds = 1;
+    private volatile boolean lacksSpace;
 
     public ReplicaRestorer(ClusterServices services, ReplicaCopier copier, SuspectReplicas suspects) {
         this.suspects = suspects;
         this.services = services;
         this.copier = copier;
+    }
+
+    /** Whether the last round could not restore a live file because the disks are full. Thread-safe. */
+    public boolean lacksSpace() {
+        return lacksSpace;
     }
 
     /** Waits for a report or for the time to retry earlier failures, and handles all pending files. */
@@ -66,6 +73,7 @@ public final class ReplicaRestorer {
         List<StoredFile> files = filesByIsLive.getOrDefault(true, List.of());
         files.forEach(file -> fileIds.remove(file.getFileId()));
         List<Failure> errors = restoreInBatches(files, snapshot);
+        lacksSpace = errors.stream().anyMatch(failure -> failure.error.getSqlState() == SqlState.DISK_FULL);
         if (!errors.isEmpty()) {
             LOG.error(
                     "Could not restore {} of {} replicas; will retry. First error: {}",

@@ -9,7 +9,8 @@ import io.nyala.storage.compaction.FooterBounds;
 import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.deletion.FileDeleter;
 import io.nyala.storage.guard.GuardedMetadataService;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.DiskSet;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.repair.LinkedReplicaCopier;
 import io.nyala.storage.repair.OpenWriteHandover;
@@ -25,8 +26,8 @@ import io.nyala.storage.transfer.Throttle;
 import io.nyala.storage.write.SortingWriter;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.Optional;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BinaryOperator;
 import org.slf4j.Logger;
@@ -51,7 +52,7 @@ public final class Maintenance {
 
     private final StorageConfig config;
     private final ClusterServices services;
-    private final ReplicaDirectory directory;
+    private final LocalReplicas replicas;
     private final ReplicaCopier copier;
     private final ExecutorService executor;
     private final SuspectReplicas suspects;
@@ -59,7 +60,7 @@ public final class Maintenance {
     private final ReplicaRestorer restorer;
     private final ReplicaAuditor auditor;
     private final ReplicaReconciler reconciler;
-    private final DiskMonitor diskMonitor;
+
     private final FileDeleter deleter;
     private final LinkedReplicaCopier linkCopier;
     private final LongAdder mergedFileCount = new LongAdder();
@@ -68,7 +69,7 @@ public final class Maintenance {
     public Maintenance(
             StorageConfig config,
             ClusterServices services,
-            ReplicaDirectory directory,
+            LocalReplicas replicas,
             ReplicaCopier copier,
             SuspectReplicas suspects,
             ReplicaReports reports,
@@ -78,16 +79,17 @@ public final class Maintenance {
         this.reports = reports;
         this.config = config;
         this.services = services;
-        this.directory = directory;
+        this.replicas = replicas;
         this.copier = copier;
         this.executor = executor;
-        linkCopier = new LinkedReplicaCopier(services, directory, copier);
+        linkCopier = new LinkedReplicaCopier(
+                services, replicas, copier, config.dataDirectory().resolve("links-copied"));
         restorer = new ReplicaRestorer(services, copier, suspects);
-        auditor = new ReplicaAuditor(services, directory, suspects, new Throttle(config.scrubBytesPerSecond()));
+        auditor = new ReplicaAuditor(services, replicas, suspects, new Throttle(config.scrubBytesPerSecond()));
         reconciler = ReplicaReconciler.forCommittedFiles(
                 services, copier, reports::getRepairView, config.repairDelay(), MonotonicClock.SYSTEM);
-        diskMonitor = new DiskMonitor(directory, suspects);
-        deleter = new FileDeleter(services, directory, copier, pins, executor, MonotonicClock.SYSTEM);
+
+        deleter = new FileDeleter(services, replicas, copier, pins, executor, MonotonicClock.SYSTEM);
     }
 
     public void start(GuardedMetadataService committer) {
@@ -111,9 +113,18 @@ public final class Maintenance {
         startPolling("recording of copied links", linkCopier::recordCompletion);
         startLoop("reclamation", Duration.ZERO, INVENTORY_INTERVAL, deleter::reclaimFiles);
         startLoop("scrub", firstScrubDelay, config.scrubInterval(), auditor::scrubReplicas);
-        startPolling("check of the disk", () -> {
-            diskMonitor.checkDisk(services.metadata().hasStorageFailed());
-            reports.setDiskFailed(diskMonitor.findFailure().isPresent());
+        DiskSet disks = replicas.getDisks();
+        // If the other disks cannot take the replicas of an offline one, whole sets move away until they can.
+        startPolling(
+                "report of the disks",
+                () -> reports.setDiskFailed(
+                        disks.haveAllFailed() || (disks.hasOfflineDisk() && restorer.lacksSpace())));
+        AtomicLong diskChangeCount = new AtomicLong(disks.getChangeCount());
+        startPolling("reclamation after a change of the disks", () -> {
+            long changeCount = disks.getChangeCount();
+            if (diskChangeCount.getAndSet(changeCount) != changeCount) {
+                deleter.reclaimFiles();
+            }
         });
         startPolling("repair", reconciler::moveReplicaSets);
         startPolling("restoration of uncommitted files", committer::restoreAnnouncedFiles);
@@ -121,7 +132,7 @@ public final class Maintenance {
         ReplicaReconciler temporaryReconciler = ReplicaReconciler.forTemporaryTables(
                 services, copier, committer.getAnnouncedFiles(), reports::getRepairView, config.repairDelay());
         new TemporaryFileReporter(services, copier, committer.getAnnouncedFiles()).registerHandler(executor);
-        new OpenWriteHandover(services, directory, copier, reports::getRepairView).registerHandler(executor);
+        new OpenWriteHandover(services, replicas, copier, reports::getRepairView).registerHandler(executor);
         startPolling("repair of temporary tables", temporaryReconciler::moveReplicaSets);
         startPolling("deletion", deleter::deleteReleasedSets);
         startPolling("deletion after a fork", deleter::deleteHeldFiles);
@@ -151,15 +162,10 @@ public final class Maintenance {
         startLoop(name, POLL_INTERVAL, POLL_INTERVAL, task::run);
     }
 
-    /** Returns the cause while the disk of the data files has failed. */
-    public Optional<String> findDiskFailure() {
-        return diskMonitor.findFailure();
-    }
-
     public StorageStatistics getStatistics() {
         return new StorageStatistics(
-                directory.getFileCount(),
-                directory.getUsableBytes(),
+                replicas.getFileCount(),
+                replicas.getDisks().getUsableBytes(),
                 suspects.getFileCount(),
                 deleter.getUnknownCount(),
                 restorer.restoredCount.sum(),

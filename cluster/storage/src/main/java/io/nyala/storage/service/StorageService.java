@@ -2,7 +2,6 @@ package io.nyala.storage.service;
 
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.common.ThreadPools;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
@@ -17,6 +16,7 @@ import io.nyala.storage.FileStore;
 import io.nyala.storage.HandoverEstimate;
 import io.nyala.storage.backup.BackupServer;
 import io.nyala.storage.config.StorageConfig;
+import io.nyala.storage.disk.DiskHealth;
 import io.nyala.storage.disk.DiskWatchdog;
 import io.nyala.storage.guard.GuardedMetadataService;
 import io.nyala.storage.importing.ImportOptions;
@@ -27,10 +27,11 @@ import io.nyala.storage.importing.PartitionPath.ValueParser;
 import io.nyala.storage.importing.TableImport;
 import io.nyala.storage.importing.TreeDescription;
 import io.nyala.storage.importing.TreeListing;
+import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.FileOpener;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.OpenFile;
-import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.repair.HandoverEstimator;
@@ -63,17 +64,15 @@ import java.util.function.Consumer;
 /** The file store of a worker in a cluster: the entry class of this module. */
 public final class StorageService implements FileStore, AutoCloseable {
     private final ClusterServices services;
-    private final ReplicaDirectory directory;
+    private final LocalReplicas replicas;
+    private final DiskSet disks;
     private final FileOpener opener;
     private final ExecutorService blockingExecutor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("storage-io-", 0).factory());
     /** Platform threads, because computation on a virtual thread would keep other tasks off its carrier. */
-    private final ExecutorService shortWriteExecutor = ThreadPools.createOnDemandPool(
-            "storage-short-write", Runtime.getRuntime().availableProcessors());
+    private final ExecutorService shortWriteExecutor;
 
-    private final ExecutorService fileExecutor = ThreadPools.createOnDemandPool(
-            "storage-file", Runtime.getRuntime().availableProcessors(), ThreadPools.LOAD_PRIORITY);
-
+    private final ExecutorService fileExecutor;
     private final SuspectReplicas suspects = new SuspectReplicas();
     private final List<Registration> registrations = new ArrayList<>();
     private final List<DiskWatchdog> watchdogs = new CopyOnWriteArrayList<>();
@@ -82,35 +81,31 @@ public final class StorageService implements FileStore, AutoCloseable {
     private final ReplicaCopier copier;
     private final FileReplicator replicator;
 
-    /** Its probe omits the fsync, since other workers can hold the replicas of a write while only fsyncs block here. */
-    private final DiskWatchdog bufferedWatchdog;
-
     private final RemoteFileCache cache;
     private final Maintenance maintenance;
     private final MovedSources movedSources;
     private final ImportServer importServer;
 
     private StorageService(
-            StorageConfig config, ReplicaDirectory directory, ClusterServices services, RestoreSource restoreSource)
+            StorageConfig config, LocalReplicas replicas, ClusterServices services, RestoreSource restoreSource)
             throws IOException {
         this.services = services;
         opener = new FileOpener(fileId -> !services.metadata().getSnapshot().isInitialLevelFile(fileId));
-        this.directory = directory;
+        this.replicas = replicas;
+        disks = replicas.getDisks();
+        int processorCount = Runtime.getRuntime().availableProcessors();
+        shortWriteExecutor = disks.createPool("storage-short-write", processorCount, Thread.NORM_PRIORITY);
+        fileExecutor = disks.createPool("storage-file", processorCount, ThreadPools.LOAD_PRIORITY);
         ReplicaPins pins = new ReplicaPins(MonotonicClock.SYSTEM);
-        copier = new ReplicaCopier(config, services, directory, suspects, pins, restoreSource, blockingExecutor);
+        copier = new ReplicaCopier(config, services, replicas, suspects, pins, restoreSource, blockingExecutor);
         reports = new ReplicaReports(services, suspects);
         guardedMetadata = new GuardedMetadataService(services, copier);
-        replicator = new FileReplicator(services, directory, copier);
-        maintenance = new Maintenance(config, services, directory, copier, suspects, reports, pins, blockingExecutor);
-        bufferedWatchdog = new DiskWatchdog(
-                services.getLocalName(),
-                SqlState.IO_ERROR,
-                directory::probeBufferedWrite,
-                ThreadPools.createOnDemandPool("storage-probe", 1));
+        replicator = new FileReplicator(services, replicas, copier);
+        maintenance = new Maintenance(config, services, replicas, copier, suspects, reports, pins, blockingExecutor);
         cache = new RemoteFileCache(
-                new FileDownloader(services, directory),
+                new FileDownloader(services, replicas),
                 opener,
-                bufferedWatchdog,
+                disks,
                 blockingExecutor,
                 services.getLocalName(),
                 config.cacheBytes());
@@ -119,7 +114,7 @@ public final class StorageService implements FileStore, AutoCloseable {
                 config.importDirectory(),
                 Files.createDirectories(config.dataDirectory().resolve("source-checksums")),
                 services,
-                directory,
+                replicas,
                 copier,
                 movedSources,
                 fileExecutor);
@@ -128,7 +123,7 @@ public final class StorageService implements FileStore, AutoCloseable {
     /** Waits for no other node. */
     public static StorageService start(
             StorageConfig config,
-            ReplicaDirectory directory,
+            LocalReplicas replicas,
             RpcTransport transport,
             MembershipService membership,
             MetadataService metadata,
@@ -136,16 +131,20 @@ public final class StorageService implements FileStore, AutoCloseable {
             throws IOException {
         StorageService service = new StorageService(
                 config,
-                directory,
+                replicas,
                 new ClusterServices(transport, membership, metadata),
                 new RestoreSource(transport, catalogAddresses));
         service.copier.registerHandler();
-        new ReplicaServer(service.directory, service.suspects::addFile)
+        new ReplicaServer(service.replicas, service.suspects::addFile)
                 .registerHandlers(transport, service.blockingExecutor);
-        new BackupServer(service.directory, service.suspects).registerHandler(transport);
+        new BackupServer(service.replicas, service.suspects).registerHandler(transport);
         service.registrations.addAll(service.reports.start());
-        service.startWatchdog(service.copier.getWatchdog());
-        service.startWatchdog(service.bufferedWatchdog);
+        service.registrations.add(transport
+                .getControlLoop()
+                .scheduleRepeating(
+                        DiskWatchdog.CHECK_INTERVAL,
+                        () -> service.disks.checkDisks(
+                                service.suspects.getFileCount() > 0 || metadata.hasStorageFailed())));
         service.maintenance.start(service.guardedMetadata);
         service.maintenance.startPolling("cleanup of moved sources", service.movedSources::finishClosedWrites);
         service.importServer.registerHandlers(service.blockingExecutor);
@@ -181,7 +180,7 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     @Override
     public Path getLocalPath(long fileId) {
-        return directory.getPath(fileId);
+        return replicas.getPath(fileId);
     }
 
     @Override
@@ -217,17 +216,22 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     @Override
     public Registration watchDisk(Consumer<NyalaException> failureListener) {
-        return copier.getWatchdog().watchWrite(failureListener);
+        return disks.watchAllDisks(DiskHealth::getSyncWatchdog, failureListener);
     }
 
     @Override
     public <T> CompletableFuture<T> watchBufferedWrites(CompletableFuture<T> future) {
-        return bufferedWatchdog.watchFuture(future);
+        return disks.watchBufferedWrites(future);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> watchTemporaryFile(Path temporaryPath, CompletableFuture<T> future) {
+        return disks.watchTemporaryFile(temporaryPath, future);
     }
 
     @Override
     public Path createTemporaryPath() {
-        return directory.createTemporaryPath();
+        return replicas.createTemporaryPath();
     }
 
     @Override
@@ -270,10 +274,9 @@ public final class StorageService implements FileStore, AutoCloseable {
         return shortWriteExecutor;
     }
 
-    /** Returns the cause while the disk of the data files has failed, or a watched disk is blocked. */
+    /** Returns the cause while no disk of the data files works, or a watched disk is blocked. */
     public Optional<String> findDiskFailure() {
-        return maintenance
-                .findDiskFailure()
+        return disks.findFailure()
                 .or(() -> watchdogs.stream()
                         .flatMap(watchdog -> watchdog.findFailure().stream())
                         .findFirst());

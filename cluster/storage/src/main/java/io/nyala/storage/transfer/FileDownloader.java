@@ -13,8 +13,9 @@ import io.nyala.rpc.Payloads;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.BlockChecksums;
 import io.nyala.storage.local.ChecksumFiles;
+import io.nyala.storage.local.Disk;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.proto.ReadRequest;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
@@ -61,12 +62,12 @@ public final class FileDownloader {
     public record Download(Path path, BlockChecksums checksums) {}
 
     private final ClusterServices services;
-    private final ReplicaDirectory directory;
+    private final LocalReplicas replicas;
     private final Map<String, Silence> silencesByName = new ConcurrentHashMap<>();
 
-    public FileDownloader(ClusterServices services, ReplicaDirectory directory) {
+    public FileDownloader(ClusterServices services, LocalReplicas replicas) {
         this.services = services;
-        this.directory = directory;
+        this.replicas = replicas;
     }
 
     public Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle) {
@@ -75,11 +76,24 @@ public final class FileDownloader {
 
     /** @param requestNanos when the file was requested. A source that has been found silent since then is not tried */
     Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle, long requestNanos) {
-        return tryEachSource(
-                file,
-                sourceNames,
-                requestNanos,
-                (name, shouldPostpone) -> downloadToDisk(file, name, throttle, shouldPostpone));
+        return tryEachSource(file, sourceNames, requestNanos, (name, shouldPostpone) -> {
+            Disk disk = replicas.getDisks().chooseDisk(file.sizeBytes());
+            return disk.runCall(() ->
+                    downloadToDisk(file, name, disk.getDirectory().createTemporaryPath(), throttle, shouldPostpone));
+        });
+    }
+
+    /** As downloadFile, and stores the block checksums beside the returned path. */
+    Path downloadForReading(FileIdentity file, List<String> sourceNames, long requestNanos) {
+        Download download = downloadFile(file, sourceNames, Throttle.UNLIMITED, requestNanos);
+        try {
+            replicas.getDisks()
+                    .getDisk(download.path)
+                    .runAction(() -> ChecksumFiles.saveChecksums(download.path, download.checksums));
+            return download.path;
+        } catch (IOException e) {
+            throw StorageErrors.createWriteError(e);
+        }
     }
 
     /** Like downloadFile, but needs no disk. */
@@ -179,9 +193,9 @@ public final class FileDownloader {
     }
 
     private Download downloadToDisk(
-            FileIdentity file, String sourceName, Throttle throttle, Predicate<Duration> shouldPostpone)
+            FileIdentity file, String sourceName, Path path, Throttle throttle, Predicate<Duration> shouldPostpone)
             throws IOException {
-        Path path = directory.createTemporaryPath();
+
         boolean isComplete = false;
         try {
             try (OutputStream output = Files.newOutputStream(path)) {

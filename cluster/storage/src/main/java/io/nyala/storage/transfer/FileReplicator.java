@@ -10,7 +10,7 @@ import io.nyala.metadata.file.FileIds;
 import io.nyala.rpc.Registration;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.LocalReplicas;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,20 +37,20 @@ public final class FileReplicator {
     private static final int MAX_SILENT_COUNT = 2;
 
     private final ClusterServices services;
-    private final ReplicaDirectory directory;
+    private final LocalReplicas replicas;
     private final ReplicaCopier copier;
     private final MonotonicClock clock;
     private final StalledTargets stalledTargets;
     private final Semaphore permits = new Semaphore(MAX_CONCURRENT_FILES, true);
 
-    public FileReplicator(ClusterServices services, ReplicaDirectory directory, ReplicaCopier copier) {
-        this(services, directory, copier, MonotonicClock.SYSTEM);
+    public FileReplicator(ClusterServices services, LocalReplicas replicas, ReplicaCopier copier) {
+        this(services, replicas, copier, MonotonicClock.SYSTEM);
     }
 
-    FileReplicator(ClusterServices services, ReplicaDirectory directory, ReplicaCopier copier, MonotonicClock clock) {
+    FileReplicator(ClusterServices services, LocalReplicas replicas, ReplicaCopier copier, MonotonicClock clock) {
         stalledTargets = new StalledTargets(services.membership(), clock);
         this.services = services;
-        this.directory = directory;
+        this.replicas = replicas;
         this.copier = copier;
         this.clock = clock;
     }
@@ -64,7 +64,7 @@ public final class FileReplicator {
     public List<String> storeFile(FileIdentity file, Path temporaryPath) {
         permits.acquireUninterruptibly();
         try {
-            directory.installFile(file.fileId(), temporaryPath);
+            replicas.installFile(file.fileId(), temporaryPath);
             copier.checkWriteIsOpen(file.fileId());
             long startIndex = FileIds.getWriteId(file.fileId()) + file.fileId() % FileIds.SEQUENCE_LIMIT;
             List<String> holderNames = addHolders(
@@ -75,7 +75,7 @@ public final class FileReplicator {
                     target -> copier.requestCopies(
                             target, List.of(file), List.of(services.getLocalName()), CopyMode.WRITE));
             if (!holderNames.contains(services.getLocalName())) {
-                directory.deleteFile(file.fileId());
+                replicas.deleteFile(file.fileId());
             }
             return holderNames;
         } catch (IOException e) {

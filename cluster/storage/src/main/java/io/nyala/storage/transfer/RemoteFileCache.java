@@ -6,8 +6,8 @@ import io.nyala.common.SqlState;
 import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.MemoryInput;
 import io.nyala.parquet.ParquetInput;
-import io.nyala.storage.disk.DiskWatchdog;
 import io.nyala.storage.local.ChecksumFiles;
+import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.FileOpener;
 import io.nyala.storage.local.OpenFile;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -74,7 +75,7 @@ public final class RemoteFileCache {
 
     private final FileDownloader downloader;
     private final FileOpener opener;
-    private final DiskWatchdog watchdog;
+    private final DiskSet disks;
     private final Executor executor;
     private final String localName;
     private final long capacityBytes;
@@ -90,13 +91,13 @@ public final class RemoteFileCache {
     public RemoteFileCache(
             FileDownloader downloader,
             FileOpener opener,
-            DiskWatchdog watchdog,
+            DiskSet disks,
             Executor executor,
             String localName,
             long capacityBytes) {
         this.downloader = downloader;
         this.opener = opener;
-        this.watchdog = watchdog;
+        this.disks = disks;
         this.executor = executor;
         this.localName = localName;
         this.capacityBytes = capacityBytes;
@@ -121,6 +122,12 @@ public final class RemoteFileCache {
 
     private synchronized Entry pinEntry(FileIdentity file, List<String> sourceNames) {
         Entry entry = entries.get(file);
+        if (entry != null
+                && entry.path.state() == Future.State.SUCCESS
+                && !disks.getDisk(entry.path.resultNow()).isOnline()) {
+            removeEntry(file, entry);
+            entry = null;
+        }
         if (entry == null) {
             entry = new Entry(startDownload(file, sourceNames));
             entries.put(file, entry);
@@ -132,7 +139,7 @@ public final class RemoteFileCache {
 
     /** The result fails while the disk is blocked. A copy that is completed after that is deleted. */
     private CompletableFuture<Path> startDownload(FileIdentity file, List<String> sourceNames) {
-        CompletableFuture<Path> result = watchdog.watchFuture(new CompletableFuture<>());
+        CompletableFuture<Path> result = disks.watchBufferedWrites(new CompletableFuture<>());
         if (!result.isDone()) {
             CompletableFuture.supplyAsync(() -> downloadFile(file, sourceNames), executor)
                     .whenComplete((path, error) -> {
@@ -150,10 +157,7 @@ public final class RemoteFileCache {
         long requestNanos = System.nanoTime();
         downloadPermits.acquireUninterruptibly();
         try {
-            FileDownloader.Download download =
-                    downloader.downloadFile(file, sourceNames, Throttle.UNLIMITED, requestNanos);
-            ChecksumFiles.saveChecksums(download.path(), download.checksums());
-            return download.path();
+            return downloader.downloadForReading(file, sourceNames, requestNanos);
         } finally {
             downloadPermits.release();
         }
@@ -196,7 +200,7 @@ public final class RemoteFileCache {
     private synchronized void removeEntry(FileIdentity file, Entry entry) {
         if (entries.remove(file, entry)) {
             usedBytes -= getCost(file);
-            entry.path.thenAcceptAsync(RemoteFileCache::deleteCopy, executor);
+            entry.path.thenAcceptAsync(this::deleteCopy, executor);
         }
     }
 
@@ -204,9 +208,9 @@ public final class RemoteFileCache {
         return file.sizeBytes() + Throttle.FILE_OVERHEAD_BYTES;
     }
 
-    private static void deleteCopy(Path path) {
+    private void deleteCopy(Path path) {
         try {
-            ChecksumFiles.deleteDataFile(path);
+            disks.getDisk(path).runAction(() -> ChecksumFiles.deleteDataFile(path));
         } catch (IOException e) {
             LOG.warn("Could not delete cached file {}: {}", path, e.toString());
         }

@@ -9,10 +9,12 @@ import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.rpc.Registration;
 import io.nyala.storage.config.StorageConfig;
-import io.nyala.storage.disk.DiskWatchdog;
+import io.nyala.storage.disk.DiskHealth;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.ChecksumFiles;
+import io.nyala.storage.local.Disk;
 import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.local.SuspectReplicas;
@@ -20,6 +22,8 @@ import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.CopyRequest;
 import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.transfer.FileDownloader.Download;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,14 +60,13 @@ public final class ReplicaCopier {
     private static final SqlState UNREACHABLE_SOURCE_STATE = SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
 
     private final ClusterServices services;
-    private final ReplicaDirectory directory;
+    private final LocalReplicas replicas;
     private final FileDownloader downloader;
     private final SuspectReplicas suspects;
     private final ReplicaPins pins;
     private final RestoreSource restoreSource;
     private final Executor executor;
-    private final DiskWatchdog watchdog;
-    private final long reservedBytes;
+
     private final long repairBytesPerSecond;
     private final Throttle repairThrottle;
 
@@ -76,7 +79,7 @@ public final class ReplicaCopier {
     public ReplicaCopier(
             StorageConfig config,
             ClusterServices services,
-            ReplicaDirectory directory,
+            LocalReplicas replicas,
             SuspectReplicas suspects,
             ReplicaPins pins,
             RestoreSource restoreSource,
@@ -85,21 +88,12 @@ public final class ReplicaCopier {
         this.suspects = suspects;
         this.pins = pins;
         this.services = services;
-        this.directory = directory;
+        this.replicas = replicas;
         this.executor = executor;
-        downloader = new FileDownloader(services, directory);
-        watchdog = new DiskWatchdog(
-                services.getLocalName(),
-                SqlState.CANNOT_CONNECT_NOW,
-                directory::probeLatency,
-                ThreadPools.createOnDemandPool("storage-probe", 1));
-        reservedBytes = config.reservedBytes();
+        downloader = new FileDownloader(services, replicas);
+
         repairBytesPerSecond = config.repairBytesPerSecond();
         repairThrottle = new Throttle(repairBytesPerSecond, MIN_REPAIR_COST_BYTES);
-    }
-
-    public DiskWatchdog getWatchdog() {
-        return watchdog;
     }
 
     public RestoreSource getRestoreSource() {
@@ -206,7 +200,7 @@ public final class ReplicaCopier {
 
     /** Throws DISK_FULL unless byteCount more bytes leave the reserve untouched. */
     public void checkFreeSpace(long byteCount) {
-        if (directory.getUsableBytes() - byteCount < reservedBytes) {
+        if (!replicas.getDisks().hasFreeSpace(byteCount)) {
             throw new NyalaException(SqlState.DISK_FULL, "the disk of worker " + services.getLocalName() + " is full");
         }
     }
@@ -219,7 +213,7 @@ public final class ReplicaCopier {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         if (snapshot.isWriteClosed(FileIds.getWriteId(fileId))) {
             if (!isCommitted(snapshot, fileId)) {
-                directory.deleteFile(fileId);
+                replicas.deleteFile(fileId);
             }
             throw new NyalaException(SqlState.QUERY_CANCELED, "the write was aborted");
         }
@@ -236,7 +230,8 @@ public final class ReplicaCopier {
             return startCopy(request);
         }
         CompletableFuture<Acknowledgement> refusal = new CompletableFuture<>();
-        Registration watch = watchdog.watchWrite(refusal::completeExceptionally);
+        Registration watch =
+                replicas.getDisks().watchAllDisks(DiskHealth::getSyncWatchdog, refusal::completeExceptionally);
         return refusal.isDone()
                 ? refusal
                 : startCopy(request).applyToEither(refusal, Function.identity()).whenComplete((_, _) -> watch.close());
@@ -274,7 +269,7 @@ public final class ReplicaCopier {
                 checkWriteIsOpen(file.fileId());
             }
         }
-        directory.syncDirectory();
+        replicas.syncDirectories(files.stream().mapToLong(FileIdentity::fileId));
     }
 
     /**
@@ -288,12 +283,14 @@ public final class ReplicaCopier {
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REPAIRS, file -> repairFile(file, request)))
                 .flatMap(Optional::stream)
                 .toList();
-        directory.syncDirectory();
+        LongSet copiedIds = LongOpenHashSet.toSet(files.stream().mapToLong(FileIdentity::fileId));
         for (NyalaException error : errors) {
-            if (!(error instanceof ReplicaFailureException)) {
+            if (!(error instanceof ReplicaFailureException failure)) {
                 throw error;
             }
+            copiedIds.remove(failure.getFileId());
         }
+        replicas.syncDirectories(copiedIds.longStream());
         for (NyalaException error : errors) {
             if (error.getSqlState() != SqlState.DATA_CORRUPTED) {
                 throw new NyalaException(UNREACHABLE_SOURCE_STATE, error.getMessage(), error);
@@ -308,9 +305,9 @@ public final class ReplicaCopier {
     private boolean isConfirmed(FileIdentity file) {
         try {
             return !suspects.containsFile(file.fileId())
-                    && directory.hasRightSize(file)
-                    && (!directory.isHardLinked(file.fileId())
-                            || directory.hasIntactCopy(file, repairThrottle::acquireBytes));
+                    && replicas.hasRightSize(file)
+                    && (!replicas.isHardLinked(file.fileId())
+                            || replicas.hasIntactCopy(file, repairThrottle::acquireBytes));
         } catch (IOException e) {
             return false;
         }
@@ -323,7 +320,7 @@ public final class ReplicaCopier {
             try {
                 copyFile(file, request, repairThrottle);
             } catch (ReplicaFailureException e) {
-                if (!restoreSource.copyFile(file, directory)) {
+                if (!replicas.copyFromOfflineDisk(file) && !restoreSource.copyFile(file, replicas)) {
                     throw e;
                 }
             }
@@ -345,20 +342,23 @@ public final class ReplicaCopier {
 
     /** Returns whether the file had to be fetched. */
     private boolean copyFile(FileIdentity file, CopyRequest request, Throttle throttle) throws IOException {
-        if (directory.hasIntactCopy(file, throttle::acquireBytes) && makeDurable(file)) {
+        Disk holder = replicas.findIntactCopy(file, throttle::acquireBytes).orElse(null);
+        if (holder != null && makeDurable(file, holder)) {
             return false;
         }
         checkFreeSpace(file.sizeBytes());
         Download download = downloader.downloadFile(file, request.getSourceNamesList(), throttle);
+        Disk disk = replicas.getDisks().getDisk(download.path());
         try {
-            DurableFiles.syncPath(download.path());
-            watchdog.recordProgress();
-            directory.installFile(file.fileId(), download.path());
+            disk.runAction(() -> DurableFiles.syncPath(download.path()));
+            disk.getHealth().getSyncWatchdog().recordProgress();
+            replicas.installFile(file.fileId(), download.path());
         } catch (IOException e) {
-            ChecksumFiles.deleteDataFile(download.path());
+            disk.runAction(() -> ChecksumFiles.deleteDataFile(download.path()));
             throw e;
         }
-        ChecksumFiles.saveChecksums(directory.getPath(file.fileId()), download.checksums());
+        disk.runAction(
+                () -> ChecksumFiles.saveChecksums(disk.getDirectory().getPath(file.fileId()), download.checksums()));
         return true;
     }
 
@@ -366,18 +366,19 @@ public final class ReplicaCopier {
      * Makes an intact copy durable, and independent of the source of an import: a repair may be about to release the only
      * other copy that is. Returns false if the copy has changed meanwhile.
      */
-    private boolean makeDurable(FileIdentity file) throws IOException {
-        Path path = directory.getPath(file.fileId());
+    private boolean makeDurable(FileIdentity file, Disk disk) throws IOException {
+        Path path = disk.getDirectory().getPath(file.fileId());
         try {
-            if (!directory.isHardLinked(file.fileId())) {
-                directory.syncFile(path);
-                watchdog.recordProgress();
+            if (!disk.runCall(() -> ReplicaDirectory.hasOtherLinks(path))) {
+                disk.runAction(() -> replicas.syncFile(path));
+                disk.getHealth().getSyncWatchdog().recordProgress();
+                replicas.deleteOtherCopies(disk, file.fileId());
                 return true;
             }
         } catch (IOException e) {
             LOG.warn("Could not fsync {}, and will write it again: {}", path, e.toString());
         }
         checkFreeSpace(file.sizeBytes());
-        return directory.copyFile(file, path);
+        return replicas.copyFile(file, path);
     }
 }

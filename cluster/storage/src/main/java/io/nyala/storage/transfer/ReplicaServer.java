@@ -6,7 +6,9 @@ import io.nyala.common.SqlState;
 import io.nyala.parquet.ChannelInput;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.disk.DiskExecutor;
+import io.nyala.storage.local.Disk;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.proto.ReadRequest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -18,7 +20,7 @@ import java.util.function.LongConsumer;
  *
  * @param suspectListener receives the id of each local replica that a peer could not use
  */
-public record ReplicaServer(ReplicaDirectory directory, LongConsumer suspectListener) {
+public record ReplicaServer(LocalReplicas replicas, LongConsumer suspectListener) {
     /** @param executor runs tasks that block */
     public void registerHandlers(RpcTransport transport, Executor executor) {
         transport.registerHandler(ClusterServices.READ_MESSAGE, message -> {
@@ -32,10 +34,18 @@ public record ReplicaServer(ReplicaDirectory directory, LongConsumer suspectList
     }
 
     private void serveRange(ReadRequest request, InboundMessage message) {
-        try (ChannelInput input = new ChannelInput(directory.getPath(request.getFileId()))) {
+        Disk disk = replicas.getDisk(request.getFileId());
+        try {
             byte[] bytes = new byte[Math.clamp(request.getLength(), 0, FileDownloader.CHUNK_BYTES)];
-            input.readBytes(request.getPosition(), bytes, bytes.length);
+            disk.runAction(() -> {
+                try (ChannelInput input = new ChannelInput(disk.getDirectory().getPath(request.getFileId()))) {
+                    input.readBytes(request.getPosition(), bytes, bytes.length);
+                }
+            });
             message.respond(Unpooled.wrappedBuffer(bytes));
+        } catch (DiskExecutor.BlockedDiskException e) {
+            // The replica may be intact, so the peer must not count it as lost.
+            message.respondWithError(new NyalaException(SqlState.IO_ERROR, String.valueOf(e.getMessage()), e));
         } catch (IOException | RuntimeException e) {
             suspectListener.accept(request.getFileId());
             String problem = e instanceof NoSuchFileException ? "it is missing" : String.valueOf(e.getMessage());

@@ -11,7 +11,7 @@ import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.RestoreSourceResponse;
 import java.io.IOException;
@@ -123,13 +123,13 @@ public final class RestoreSource {
     }
 
     /** Blocks. Returns whether the backup had an intact copy of file, which is then in target. */
-    boolean copyFile(FileIdentity file, ReplicaDirectory target) {
+    boolean copyFile(FileIdentity file, LocalReplicas target) {
         BackupDirectory backup = findDirectory();
         return backup != null
                 && Futures.awaitResult(CompletableFuture.supplyAsync(() -> copyFile(file, backup, target), executor));
     }
 
-    private static boolean copyFile(FileIdentity file, BackupDirectory backup, ReplicaDirectory target) {
+    private static boolean copyFile(FileIdentity file, BackupDirectory backup, LocalReplicas target) {
         try {
             boolean exists = backup.containsFile(file);
             boolean isCopied = exists && target.copyFile(file, backup.getPath(file));

@@ -20,6 +20,7 @@ import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,9 +30,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +74,7 @@ public final class TableWriter implements AutoCloseable {
     }
 
     private final FileStore store;
+    private final Set<Path> watchedDirectories = ConcurrentHashMap.newKeySet();
     private final FileIdRange fileIds;
     private final @Nullable SortOrder sortOrder;
 
@@ -292,7 +297,7 @@ public final class TableWriter implements AutoCloseable {
             return;
         }
         try {
-            file = file == null ? new PendingFile(store.createTemporaryPath(), layout) : file;
+            file = file == null ? createFile() : file;
             file.writeRowGroup(batches);
             collectStatistics(partition, batches);
             if (!offerIdleFile(partition, file)) {
@@ -304,6 +309,18 @@ public final class TableWriter implements AutoCloseable {
             }
             failWrite(StorageErrors.convertWriteError(e));
         }
+    }
+
+    private PendingFile createFile() throws IOException {
+        Path path = store.createTemporaryPath();
+        if (watchedDirectories.add(path.resolveSibling(""))) {
+            store.watchTemporaryFile(path, result.copy()).whenComplete((_, error) -> {
+                if (error != null && !result.isDone()) {
+                    failWrite(error);
+                }
+            });
+        }
+        return new PendingFile(path, layout);
     }
 
     private void collectStatistics(Partition partition, List<Batch> batches) {
@@ -418,6 +435,11 @@ public final class TableWriter implements AutoCloseable {
         }
         blocked.completeExceptionally(NyalaException.from(error));
         // The caller may be a query thread, which must not wait for the disk.
-        files.forEach(file -> store.getFileExecutor().execute(file::discardFile));
+        // One task per disk, so that a blocked disk holds only one thread.
+        files.stream()
+                .collect(Collectors.groupingBy(file -> file.getPath().resolveSibling("")))
+                .values()
+                .forEach(diskFiles ->
+                        store.getFileExecutor().execute(() -> diskFiles.forEach(PendingFile::discardFile)));
     }
 }

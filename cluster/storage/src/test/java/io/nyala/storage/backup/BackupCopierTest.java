@@ -41,7 +41,7 @@ class BackupCopierTest {
         backup = BackupDirectory.createDirectory(root.resolve("backup"));
         for (String name : List.of("a", "b")) {
             TestWorkers.Worker worker = workers.getWorker(name);
-            new BackupServer(worker.directory(), worker.suspects()).registerHandler(worker.transport());
+            new BackupServer(worker.replicas(), worker.suspects()).registerHandler(worker.transport());
         }
         copier = createCopier(false);
     }
@@ -57,9 +57,9 @@ class BackupCopierTest {
         MetadataState firstState = workers.getState();
         workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
         long replacementId = workers.addFile("a", "b");
-        workers.getWorker("a").directory().deleteFile(mergedId);
-        workers.getWorker("b").directory().deleteFile(mergedId);
-        Files.writeString(workers.getWorker("a").directory().getPath(replacementId), "corrupt");
+        workers.getWorker("a").replicas().deleteFile(mergedId);
+        workers.getWorker("b").replicas().deleteFile(mergedId);
+        Files.writeString(workers.getWorker("a").replicas().getPath(replacementId), "corrupt");
         Iterator<MetadataState> states = List.of(firstState, workers.getState()).iterator();
 
         BackupCopier.Result result = copier.copyFiles(states::next, (_, _) -> {});
@@ -88,10 +88,10 @@ class BackupCopierTest {
     @Test
     void reportsAFileWhoseReplicasAreUnreadableAndCopiesTheOthers() throws IOException {
         long lostId = workers.addFile("a", "b");
-        makeUnreadable(workers.getWorker("a").directory().getPath(lostId));
-        makeUnreadable(workers.getWorker("b").directory().getPath(lostId));
-        makeUnreadable(workers.getWorker("a").directory().getPath(workers.addFile("a", "b")));
-        makeUnreadable(workers.getWorker("b").directory().getPath(workers.addFile("a", "b")));
+        makeUnreadable(workers.getWorker("a").replicas().getPath(lostId));
+        makeUnreadable(workers.getWorker("b").replicas().getPath(lostId));
+        makeUnreadable(workers.getWorker("a").replicas().getPath(workers.addFile("a", "b")));
+        makeUnreadable(workers.getWorker("b").replicas().getPath(workers.addFile("a", "b")));
 
         BackupCopier.Result result = copier.copyFiles(workers::getState, (_, _) -> {});
 
@@ -115,7 +115,7 @@ class BackupCopierTest {
         // A link to a directory has the size of that directory, and each read of it fails, also for root.
         Files.createFile(linkTarget.resolve("entry"));
         Path replicaPath =
-                Files.write(workers.getWorker("a").directory().getPath(1), new byte[(int) Files.size(linkTarget)]);
+                Files.write(workers.getWorker("a").replicas().getPath(1), new byte[(int) Files.size(linkTarget)]);
         FileIdentity file = new FileIdentity(
                 1,
                 Files.size(replicaPath),
@@ -140,7 +140,7 @@ class BackupCopierTest {
         long fileId = workers.addFile("a");
         FileIdentity file = getFirstFile();
         BackupDirectory source = BackupDirectory.createDirectory(catalogDirectory.resolve("source"));
-        source.addFile(file, workers.getWorker("a").directory().getPath(fileId));
+        source.addFile(file, workers.getWorker("a").replicas().getPath(fileId));
         workers.corruptFile(fileId, "a");
         startRestore();
         assertThatThrownBy(() -> copier.copyFiles(workers::getState, (_, _) -> {}))

@@ -49,7 +49,7 @@ class FileDeleterTest {
 
         workers.purgeRetired().forEach(createDeleter()::submitDeletion);
 
-        assertThat(workers.getWorker("c").directory().copyFileIds()).containsExactlyInAnyOrder(keptId, openId);
+        assertThat(workers.getWorker("c").replicas().copyFileIds()).containsExactlyInAnyOrder(keptId, openId);
     }
 
     @Test
@@ -83,14 +83,14 @@ class FileDeleterTest {
     @Test
     void releasedWorkerReplacesCorruptReplicasBeforeItDeletesTheIntactOne() throws IOException {
         long fileId = workers.addFile("a", "b", "c");
-        byte[] content = Files.readAllBytes(workers.getWorker("c").directory().getPath(fileId));
+        byte[] content = Files.readAllBytes(workers.getWorker("c").replicas().getPath(fileId));
         workers.moveSet(0, "a", "b");
         workers.corruptFile(fileId, "a", "b");
 
         applyRelease(createDeleter());
 
         assertThat(workers.findHolders(fileId)).containsExactly("a", "b");
-        assertThat(workers.getWorker("a").directory().getPath(fileId)).hasBinaryContent(content);
+        assertThat(workers.getWorker("a").replicas().getPath(fileId)).hasBinaryContent(content);
     }
 
     @Test
@@ -142,7 +142,7 @@ class FileDeleterTest {
 
         deleter.reclaimFiles();
 
-        assertThat(workers.getWorker("c").directory().copyFileIds())
+        assertThat(workers.getWorker("c").replicas().copyFileIds())
                 .containsExactlyInAnyOrder(retiredId, liveId, openId);
         assertThat(deleter.getUnknownCount()).isZero();
     }
@@ -193,13 +193,13 @@ class FileDeleterTest {
         applyRelease(deleter);
         deleter.reclaimFiles();
         deleter.deleteHeldFiles();
-        assertThat(workers.getWorker("c").directory().copyFileIds()).containsExactlyInAnyOrder(releasedId, abortedId);
+        assertThat(workers.getWorker("c").replicas().copyFileIds()).containsExactlyInAnyOrder(releasedId, abortedId);
 
         workers.commit(ForkHolds.createChange(workers.getState(), Set.of()).orElseThrow());
         workers.advanceClock(FileDeleter.RETRY_DELAY);
         deleter.deleteReleasedSets();
         deleter.deleteHeldFiles();
-        assertThat(workers.getWorker("c").directory().copyFileIds()).isEmpty();
+        assertThat(workers.getWorker("c").replicas().copyFileIds()).isEmpty();
     }
 
     @Test
@@ -218,7 +218,7 @@ class FileDeleterTest {
 
     @Test
     void keepsTheFilesThatAnotherClusterLeftInTheDirectory() throws IOException {
-        workers.getWorker("c").directory().claimForCluster(99);
+        workers.getWorker("c").replicas().claimForCluster(99);
         long writeId = workers.beginWrite();
         workers.getWorker("c").services().metadata().abortWrite(writeId);
         long foreignId = workers.storeFile(writeId, "c").fileId();
@@ -239,7 +239,7 @@ class FileDeleterTest {
         TestWorkers.Worker worker = workers.getWorker("c");
         return new FileDeleter(
                 worker.services(),
-                worker.directory(),
+                worker.replicas(),
                 worker.copier(),
                 worker.pins(),
                 Runnable::run,

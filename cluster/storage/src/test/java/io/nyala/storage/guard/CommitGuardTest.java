@@ -134,7 +134,7 @@ class CommitGuardTest {
     @Test
     void aHardLinkThatWasOverwrittenWithItsSourceDoesNotCountForARemoval(@TempDir Path importDirectory)
             throws IOException {
-        Path replica = workers.getWorker("a").directory().getPath(workers.addFile("a", "c"));
+        Path replica = workers.getWorker("a").replicas().getPath(workers.addFile("a", "c"));
         Files.write(Files.createLink(importDirectory.resolve("source"), replica), new byte[(int) Files.size(replica)]);
         workers.killWorker("c");
 
@@ -270,7 +270,7 @@ class CommitGuardTest {
         TestWorkers.Worker worker = workers.getWorker(name);
         new OpenWriteHandover(
                         worker.services(),
-                        worker.directory(),
+                        worker.replicas(),
                         worker.copier(),
                         worker.services().membership()::getView)
                 .registerHandler(Thread::startVirtualThread);
@@ -317,7 +317,7 @@ class CommitGuardTest {
 
         assertThat(workers.findHolders(lonelyId)).isNotEmpty();
         FileIdentity identity = new FileIdentity(sharedFile.fileId(), sharedFile.sizeBytes(), sharedFile.checksum());
-        assertThat(workers.getWorker("c").directory().hasIntactCopy(identity, _ -> {}))
+        assertThat(workers.getWorker("c").replicas().hasIntactCopy(identity, _ -> {}))
                 .isTrue();
     }
 
@@ -341,8 +341,8 @@ class CommitGuardTest {
         workers.startWorker("c");
         removeWorkers("a");
 
-        assertThat(workers.getWorker("c").directory().getPath(fileId))
-                .hasSameBinaryContentAs(workers.getWorker("b").directory().getPath(fileId));
+        assertThat(workers.getWorker("c").replicas().getPath(fileId))
+                .hasSameBinaryContentAs(workers.getWorker("b").replicas().getPath(fileId));
     }
 
     @Test

@@ -19,12 +19,13 @@ class ReplicaDirectoryOwnerTest {
         Files.writeString(root.resolve("owner"), CLUSTER_ID + " 57\n");
         Files.createDirectory(root.resolve("owner.tmp"));
 
-        assertThat(new ReplicaDirectory(root).claimForCluster(CLUSTER_ID)).isEqualTo(57);
+        assertThat(ReplicaDirectory.openDirectory(root).claimForCluster(CLUSTER_ID))
+                .isEqualTo(57);
     }
 
     @Test
     void claimsNoExistingFileAfterABitOfTheOwnerFileHasFlipped() throws IOException {
-        ReplicaDirectory directory = new ReplicaDirectory(root);
+        ReplicaDirectory directory = ReplicaDirectory.openDirectory(root);
         long firstWriteId = directory.claimForCluster(CLUSTER_ID);
         Files.writeString(root.resolve("owner"), CLUSTER_ID + " 57\n");
         assertThat(directory.claimForCluster(CLUSTER_ID))

@@ -20,23 +20,22 @@ class LinkedReplicaCopierTest {
             long fileId = workers.addFile("a", "b", "c");
             TestWorkers.Worker worker = workers.getWorker("c");
             Path source = Files.createLink(
-                    root.resolve("source.parquet"), worker.directory().getPath(fileId));
+                    root.resolve("source.parquet"), worker.replicas().getPath(fileId));
             workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
 
+            Path marker = root.resolve("links-copied");
             LinkedReplicaCopier copier =
-                    new LinkedReplicaCopier(worker.services(), worker.directory(), worker.copier());
+                    new LinkedReplicaCopier(worker.services(), worker.replicas(), worker.copier(), marker);
             copier.copyLinkedReplicas();
             copier.recordCompletion();
 
-            assertThat(worker.directory().isHardLinked(fileId)).isFalse();
-            assertThat(worker.directory().getPath(fileId)).hasSameBinaryContentAs(source);
-            assertThat(worker.directory().getLinksCopiedMarker())
-                    .as("while a rollback is possible")
-                    .doesNotExist();
+            assertThat(worker.replicas().isHardLinked(fileId)).isFalse();
+            assertThat(worker.replicas().getPath(fileId)).hasSameBinaryContentAs(source);
+            assertThat(marker).as("while a rollback is possible").doesNotExist();
 
             workers.commit(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED));
             copier.recordCompletion();
-            assertThat(worker.directory().getLinksCopiedMarker()).exists();
+            assertThat(marker).exists();
         }
     }
 }

@@ -22,7 +22,7 @@ class ReplicaAuditorTest {
             List.of(retiredId, currentId).forEach(fileId -> workers.corruptFile(fileId, "a"));
             TestWorkers.Worker worker = workers.getWorker("a");
 
-            new ReplicaAuditor(worker.services(), worker.directory(), worker.suspects(), Throttle.UNLIMITED)
+            new ReplicaAuditor(worker.services(), worker.replicas(), worker.suspects(), Throttle.UNLIMITED)
                     .scrubReplicas();
 
             assertThat(worker.suspects().copyFileIds()).containsExactlyInAnyOrder(retiredId, currentId);

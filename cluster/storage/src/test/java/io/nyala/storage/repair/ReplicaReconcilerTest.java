@@ -78,7 +78,7 @@ class ReplicaReconcilerTest {
         createMover(Duration.ofMinutes(5)).moveReplicaSets();
 
         assertThat(getMembers()).containsExactly("a", "b", "d");
-        assertThat(workers.getWorker("d").directory().copyFileIds()).hasSize(2).containsAll(fileIds);
+        assertThat(workers.getWorker("d").replicas().copyFileIds()).hasSize(2).containsAll(fileIds);
     }
 
     @Test
@@ -108,7 +108,7 @@ class ReplicaReconcilerTest {
     @Test
     void shrinkingASetGivesTheRemainingMembersCopiesThatShareNoInode(@TempDir Path importDirectory) throws IOException {
         long fileId = workers.addFile("a", "b", "c");
-        Path replica = workers.getWorker("a").directory().getPath(fileId);
+        Path replica = workers.getWorker("a").replicas().getPath(fileId);
         Path source = Files.createLink(importDirectory.resolve("source"), replica);
         List.of("c", "d")
                 .forEach(name -> workers.commit(new Change.SetWorkerLifecycle(name, WorkerLifecycle.DRAINING)));
@@ -118,7 +118,7 @@ class ReplicaReconcilerTest {
 
         assertThat(getMembers()).containsExactly("a", "b");
         assertThat(replica)
-                .hasSameBinaryContentAs(workers.getWorker("b").directory().getPath(fileId));
+                .hasSameBinaryContentAs(workers.getWorker("b").replicas().getPath(fileId));
     }
 
     @Test
@@ -208,8 +208,8 @@ class ReplicaReconcilerTest {
         createMover(Duration.ofMinutes(5)).moveReplicaSets();
 
         assertThat(getMembers()).containsExactly("c", "d");
-        assertThat(workers.getWorker("c").directory().getPath(fileId))
-                .hasSameBinaryContentAs(workers.getWorker("d").directory().getPath(fileId));
+        assertThat(workers.getWorker("c").replicas().getPath(fileId))
+                .hasSameBinaryContentAs(workers.getWorker("d").replicas().getPath(fileId));
     }
 
     @Test
@@ -228,7 +228,7 @@ class ReplicaReconcilerTest {
         List.of("e", "f").forEach(workers::startWorker);
         List<Long> fileIds =
                 List.of(workers.addFile("a", "b", "c"), workers.addFile("a", "b", "d"), workers.addFile("a", "c", "d"));
-        Files.delete(workers.getWorker("e").directory().createTemporaryPath().getParent());
+        Files.delete(workers.getWorker("e").replicas().createTemporaryPath().getParent());
 
         runBalancingRounds();
 
@@ -276,7 +276,7 @@ class ReplicaReconcilerTest {
                     .chooseWorkers(HashCommon.murmurHash3(0), List.of("a", "b"), fullNames)
                     .getFirst();
             Files.delete(
-                    workers.getWorker(name).directory().createTemporaryPath().getParent());
+                    workers.getWorker(name).replicas().createTemporaryPath().getParent());
             fullNames.add(name);
         }
 
@@ -337,7 +337,7 @@ class ReplicaReconcilerTest {
         assertThat(getMembers())
                 .hasSize(3)
                 .allSatisfy(
-                        name -> assertThat(workers.getWorker(name).directory().getPath(fileId))
+                        name -> assertThat(workers.getWorker(name).replicas().getPath(fileId))
                                 .content()
                                 .startsWith("content"));
     }

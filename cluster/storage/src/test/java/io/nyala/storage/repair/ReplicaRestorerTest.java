@@ -35,8 +35,8 @@ class ReplicaRestorerTest {
         try (TestWorkers workers = new TestWorkers(root, "a", "b", "c")) {
             long fileId = workers.addFile("a", "b");
             workers.getWorker("c")
-                    .directory()
-                    .linkFile(fileId, workers.getWorker("a").directory().getPath(fileId));
+                    .replicas()
+                    .linkFile(fileId, workers.getWorker("a").replicas().getPath(fileId));
             assertRestored(workers, fileId);
         }
     }
@@ -57,7 +57,7 @@ class ReplicaRestorerTest {
             long lostId = workers.addFile("a", "b");
             workers.commit(new Change.DropPartitions(TestWorkers.TABLE_ID, Map.of()));
             workers.restartWithEmptyDisk("a");
-            workers.getWorker("b").directory().deleteFile(lostId);
+            workers.getWorker("b").replicas().deleteFile(lostId);
             TestWorkers.Worker worker = workers.getWorker("a");
             ReplicaRestorer restorer = new ReplicaRestorer(worker.services(), worker.copier(), worker.suspects());
             worker.suspects().addFile(fileId);

@@ -17,8 +17,9 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.TestWorkers;
+import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.ReplicaFailureException;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -38,7 +39,8 @@ class FileDownloaderTest {
     void aSourceThatIsNotRunningIsAConnectionFailure(@TempDir Path root) throws IOException {
         ClusterServices services = new ClusterServices(
                 createFake(RpcTransport.class), createFake(MembershipService.class), createFake(MetadataService.class));
-        FileDownloader downloader = new FileDownloader(services, new ReplicaDirectory(root));
+        FileDownloader downloader =
+                new FileDownloader(services, new LocalReplicas(DiskSet.openDisks("local", List.of(root), 0)));
 
         assertThatThrownBy(() -> downloader.downloadFile(new FileIdentity(1, 1, 1), List.of("w1"), Throttle.UNLIMITED))
                 .isInstanceOf(ReplicaFailureException.class)
@@ -62,7 +64,7 @@ class FileDownloaderTest {
             });
 
             TestWorkers.Worker reader = workers.getWorker("reader");
-            FileDownloader.Download download = new FileDownloader(reader.services(), reader.directory())
+            FileDownloader.Download download = new FileDownloader(reader.services(), reader.replicas())
                     .downloadFile(
                             new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()),
                             List.of("silent", "intact"),
@@ -86,7 +88,7 @@ class FileDownloaderTest {
             workers.putInfo(
                     WorkerInfo.createAlive("second", 1, new NodeAddress("127.0.0.1", second.getLocalPort()), "rack"));
             TestWorkers.Worker reader = workers.getWorker("reader");
-            FileDownloader downloader = new FileDownloader(reader.services(), reader.directory());
+            FileDownloader downloader = new FileDownloader(reader.services(), reader.replicas());
             FileIdentity file = new FileIdentity(1, 1, 1);
             long requestNanos = System.nanoTime();
             CompletableFuture<?> download = CompletableFuture.runAsync(

@@ -71,7 +71,7 @@ class FileReplicatorTest {
             assertThatThrownBy(() -> copier.checkWriteIsOpen(fileId)).isInstanceOf(NyalaException.class);
         }
 
-        assertThat(workers.getWorker("a").directory().copyFileIds()).containsExactly(committedId);
+        assertThat(workers.getWorker("a").replicas().copyFileIds()).containsExactly(committedId);
     }
 
     @Test
@@ -103,7 +103,7 @@ class FileReplicatorTest {
             AtomicLong nowNanos = new AtomicLong();
             FileReplicator replicator = new FileReplicator(
                     source.services(),
-                    source.directory(),
+                    source.replicas(),
                     source.copier(),
                     () -> nowNanos.addAndGet(StalledTargets.STALL_TIMEOUT.toNanos() / 10));
             List<FileIdentity> files = List.of(new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()));
@@ -129,7 +129,7 @@ class FileReplicatorTest {
             workers.killWorker("d");
             TestWorkers.Worker source = workers.getWorker("a");
             FileReplicator replicator =
-                    new FileReplicator(source.services(), source.directory(), source.copier(), nowNanos::get);
+                    new FileReplicator(source.services(), source.replicas(), source.copier(), nowNanos::get);
             List<FileIdentity> files = List.of(new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()));
 
             assertThat(replicator.completeReplicas(files, List.of("a"))).containsExactly("a", "c");
@@ -149,7 +149,7 @@ class FileReplicatorTest {
             TestWorkers.Worker source = workers.getWorker("a");
             AtomicLong nowNanos = new AtomicLong();
             FileReplicator replicator = new FileReplicator(
-                    source.services(), source.directory(), source.copier(), () -> nowNanos.addAndGet(100_000_000));
+                    source.services(), source.replicas(), source.copier(), () -> nowNanos.addAndGet(100_000_000));
             List<FileIdentity> files = List.of(new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()));
 
             replicator.addSuspectTargets(writeId, List.of("b"));
@@ -162,7 +162,7 @@ class FileReplicatorTest {
     @Test
     void aSuspectThatAnswersGetsItsReplica() {
         TestWorkers.Worker source = workers.getWorker("a");
-        FileReplicator replicator = new FileReplicator(source.services(), source.directory(), source.copier(), () -> 0);
+        FileReplicator replicator = new FileReplicator(source.services(), source.replicas(), source.copier(), () -> 0);
         replicator.addSuspectTargets(writeId, List.of("b", "c", "d"));
 
         assertThat(replicator.completeReplicas(
@@ -176,7 +176,7 @@ class FileReplicatorTest {
 
     private List<String> replicateFile() {
         TestWorkers.Worker source = workers.getWorker("a");
-        return new FileReplicator(source.services(), source.directory(), source.copier())
+        return new FileReplicator(source.services(), source.replicas(), source.copier())
                 .completeReplicas(
                         List.of(new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum())), List.of("a"));
     }

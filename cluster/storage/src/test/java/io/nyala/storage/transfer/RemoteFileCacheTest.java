@@ -7,6 +7,7 @@ import io.nyala.common.FileTrees;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.disk.DiskWatchdog;
+import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.FileOpener;
 import io.nyala.storage.local.OpenFile;
@@ -27,19 +28,20 @@ class RemoteFileCacheTest {
     @ValueSource(booleans = {false, true})
     void readsAnIntactReplicaFromMemoryIfTheDiskTakesNoCopy(boolean isBlocked, @TempDir Path root) throws IOException {
         try (TestWorkers workers = new TestWorkers(root, "reader", "corrupt", "intact")) {
-            Path path = workers.getWorker("intact").directory().getPath(1);
+            Path path = workers.getWorker("intact").replicas().getPath(1);
             List<DataType> types = List.of(DataType.BIGINT);
             try (BatchFileWriter writer = new BatchFileWriter(path, List.of("id"), types)) {
                 writer.writeBatch(Batch.fromRows(types, List.of(List.<Object>of(7L))));
                 writer.finishFile();
             }
             byte[] content = Files.readAllBytes(path);
-            Files.write(workers.getWorker("corrupt").directory().getPath(1), new byte[content.length]);
+            Files.write(workers.getWorker("corrupt").replicas().getPath(1), new byte[content.length]);
             CRC32C checksum = new CRC32C();
             checksum.update(content);
             FileIdentity file = new FileIdentity(1, content.length, (int) checksum.getValue());
             TestWorkers.Worker reader = workers.getWorker("reader");
-            DiskWatchdog watchdog = new DiskWatchdog(root);
+            DiskSet disks = reader.replicas().getDisks();
+            DiskWatchdog watchdog = disks.getDisks().getFirst().getHealth().getBufferedWatchdog();
             if (isBlocked) {
                 watchdog.beginCall();
                 IntStream.range(0, DiskWatchdog.BLOCKED_CHECK_COUNT).forEach(_ -> watchdog.checkDisk());
@@ -47,9 +49,9 @@ class RemoteFileCacheTest {
                 FileTrees.deleteTree(root.resolve("reader"));
             }
             RemoteFileCache cache = new RemoteFileCache(
-                    new FileDownloader(reader.services(), reader.directory()),
+                    new FileDownloader(reader.services(), reader.replicas()),
                     new FileOpener(),
-                    watchdog,
+                    disks,
                     Thread::startVirtualThread,
                     "reader",
                     1 << 20);
@@ -62,7 +64,7 @@ class RemoteFileCacheTest {
                 }
             }
             if (isBlocked) {
-                assertThat(reader.directory().createTemporaryPath().getParent()).isEmptyDirectory();
+                assertThat(reader.replicas().createTemporaryPath().getParent()).isEmptyDirectory();
             }
         }
     }

@@ -101,18 +101,21 @@ public final class ParquetUploadReader implements CopyInput {
 
     private CompletableFuture<Boolean> openNextFileAsync() {
         CompletableFuture<Boolean> result = resources.store().watchBufferedWrites(new CompletableFuture<>());
-        return result.isDone() ? result : result.completeAsync(this::tryOpenNextFile, Thread::startVirtualThread);
+        return result.isDone()
+                ? result
+                : result.completeAsync(() -> tryOpenNextFile(result), Thread::startVirtualThread);
     }
 
-    private boolean tryOpenNextFile() {
+    private boolean tryOpenNextFile(CompletableFuture<Boolean> result) {
         try {
-            return openNextFile();
+            return openNextFile(result);
         } catch (IOException | NyalaException e) {
             throw StorageErrors.addFileName(fileName, e);
         }
     }
 
-    private boolean openNextFile() throws IOException {
+    /** @param result fails if the disk of the spooled file is blocked */
+    private boolean openNextFile(CompletableFuture<Boolean> result) throws IOException {
         closeFile();
         if (isLastFile) {
             return false;
@@ -125,6 +128,7 @@ public final class ParquetUploadReader implements CopyInput {
         }
         fileName = entry.path();
         Path path = resources.store().createTemporaryPath();
+        resources.store().watchTemporaryFile(path, result);
         file = new ParquetRowConverter(
                 UploadStream.spoolFile(input, entry, path), entry.assignments(), columns, options, resources, context);
         if (isClosed) {

@@ -5,7 +5,7 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaPins;
 import java.lang.reflect.Proxy;
@@ -29,7 +29,7 @@ public final class SimulatedFileDeleter {
             RpcTransport process,
             MembershipService membership,
             MetadataService metadata,
-            ReplicaDirectory directory,
+            LocalReplicas replicas,
             boolean waitsForDurablePurge) {
         AtomicBoolean skipsWait = new AtomicBoolean();
         // reclaimFiles runs only after the real fence has passed, so its own blocking call returns the local snapshot.
@@ -45,7 +45,7 @@ public final class SimulatedFileDeleter {
         ControlLoop controlLoop = process.getControlLoop();
         FileDeleter deleter = new FileDeleter(
                 new ClusterServices(process, membership, fencedMetadata),
-                directory,
+                replicas,
                 null,
                 new ReplicaPins(controlLoop),
                 task -> (skipsWait.get() ? (Executor) Runnable::run : controlLoop).execute(task),

@@ -73,8 +73,10 @@ class SlowFileCallTest {
         FutureTask<WatchedOperation> setup = new FutureTask<>(() -> switch (OperationKind.valueOf(arguments[0])) {
             case SPILL -> createSpillOperation(directory);
             case SPOOL -> createSpoolOperation(directory);
-            case FSYNC_PROBE -> createProbeOperation(new ReplicaDirectory(directory)::probeLatency);
-            case BUFFERED_PROBE -> createProbeOperation(new ReplicaDirectory(directory)::probeBufferedWrite);
+            case FSYNC_PROBE ->
+                createProbeOperation(ReplicaDirectory.openDirectory(directory).getProbes()::probeSyncedWrite);
+            case BUFFERED_PROBE ->
+                createProbeOperation(ReplicaDirectory.openDirectory(directory).getProbes()::probeBufferedWrite);
         });
         runSuspendedCalls(setup, _ -> {});
         WatchedOperation operation = setup.get();

@@ -18,7 +18,8 @@ import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.metadata.worker.WorkerMetadataService;
 import io.nyala.storage.deletion.SimulatedFileDeleter;
-import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.local.DiskSet;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -64,7 +65,7 @@ final class RecoveryWorkload implements AutoCloseable {
     private final MetadataCluster cluster;
     private final Path root;
     private final Set<Long> refusedRows = new TreeSet<>();
-    private final Map<String, ReplicaDirectory> directories = new TreeMap<>();
+    private final Map<String, LocalReplicas> directories = new TreeMap<>();
     private final Map<String, Set<Long>> appliedRows = new HashMap<>();
     private long nextRow;
 
@@ -98,13 +99,8 @@ final class RecoveryWorkload implements AutoCloseable {
     /** Call after each start of the worker. Its data files survive every fault, so only a deletion can lose one. */
     void attachWorker(String name) {
         WorkerMetadataService service = cluster.getService(name);
-        try {
-            if (!directories.containsKey(name)) {
-                directories.put(name, new ReplicaDirectory(root.resolve(name)));
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        directories.computeIfAbsent(
+                name, _ -> new LocalReplicas(DiskSet.openDisks(name, List.of(root.resolve(name)), 0)));
         SimulatedFileDeleter.start(
                 cluster.network.getProcess(name),
                 cluster.membership.getClient(name),
@@ -222,7 +218,7 @@ final class RecoveryWorkload implements AutoCloseable {
         NewFile file = createFile(writeId, row, names);
         try {
             for (String name : names) {
-                ReplicaDirectory directory = directories.get(name);
+                LocalReplicas directory = directories.get(name);
                 directory.installFile(file.fileId(), Files.createFile(directory.createTemporaryPath()));
             }
         } catch (IOException e) {

@@ -1,0 +1,307 @@
+package io.nyala.storage.local;
+
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.common.ThreadPools;
+import io.nyala.rpc.Registration;
+import io.nyala.storage.disk.DiskExecutor;
+import io.nyala.storage.disk.DiskHealth;
+import io.nyala.storage.disk.DiskWatchdog;
+import io.nyala.storage.disk.StorageErrors;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * The disks of one worker. It chooses one for each new file. A disk that has failed or is blocked goes offline if another one
+ * works; otherwise it stays online, and the worker as a whole has failed. Thread-safe.
+ */
+public final class DiskSet {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskSet.class);
+
+    /** One of several disks is probed once in this many checks even while it is idle, so that its repair starts early. */
+    static final int IDLE_PROBE_CHECK_COUNT = 5;
+
+    /** A disk that takes longer to list its files goes online after the start. */
+    private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(30);
+
+    private final List<Disk> disks;
+    private final long reservedBytes;
+    private final AtomicLong changeCount = new AtomicLong();
+    private final Map<ThreadPoolExecutor, Integer> threadCountsByPool = new ConcurrentHashMap<>();
+
+    // The thread that calls checkDisks owns these two fields.
+    private List<Disk> workingDisks = List.of();
+    private long checkCount;
+
+    private DiskSet(List<Disk> disks, long reservedBytes) {
+        this.disks = disks;
+        this.reservedBytes = reservedBytes;
+    }
+
+    /** Opens paths without checking their mount points. Throws if none can be used. */
+    public static DiskSet openDisks(String workerName, List<Path> paths, long reservedBytes) {
+        return openDisks(workerName, paths, reservedBytes, _ -> {}, createProbeExecutor());
+    }
+
+    static DiskSet openDisks(
+            String workerName,
+            List<Path> paths,
+            long reservedBytes,
+            Disk.MountCheck mountCheck,
+            Executor probeExecutor) {
+        DiskSet set = new DiskSet(
+                paths.stream()
+                        .map(path -> new Disk(
+                                workerName,
+                                path,
+                                mountCheck,
+                                paths.size() == 1 ? DiskExecutor.createDirect() : DiskExecutor.createThreaded(),
+                                probeExecutor))
+                        .toList(),
+                reservedBytes);
+        CompletableFuture<Void> opened = CompletableFuture.allOf(
+                set.disks.stream().map(DiskSet::startOpening).toArray(CompletableFuture[]::new));
+        while (true) {
+            boolean areAllDone = Futures.awaitResult(opened.handle((_, _) -> true)
+                    .completeOnTimeout(false, OPEN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+            set.updateOnlineDisks();
+            if (!set.workingDisks.isEmpty()) {
+                return set;
+            } else if (areAllDone) {
+                Futures.awaitResult(opened);
+                return set;
+            }
+        }
+    }
+
+    private static CompletableFuture<Void> startOpening(Disk disk) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        disk.openDisk();
+                    } catch (IOException e) {
+                        LOG.error("Cannot open storage directory {}: {}", disk.getPath(), e.toString());
+                        throw new NyalaException(
+                                StorageErrors.getSqlState(e),
+                                "cannot open storage directory " + disk.getPath() + ": " + e,
+                                e);
+                    }
+                },
+                Thread.ofPlatform().daemon().name("storage-open")::start);
+    }
+
+    static Executor createProbeExecutor() {
+        return Executors.newCachedThreadPool(
+                Thread.ofPlatform().daemon().name("storage-probe-", 0).factory());
+    }
+
+    public List<Disk> getDisks() {
+        return disks;
+    }
+
+    Stream<Disk> streamOnlineDisks() {
+        return disks.stream().filter(Disk::isOnline);
+    }
+
+    public boolean hasOfflineDisk() {
+        return !disks.stream().allMatch(Disk::isOnline);
+    }
+
+    /** Returns a number that rises whenever a disk fails or works again, which changes the replicas that this worker has. */
+    public long getChangeCount() {
+        return changeCount.get() + disks.stream().mapToLong(Disk::getLoadCount).sum();
+    }
+
+    /** @param path of a replica or temporary file */
+    public Disk getDisk(Path path) {
+        return disks.stream()
+                .filter(disk -> disk.getDirectory().containsPath(path))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public long getUsableBytes() {
+        return streamOnlineDisks().mapToLong(Disk::getUsableBytes).sum();
+    }
+
+    /** Blocks. Returns a disk for a new file: one with room for byteCount if possible, and any online one otherwise. */
+    public Disk chooseDisk(long byteCount) {
+        return disks.size() == 1
+                ? disks.getFirst()
+                : findDiskWithSpace(byteCount)
+                        .or(() -> streamOnlineDisks().max(Comparator.comparingLong(Disk::getUsableBytes)))
+                        .orElseThrow();
+    }
+
+    /** Blocks. Whether a disk can take byteCount more bytes and keep its reserve. */
+    public boolean hasFreeSpace(long byteCount) {
+        return disks.size() == 1
+                ? disks.getFirst().getDirectory().getUsableBytes() - byteCount >= reservedBytes
+                : findDiskWithSpace(byteCount).isPresent();
+    }
+
+    /** Suspect disks come last. The others have chances in proportion to their free space, so all become full together. */
+    private Optional<Disk> findDiskWithSpace(long byteCount) {
+        record Candidate(Disk disk, boolean isSuspect, double rank) {}
+        return streamOnlineDisks()
+                .map(disk -> new Candidate(
+                        disk,
+                        disk.getHealth().isSuspect(),
+                        ThreadLocalRandom.current().nextExponential()
+                                / Math.max(1, disk.getUsableBytes() - reservedBytes)))
+                .sorted(Comparator.comparing(Candidate::isSuspect).thenComparingDouble(Candidate::rank))
+                .map(Candidate::disk)
+                .filter(disk -> hasFreeSpace(disk, byteCount))
+                .findFirst();
+    }
+
+    private boolean hasFreeSpace(Disk disk, long byteCount) {
+        try {
+            return !disk.getHealth().isFull() && disk.runCall(disk::measureSpace) - byteCount > reservedBytes;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /**
+     * Call every DiskWatchdog.CHECK_INTERVAL, on one thread. Does not block.
+     *
+     * @param hasErrorSign whether a replica is damaged or the metadata cannot be stored, which makes an only disk probed
+     */
+    public void checkDisks(boolean hasErrorSign) {
+        boolean needsProbe = disks.size() == 1 ? hasErrorSign : checkCount++ % IDLE_PROBE_CHECK_COUNT == 0;
+        disks.forEach(disk -> disk.checkDisk(needsProbe));
+        updateOnlineDisks();
+        for (Disk disk : disks) {
+            disk.getExecutor().setBlocked(!disk.isOnline() && disk.getHealth().isBlocked());
+        }
+        int blockedCount = (int)
+                disks.stream().filter(disk -> disk.getExecutor().isBlocked()).count();
+        threadCountsByPool.forEach((pool, threadCount) -> resizePool(pool, threadCount * (1 + blockedCount)));
+    }
+
+    private void updateOnlineDisks() {
+        List<Disk> previousDisks = workingDisks;
+        workingDisks = disks.stream()
+                .filter(disk -> disk.getHealth().findFailure().isEmpty())
+                .toList();
+        if (workingDisks.equals(previousDisks)) {
+            return;
+        }
+        // This order leaves a disk online at every moment.
+        workingDisks.forEach(disk -> disk.setOnline(true));
+        if (!workingDisks.isEmpty()) {
+            disks.forEach(disk -> disk.setOnline(workingDisks.contains(disk)));
+        }
+        changeCount.incrementAndGet();
+        LOG.atLevel(workingDisks.size() == disks.size() ? Level.INFO : Level.ERROR)
+                .log(
+                        "{} of {} storage directories work. {}",
+                        workingDisks.size(),
+                        disks.size(),
+                        String.join("; ", listAlerts()));
+    }
+
+    /** Returns a pool for tasks that use any disk directly. It grows while a disk is blocked, which may hold all its threads. */
+    public ExecutorService createPool(String name, int threadCount, int threadPriority) {
+        ThreadPoolExecutor pool = ThreadPools.createOnDemandPool(name, threadCount, threadPriority);
+        threadCountsByPool.put(pool, threadCount);
+        return pool;
+    }
+
+    /** With an unbounded queue, only the core size starts threads. */
+    private static void resizePool(ThreadPoolExecutor pool, int threadCount) {
+        if (threadCount > pool.getCorePoolSize()) {
+            pool.setMaximumPoolSize(threadCount);
+            pool.setCorePoolSize(threadCount);
+        } else if (threadCount < pool.getCorePoolSize()) {
+            pool.setCorePoolSize(threadCount);
+            pool.setMaximumPoolSize(threadCount);
+        }
+    }
+
+    /** Whether every online disk refuses new files. */
+    public boolean haveAllFailed() {
+        return streamOnlineDisks().allMatch(disk -> disk.getHealth().hasFailed());
+    }
+
+    /** Returns the cause while no disk works. */
+    public Optional<String> findFailure() {
+        return disks.stream().allMatch(disk -> disk.getHealth().findFailure().isPresent())
+                ? disks.getFirst().getHealth().findFailure()
+                : Optional.empty();
+    }
+
+    public List<String> listAlerts() {
+        return disks.stream()
+                .flatMap(
+                        disk -> disk
+                                .getHealth()
+                                .findFailure()
+                                .map(cause -> "storage directory " + disk.getPath() + ": " + cause)
+                                .stream())
+                .toList();
+    }
+
+    /** As DiskWatchdog.watchWrite, for work that any disk can do: it fails only if no other disk works. */
+    public Registration watchAllDisks(
+            Function<DiskHealth, DiskWatchdog> watchdogSelector, Consumer<NyalaException> failureListener) {
+        List<Registration> watches = streamOnlineDisks()
+                .map(disk -> watchdogSelector.apply(disk.getHealth()).watchWrite(error -> {
+                    if (disks.stream()
+                            .allMatch(other -> other == disk
+                                    || other.getHealth().findFailure().isPresent())) {
+                        failureListener.accept(error);
+                    }
+                }))
+                .toList();
+        return () -> watches.forEach(Registration::close);
+    }
+
+    /** Returns future, which fails if no disk completes buffered writes before future completes. */
+    public <T> CompletableFuture<T> watchBufferedWrites(CompletableFuture<T> future) {
+        Registration watch = watchAllDisks(DiskHealth::getBufferedWatchdog, future::completeExceptionally);
+        future.whenComplete((_, _) -> watch.close());
+        return future;
+    }
+
+    /** Returns future, which fails if the disk of temporaryPath is blocked first. An I/O error in future starts a probe. */
+    public <T> CompletableFuture<T> watchTemporaryFile(Path temporaryPath, CompletableFuture<T> future) {
+        Disk disk = getDisk(temporaryPath);
+        DiskHealth health = disk.getHealth();
+        Registration watch = disk.getExecutor()
+                .addBlockListener(() -> future.completeExceptionally(
+                        StorageErrors.createWriteError(DiskExecutor.createBlockedError())));
+        future.whenComplete((_, error) -> {
+            watch.close();
+            if (error != null
+                    && Set.of(SqlState.IO_ERROR, SqlState.DISK_FULL)
+                            .contains(NyalaException.from(error).getSqlState())) {
+                health.reportError();
+            }
+        });
+        return health.getBufferedWatchdog().watchFuture(future);
+    }
+}
