@@ -127,10 +127,9 @@ final class FileInspector {
         WriterZone zone = findWriterZone(column, source);
         if (zone != null && !Feature.WRITER_ZONES.isEnabledAt(featureLevel)) {
             throw new NyalaException(
-                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "the timestamps of column \"%s\", written in time zone %s, cannot be imported until every node is upgraded"
-                                    .formatted(source.name(), zone.zoneId()))
-                    .withHint(REWRITE_HINT);
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the timestamps of column \"%s\", written in time zone %s, cannot be imported until every node is upgraded"
+                            .formatted(source.name(), zone.zoneId()));
         }
         ColumnReader reader;
         try {
