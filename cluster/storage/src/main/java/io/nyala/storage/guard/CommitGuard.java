@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -33,6 +34,8 @@ import org.slf4j.LoggerFactory;
 /** Refuses a commit that relies on replicas which their workers no longer confirm. Its methods block. */
 final class CommitGuard {
     private static final Logger LOG = LoggerFactory.getLogger(CommitGuard.class);
+
+    record HolderState(long incarnation, long diskChangeCount) {}
 
     private final ClusterServices services;
     private final ReplicaCopier copier;
@@ -99,22 +102,27 @@ final class CommitGuard {
     }
 
     /**
-     * Asks the running holders that have restarted since initialView to confirm files, unless confirmedIncarnations has
-     * their current incarnation, and adds those that do so.
+     * Asks the running holders that have restarted since initialView, or whose disks have changed, to confirm files, unless
+     * confirmedStates has their current state, and adds those that do so.
      */
-    void restoreFiles(Collection<NewFile> files, MembershipView initialView, Map<String, Long> confirmedIncarnations) {
+    void restoreFiles(
+            Collection<NewFile> files,
+            MembershipView initialView,
+            ToLongFunction<WorkerInfo> diskChangeCounter,
+            Map<String, HolderState> confirmedStates) {
         MembershipView view = services.membership().getView();
         for (WorkerInfo worker : view.getAvailableWorkers()) {
             String name = worker.name();
-            if (!hasRunSince(initialView, view, name)
-                    && confirmedIncarnations.getOrDefault(name, 0L) != worker.incarnation()) {
+            HolderState state = new HolderState(worker.incarnation(), diskChangeCounter.applyAsLong(worker));
+            if ((!hasRunSince(initialView, view, name) || state.diskChangeCount > 0)
+                    && !state.equals(confirmedStates.get(name))) {
                 try {
                     HolderGroup.groupFiles(files).forEach((group, groupFiles) -> {
                         if (group.names().contains(name)) {
                             Futures.awaitResult(copier.requestConfirmation(name, groupFiles, group.names()));
                         }
                     });
-                    confirmedIncarnations.put(name, worker.incarnation());
+                    confirmedStates.put(name, state);
                 } catch (NyalaException e) {
                     LOG.debug("Worker {} cannot restore the files of an open write: {}", name, e.getMessage());
                 }

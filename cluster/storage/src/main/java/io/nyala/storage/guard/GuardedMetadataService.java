@@ -1,6 +1,7 @@
 package io.nyala.storage.guard;
 
 import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -37,8 +39,8 @@ public final class GuardedMetadataService implements MetadataService {
     private final Map<Long, MembershipView> initialViewsByWriteId = new ConcurrentHashMap<>();
     private final AnnouncedFiles announcedFiles = new AnnouncedFiles();
 
-    /** The incarnation of each holder that has confirmed the announced files of a write, by write id. */
-    private final Map<Long, Map<String, Long>> confirmationsByWriteId = new HashMap<>();
+    /** The state in which each holder has confirmed the announced files of a write, by write id. */
+    private final Map<Long, Map<String, CommitGuard.HolderState>> confirmationsByWriteId = new HashMap<>();
 
     public GuardedMetadataService(ClusterServices services, ReplicaCopier copier) {
         this.services = services;
@@ -80,17 +82,20 @@ public final class GuardedMetadataService implements MetadataService {
     }
 
     /**
-     * Has each holder that restarted during an open transaction fetch the files of it that it has lost. It cannot find them
+     * Has each holder that restarted or lost a disk fetch the files of open writes that it lacks. It cannot find them
      * missing by itself, since the metadata does not list them yet. For one thread.
      */
-    public void restoreAnnouncedFiles() {
+    public void restoreAnnouncedFiles(ToLongFunction<WorkerInfo> diskChangeCounter) {
         announcedFiles.removeOtherWrites(initialViewsByWriteId.keySet());
         confirmationsByWriteId.keySet().retainAll(initialViewsByWriteId.keySet());
         announcedFiles.forEachWrite((writeId, files) -> {
             MembershipView initialView = initialViewsByWriteId.get(writeId);
             if (initialView != null) {
                 guard.restoreFiles(
-                        files, initialView, confirmationsByWriteId.computeIfAbsent(writeId, _ -> new HashMap<>()));
+                        files,
+                        initialView,
+                        diskChangeCounter,
+                        confirmationsByWriteId.computeIfAbsent(writeId, _ -> new HashMap<>()));
             }
         });
     }

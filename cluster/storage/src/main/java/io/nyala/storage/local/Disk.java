@@ -34,7 +34,7 @@ public final class Disk {
     private final Executor probeExecutor;
     private final DiskHealth health;
     private final AtomicBoolean isMeasuring = new AtomicBoolean();
-    private final AtomicLong loadCount = new AtomicLong();
+    private final AtomicLong reloadCount = new AtomicLong();
     private volatile boolean isOpening = true;
     private volatile boolean hasOldTemporaryFiles = true;
     private volatile boolean isOnline;
@@ -100,9 +100,9 @@ public final class Disk {
         this.isOnline = isOnline;
     }
 
-    /** Returns how often the replicas have been listed. */
-    long getLoadCount() {
-        return loadCount.get();
+    /** Returns how often the replicas have been listed after a failure. */
+    long getReloadCount() {
+        return reloadCount.get();
     }
 
     /** Returns the last measurement. */
@@ -189,6 +189,7 @@ public final class Disk {
             spaceError = e;
         }
         loadDirectory();
+        reloadCount.incrementAndGet();
         if (spaceError != null) {
             throw spaceError;
         }
@@ -202,7 +203,7 @@ public final class Disk {
     private void loadDirectory() throws IOException {
         firstOwnWriteId = Long.MAX_VALUE;
         directory.loadFileIds();
-        loadCount.incrementAndGet();
+
         if (hasOldTemporaryFiles) {
             directory.deleteTemporaryFiles();
             hasOldTemporaryFiles = false;

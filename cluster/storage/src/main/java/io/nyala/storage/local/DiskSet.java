@@ -87,6 +87,7 @@ public final class DiskSet {
             boolean areAllDone = Futures.awaitResult(opened.handle((_, _) -> true)
                     .completeOnTimeout(false, OPEN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
             set.updateOnlineDisks();
+            set.changeCount.set(0);
             if (!set.workingDisks.isEmpty()) {
                 return set;
             } else if (areAllDone) {
@@ -129,9 +130,10 @@ public final class DiskSet {
         return !disks.stream().allMatch(Disk::isOnline);
     }
 
-    /** Returns a number that rises whenever a disk fails or works again, which changes the replicas that this worker has. */
+    /** Returns a number that rises from 0 whenever a disk fails or returns, which changes the replicas of this worker. */
     public long getChangeCount() {
-        return changeCount.get() + disks.stream().mapToLong(Disk::getLoadCount).sum();
+        return changeCount.get()
+                + disks.stream().mapToLong(Disk::getReloadCount).sum();
     }
 
     /** @param path of a replica or temporary file */

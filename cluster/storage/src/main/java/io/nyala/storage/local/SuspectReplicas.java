@@ -1,6 +1,7 @@
 package io.nyala.storage.local;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -9,17 +10,28 @@ import java.util.concurrent.TimeUnit;
 /** The ids of this worker's replicas that were reported as missing or corrupt, and are not yet restored. Thread-safe. */
 public final class SuspectReplicas {
     private final Set<Long> fileIds = ConcurrentHashMap.newKeySet();
+    private final Set<Long> changedIds = ConcurrentHashMap.newKeySet();
     private final Semaphore additions = new Semaphore(0);
 
     /** Does not block. It is harmless if the replica is intact, or is not this worker's. */
     public void addFile(long fileId) {
         if (fileIds.add(fileId)) {
+            changedIds.add(fileId);
             additions.release();
         }
     }
 
     public void removeFile(long fileId) {
-        fileIds.remove(fileId);
+        if (fileIds.remove(fileId)) {
+            changedIds.add(fileId);
+        }
+    }
+
+    /** Returns up to maxCount files that were added or removed since a call last returned them. For one consumer. */
+    public List<Long> takeChangedIds(int maxCount) {
+        List<Long> takenIds = changedIds.stream().limit(maxCount).toList();
+        takenIds.forEach(changedIds::remove);
+        return takenIds;
     }
 
     public boolean containsFile(long fileId) {

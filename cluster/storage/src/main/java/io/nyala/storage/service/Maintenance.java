@@ -117,8 +117,9 @@ public final class Maintenance {
         // If the other disks cannot take the replicas of an offline one, whole sets move away until they can.
         startPolling(
                 "report of the disks",
-                () -> reports.setDiskFailed(
-                        disks.haveAllFailed() || (disks.hasOfflineDisk() && restorer.lacksSpace())));
+                () -> reports.setDiskState(
+                        disks.haveAllFailed() || (disks.hasOfflineDisk() && restorer.lacksSpace()),
+                        disks.getChangeCount()));
         AtomicLong diskChangeCount = new AtomicLong(disks.getChangeCount());
         startPolling("reclamation after a change of the disks", () -> {
             long changeCount = disks.getChangeCount();
@@ -127,7 +128,8 @@ public final class Maintenance {
             }
         });
         startPolling("repair", reconciler::moveReplicaSets);
-        startPolling("restoration of uncommitted files", committer::restoreAnnouncedFiles);
+        startPolling(
+                "restoration of uncommitted files", () -> committer.restoreAnnouncedFiles(reports::getDiskChangeCount));
         // A separate thread, since the move of a committed set can take hours.
         ReplicaReconciler temporaryReconciler = ReplicaReconciler.forTemporaryTables(
                 services, copier, committer.getAnnouncedFiles(), reports::getRepairView, config.repairDelay());

@@ -11,14 +11,12 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.ReplicaReport;
+import io.nyala.storage.proto.SubscribeRequest;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,38 +26,58 @@ import org.jspecify.annotations.Nullable;
  * process. Thread-safe; the mutable state is confined to the control loop.
  */
 public final class ReplicaReports {
-    /** A worker with more suspect replicas confirms none, which bounds the size of a report. */
-    static final int MAX_SUSPECT_COUNT = 1024;
 
     private static final Duration UPDATE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SUBSCRIBE_TIMEOUT = Duration.ofSeconds(10);
 
-    /** @param suspectFileIds null while the worker confirms nothing */
+    /** @param header the last report without its file ids, which suspectFileIds accumulates. No instance is modified */
     private record Subscription(
             long incarnation,
             Connection connection,
-            @Nullable LongSet suspectFileIds,
-            boolean hasFailedDisk) {}
+            ReplicaReport header,
+            @Nullable LongSet suspectFileIds) {
+        Subscription applyReport(ReplicaReport report) {
+            if (report.getIsDelta() && suspectFileIds == null) {
+                // It is for an earlier subscription on this connection.
+                return this;
+            }
+            LongSet fileIds = report.getIsDelta() ? new LongOpenHashSet(suspectFileIds) : new LongOpenHashSet();
+            fileIds.addAll(report.getSuspectFileIdsList());
+            for (long fileId : report.getRestoredFileIdsList()) {
+                fileIds.remove(fileId);
+            }
+            return new Subscription(
+                    incarnation,
+                    connection,
+                    report.toBuilder()
+                            .clearSuspectFileIds()
+                            .clearRestoredFileIds()
+                            .build(),
+                    fileIds);
+        }
+    }
 
     private final ClusterServices services;
     private final SuspectReplicas suspects;
     private final Map<String, Subscription> subscriptionsByName = new ConcurrentHashMap<>();
-    private final Set<Connection> subscribers = new HashSet<>();
-    private ReplicaReport publishedReport = ReplicaReport.getDefaultInstance();
+    private final ReportPublisher publisher;
+    private volatile long diskChangeCount;
     private volatile boolean isDiskChecked;
     private volatile boolean hasFailedDisk;
 
     public ReplicaReports(ClusterServices services, SuspectReplicas suspects) {
         this.services = services;
         this.suspects = suspects;
+        publisher = new ReportPublisher(suspects);
     }
 
     /** Returns the registrations that keep the reports current. */
     public List<Registration> start() {
         RpcTransport transport = services.transport();
         transport.registerHandler(ClusterServices.SUBSCRIBE_MESSAGE, message -> {
-            subscribers.add(message.getConnection());
-            message.getConnection().send(ClusterServices.REPORT_MESSAGE, publishedReport);
+            publisher.addSubscriber(
+                    message.getConnection(),
+                    message.parsePayload(SubscribeRequest.parser()).getAcceptsDeltas());
             message.respond(Acknowledgement.getDefaultInstance());
         });
         transport.registerHandler(ClusterServices.REPORT_MESSAGE, this::handleReport);
@@ -79,7 +97,17 @@ public final class ReplicaReports {
         }
     }
 
-    public void setDiskFailed(boolean hasFailed) {
+    /** Returns DiskSet.getChangeCount of worker, or 0 without a report. */
+    public long getDiskChangeCount(WorkerInfo worker) {
+        if (worker.name().equals(services.getLocalName())) {
+            return diskChangeCount;
+        }
+        Subscription subscription = subscriptionsByName.get(worker.name());
+        return subscription == null ? 0 : subscription.header.getDiskChangeCount();
+    }
+
+    public void setDiskState(boolean hasFailed, long changeCount) {
+        diskChangeCount = changeCount;
         hasFailedDisk = hasFailed;
     }
 
@@ -99,7 +127,7 @@ public final class ReplicaReports {
                 ? hasFailedDisk
                 : subscription != null
                         && subscription.incarnation == worker.incarnation()
-                        && subscription.hasFailedDisk;
+                        && subscription.header.getHasFailedDisk();
     }
 
     private static WorkerInfo markDead(WorkerInfo worker) {
@@ -128,6 +156,7 @@ public final class ReplicaReports {
         return subscription != null
                 && subscription.incarnation == worker.incarnation()
                 && subscription.connection.isOpen()
+                && subscription.header.getIsComplete()
                 && subscription.suspectFileIds != null
                 && !subscription.suspectFileIds.contains(fileId);
     }
@@ -147,12 +176,13 @@ public final class ReplicaReports {
 
     private void subscribeToWorker(WorkerInfo worker) {
         Connection connection = worker.getConnection(services.transport(), Lane.CONTROL);
-        Subscription subscription = new Subscription(worker.incarnation(), connection, null, false);
+        Subscription subscription =
+                new Subscription(worker.incarnation(), connection, ReplicaReport.getDefaultInstance(), null);
         subscriptionsByName.put(worker.name(), subscription);
         connection
                 .request(
                         ClusterServices.SUBSCRIBE_MESSAGE,
-                        Acknowledgement.getDefaultInstance(),
+                        SubscribeRequest.newBuilder().setAcceptsDeltas(true).build(),
                         Acknowledgement.parser(),
                         SUBSCRIBE_TIMEOUT)
                 .whenComplete((_, error) -> {
@@ -164,26 +194,19 @@ public final class ReplicaReports {
 
     private void handleReport(InboundMessage message) {
         ReplicaReport report = message.parsePayload(ReplicaReport.parser());
-        LongSet suspectFileIds = report.getIsComplete() ? new LongOpenHashSet(report.getSuspectFileIdsList()) : null;
+
         subscriptionsByName.computeIfPresent(
                 message.getSender().name(),
-                (_, existing) -> existing.connection.equals(message.getConnection())
-                        ? new Subscription(
-                                existing.incarnation, existing.connection, suspectFileIds, report.getHasFailedDisk())
-                        : existing);
+                (_, existing) ->
+                        existing.connection.equals(message.getConnection()) ? existing.applyReport(report) : existing);
     }
 
     private void publishReport() {
         services.transport().getControlLoop().checkInLoop();
-        ReplicaReport.Builder builder = ReplicaReport.newBuilder().setHasFailedDisk(hasFailedDisk);
-        if (isDiskChecked && !hasFailedDisk && suspects.getFileCount() <= MAX_SUSPECT_COUNT) {
-            builder.setIsComplete(true).addAllSuspectFileIds(new TreeSet<>(suspects.copyFileIds()));
-        }
-        ReplicaReport report = builder.build();
-        subscribers.removeIf(connection -> !connection.isOpen());
-        if (!report.equals(publishedReport)) {
-            publishedReport = report;
-            subscribers.forEach(connection -> connection.send(ClusterServices.REPORT_MESSAGE, report));
-        }
+        publisher.publishChanges(ReplicaReport.newBuilder()
+                .setHasFailedDisk(hasFailedDisk)
+                .setDiskChangeCount(diskChangeCount)
+                .setIsComplete(isDiskChecked && !hasFailedDisk)
+                .build());
     }
 }

@@ -85,7 +85,7 @@ class CommitGuardTest {
                 List.of(new Change.AddFiles(TestWorkers.TABLE_ID, List.of(file), WriteStatistics.EMPTY)));
         for (String name : List.of("a", "b", "c", "a")) {
             workers.restartWithEmptyDisk(name);
-            metadata.restoreAnnouncedFiles();
+            metadata.restoreAnnouncedFiles(_ -> 0);
             assertThat(workers.findHolders(file.fileId())).containsExactly("a", "b", "c");
         }
 

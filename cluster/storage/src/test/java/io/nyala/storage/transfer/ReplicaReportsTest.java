@@ -1,0 +1,102 @@
+package io.nyala.storage.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.health.WorkerInfo;
+import io.nyala.storage.TestWorkers;
+import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.proto.Acknowledgement;
+import io.nyala.storage.proto.ReplicaReport;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class ReplicaReportsTest {
+    private static final int SUSPECT_COUNT = 2 * ReportPublisher.MAX_MESSAGE_FILE_COUNT + 1;
+    private static final long INTACT_ID = SUSPECT_COUNT;
+
+    @Test
+    void aWorkerThatHasLostADiskConfirmsItsOtherReplicas(@TempDir Path root) throws InterruptedException {
+        try (TestWorkers workers = new TestWorkers(root, "holder", "early", "late")) {
+            WorkerInfo holder = workers.getInfo("holder");
+            SuspectReplicas suspects = workers.getWorker("holder").suspects();
+            startReports(workers, "holder");
+            ReplicaReports early = startReports(workers, "early");
+            waitUntil(() -> early.isReplicaConfirmed(holder, 0));
+
+            LongStream.range(0, SUSPECT_COUNT).forEach(suspects::addFile);
+            waitUntil(() -> listConfirmedIds(early, holder).equals(List.of(INTACT_ID)));
+            ReplicaReports late = startReports(workers, "late");
+            waitUntil(() -> late.isReplicaConfirmed(holder, INTACT_ID));
+            assertThat(listConfirmedIds(late, holder)).containsExactly(INTACT_ID);
+
+            suspects.removeFile(7);
+            for (ReplicaReports reports : List.of(early, late)) {
+                waitUntil(() -> reports.isReplicaConfirmed(holder, 7));
+                assertThat(listConfirmedIds(reports, holder)).containsExactly(7L, INTACT_ID);
+            }
+        }
+    }
+
+    @Test
+    void aSubscriberWithoutDeltasReceivesWholeLists(@TempDir Path root) throws InterruptedException {
+        try (TestWorkers workers = new TestWorkers(root, "holder", "old")) {
+            SuspectReplicas suspects = workers.getWorker("holder").suspects();
+            suspects.addFile(1);
+            startReports(workers, "holder");
+            AtomicReference<ReplicaReport> report = new AtomicReference<>(ReplicaReport.getDefaultInstance());
+            TestWorkers.Worker subscriber = workers.getWorker("old");
+            subscriber
+                    .transport()
+                    .registerHandler(
+                            ClusterServices.REPORT_MESSAGE,
+                            message -> report.set(message.parsePayload(ReplicaReport.parser())));
+            subscriber
+                    .services()
+                    .sendRequest(
+                            "holder",
+                            ClusterServices.SUBSCRIBE_MESSAGE,
+                            Acknowledgement.getDefaultInstance(),
+                            Acknowledgement.parser(),
+                            Duration.ofMinutes(1))
+                    .join();
+            waitUntil(() -> report.get().getIsComplete());
+
+            suspects.addFile(2);
+            waitUntil(() -> report.get().getSuspectFileIdsList().contains(2L));
+            assertThat(report.get().getSuspectFileIdsList()).containsExactlyInAnyOrder(1L, 2L);
+
+            LongStream.range(0, 2000).forEach(suspects::addFile);
+            waitUntil(() -> !report.get().getIsComplete());
+            assertThat(report.get().getSuspectFileIdsList()).isEmpty();
+        }
+    }
+
+    private static List<Long> listConfirmedIds(ReplicaReports reports, WorkerInfo holder) {
+        return LongStream.rangeClosed(0, INTACT_ID)
+                .filter(fileId -> reports.isReplicaConfirmed(holder, fileId))
+                .boxed()
+                .toList();
+    }
+
+    private static ReplicaReports startReports(TestWorkers workers, String name) {
+        ReplicaReports reports = new ReplicaReports(
+                workers.getWorker(name).services(), workers.getWorker(name).suspects());
+        reports.start();
+        reports.markDiskChecked();
+        return reports;
+    }
+
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(10);
+        }
+    }
+}
