@@ -41,10 +41,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's side of the health protocol. Its records merge three sources: the membership topic, the stored view and the
- * PeerHello messages of peers. A record is replaced only by Members.supersedes or by the service's record of the same
- * incarnation, so a restarted service that knows nobody changes nothing. State is confined to the control loop; public
- * methods are thread-safe.
+ * A node's side of the health protocol: it announces the local worker to the service and to the peers, and publishes the view
+ * of its MemberRecords. State is confined to the control loop; public methods are thread-safe.
  */
 public final class MembershipClient implements MembershipService, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipClient.class);
@@ -59,26 +57,21 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private final MembershipConfig config;
     private final ViewStore store;
     private final String localName;
-    private final TopicSubscriber subscriber;
+    private final MemberRecords records;
+private final HealthLink link;
+private final TopicSubscriber subscriber;
     private final PeerMonitor peerMonitor;
     private final SilenceReporter silenceReporter;
     private final NameGuard nameGuard;
     private final WorkerFigures figures;
     private final CompletableFuture<Boolean> firstSnapshot = new CompletableFuture<>();
     private final List<Consumer<MembershipView>> listeners = new CopyOnWriteArrayList<>();
-    /** The records of all workers other than the local one. */
-    private final SortedMap<String, Member> members = new TreeMap<>();
-    /** The service's list, which the load codes follow. */
-    private final SortedMap<String, Member> publishedMembers = new TreeMap<>();
-
-    private @Nullable Connection serviceConnection;
+    
     private Registration heartbeatTimer = () -> {};
     private boolean joined;
     private boolean draining;
-    private boolean seedNeeded;
     private boolean viewUpdateScheduled;
     private boolean saveScheduled;
-    private volatile boolean serviceConnected;
     private volatile IntSupplier loadSupplier = () -> 0;
     private volatile IntSupplier calibrationSupplier = () -> 0;
     private volatile IntSupplier pauseSupplier = () -> 0;
@@ -96,12 +89,12 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         this.store = store;
         this.localName = transport.getLocalIdentity().name();
         this.subscriber = new TopicSubscriber(
-                transport, Topic.MEMBERSHIP, () -> List.of(config.serviceAddress()), new Sink(), controlLoop);
+                transport, Topic.MEMBERSHIP, () -> List.of(config.serviceAddress()), new MembershipSink(this::applySnapshot, this::applyDeltas), controlLoop);
         this.peerMonitor = new PeerMonitor(transport, new MonitorOwner());
-        for (Member member : store.loadMembers()) {
-            if (!member.getName().equals(localName)) {
-                members.put(member.getName(), member);
-            } else if (member.getIncarnation() >= transport.getLocalIdentity().incarnation()) {
+        this.link = new HealthLink(transport, config.serviceAddress(), new LinkListener());
+List<Member> storedMembers = store.loadMembers();
+this.records = new MemberRecords(localName, storedMembers, this::monitorPeer);
+for (Member member : storedMembers) { if (member.getName().equals(localName) && member.getIncarnation() >= transport.getLocalIdentity().incarnation()) {
                 transport.setIncarnation(member.getIncarnation() + 1);
             }
         }
@@ -119,12 +112,10 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
 
     /** Blocks briefly, and throws if the health service knows of another running process with this worker's name. */
     public void checkNameIsFree() {
-        transport
-                .getConnection(config.serviceAddress(), Lane.CONTROL)
-                .addCloseListener(_ -> firstSnapshot.complete(false));
+        link.getConnection().addCloseListener(_ -> firstSnapshot.complete(false));
         Futures.awaitResult(firstSnapshot
                 .completeOnTimeout(false, FIRST_SNAPSHOT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .thenComposeAsync(_ -> nameGuard.checkRecord(publishedMembers.get(localName)), controlLoop));
+                .thenComposeAsync(_ -> nameGuard.checkRecord(records.findPublishedLocalMember()), controlLoop));
         if (nameGuard.conflict.isDone()) {
             throw new NyalaException(SqlState.CONFIG_FILE_ERROR, nameGuard.conflict.join());
         }
@@ -139,7 +130,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     public void joinCluster() {
         controlLoop.execute(() -> {
             joined = true;
-            members.values().forEach(this::monitorPeer);
+            records.getPeers().forEach(this::monitorPeer);
             announceLocalMember();
         });
     }
@@ -154,12 +145,12 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
 
     @Override
     public boolean isServiceConnected() {
-        return serviceConnected;
+        return link.isConnected();
     }
 
     @Override
     public boolean isRegistered() {
-        return publishedMembers.containsKey(localName);
+        return records.findPublishedLocalMember() != null;
     }
 
     @Override
@@ -208,13 +199,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     }
 
     private void sendReport(int messageType, String workerName) {
-        if (serviceConnected) {
-            transport
-                    .getConnection(config.serviceAddress(), Lane.CONTROL)
-                    .send(
-                            messageType,
-                            SlowNodeReport.newBuilder().setName(workerName).build());
-        }
+        link.sendIfConnected(messageType, SlowNodeReport.newBuilder().setName(workerName).build());
     }
 
     @Override
@@ -243,26 +228,8 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
 
     /** The subscriber watches this connection, so heartbeats are not queued without bound for a silent service. */
     private void sendHeartbeat() {
-        Connection connection = transport.getConnection(config.serviceAddress(), Lane.CONTROL);
-        if (connection != serviceConnection) {
-            serviceConnection = connection;
-            setServiceConnected(false);
-            connection.addCloseListener(_ -> {
-                if (serviceConnection == connection) {
-                    setServiceConnected(false);
-                    peerMonitor.probeDeadPeers();
-                }
-            });
-            connection
-                    .request(HealthMessageTypes.PING, Unpooled.EMPTY_BUFFER, _ -> true, Duration.ofMinutes(1))
-                    .thenRunAsync(
-                            () -> {
-                                setServiceConnected(connection.isOpen());
-                                seedService(connection);
-                            },
-                            controlLoop);
-        }
-        if (joined) {
+        Connection connection = link.checkConnection();
+if (joined) {
             connection.send(
                     HealthMessageTypes.HEARTBEAT,
                     Heartbeat.newBuilder()
@@ -271,36 +238,16 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
                             .setCalibrationMicros(calibrationSupplier.getAsInt())
                             .setMaxPauseMillis(pauseSupplier.getAsInt())
                             .build());
-            if (!serviceConnected) {
-                peerMonitor.probeNextPeer();
-            }
-        }
-        seedService(connection);
-    }
+            if (!link.isConnected()) { peerMonitor.probeNextPeer(); } }
+seedService();
+}
 
-    private void setServiceConnected(boolean isConnected) {
-        if (serviceConnected != isConnected) {
-            serviceConnected = isConnected;
-            view = buildView();
-        }
-    }
+private void seedService() {
+List<Member> members = link.isConnected() ? records.takeUnpublishedRecords() : List.of();
+if (!members.isEmpty()) { link.sendIfConnected(HealthMessageTypes.SEED, MemberList.newBuilder().addAllMembers(members).build()); }
+}
 
-    /** Sends the records that the service lacks, for example those of workers that died while it was down. */
-    private void seedService(Connection connection) {
-        if (seedNeeded && serviceConnected) {
-            seedNeeded = false;
-            List<Member> unknownMembers = members.values().stream()
-                    .filter(member -> Members.supersedes(member, publishedMembers.get(member.getName())))
-                    .toList();
-            if (!unknownMembers.isEmpty()) {
-                connection.send(
-                        HealthMessageTypes.SEED,
-                        MemberList.newBuilder().addAllMembers(unknownMembers).build());
-            }
-        }
-    }
-
-    private void handleHello(InboundMessage message) {
+private void handleHello(InboundMessage message) {
         if (!joined) {
             throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "node " + localName + " has not joined the cluster");
         }
@@ -312,15 +259,12 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private PeerHello createHello(String peerName) {
         return PeerHello.newBuilder()
                 .setSender(getLocalMember())
-                .setReceiver(members.getOrDefault(peerName, Member.getDefaultInstance()))
+                .setReceiver(records.getPeer(peerName))
                 .build();
     }
 
     private void acceptHello(PeerHello hello) {
-        Member sender = hello.getSender();
-        if (!sender.getName().equals(localName) && Members.supersedes(sender, members.get(sender.getName()))) {
-            putMember(sender);
-            seedNeeded = true;
+        if (records.acceptFromPeer(hello.getSender())) {
             scheduleViewUpdate();
         }
         if (hello.getReceiver().getName().equals(localName)) {
@@ -351,13 +295,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         }
     }
 
-    private void putMember(Member member) {
-        controlLoop.checkInLoop();
-        members.put(member.getName(), member);
-        monitorPeer(member);
-    }
-
-    private void monitorPeer(Member member) {
+    private void monitorPeer(Member member) { controlLoop.checkInLoop();
         if (joined && config.connectToPeers()) {
             peerMonitor.updatePeer(member);
         }
@@ -391,29 +329,37 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private void saveView() {
         saveScheduled = false;
         Stream<Member> localMember = config.rack() == null ? Stream.empty() : Stream.of(getLocalMember());
-        store.saveMembers(Stream.concat(members.values().stream(), localMember)
+        store.saveMembers(Stream.concat(records.getPeers().stream(), localMember)
                 .map(Members::clearServiceFlags)
                 .toList());
     }
 
     private MembershipView buildView() {
         // The last digest before an outage may show congestion, for which queries would be refused until it ends.
-        Set<String> publishedNames = serviceConnected ? publishedMembers.keySet() : Set.of();
-        Map<String, Integer> loads = figures.decodeLoads(publishedNames);
-        List<WorkerInfo> workers = new ArrayList<>(members.size() + 1);
-        for (Member member : members.values()) {
-            String name = member.getName();
-            workers.add(WorkerInfo.createFrom(member, loads.getOrDefault(name, 0), peerMonitor.isReachable(name)));
-        }
-        if (config.rack() != null) {
-            boolean slow = publishedMembers
-                    .getOrDefault(localName, Member.getDefaultInstance())
-                    .getSlow();
-            Member localMember = getLocalMember().toBuilder().setSlow(slow).build();
-            workers.add(WorkerInfo.createFrom(localMember, loads.getOrDefault(localName, 0), true));
-        }
-        return new MembershipView(workers, figures.decodeCalibrations(publishedNames));
-    }
+        return records.buildView(config.rack() == null ? null : getLocalMember(), link.isConnected() ? figures : null, peerMonitor::isReachable);
+}
+
+private void applySnapshot(MemberList list) {
+records.clearPublished();
+applyMemberList(list);
+firstSnapshot.complete(true);
+updateView();
+sendHeartbeat();
+}
+
+private void applyDeltas(List<MemberList> lists) {
+lists.forEach(this::applyMemberList);
+if (lists.stream().anyMatch(list -> list.getMembersCount() > 0)) { updateView(); } else { view = buildView(); }
+}
+
+private void applyMemberList(MemberList list) {
+for (Member member : list.getMembersList()) {
+boolean isLocal = member.getName().equals(localName) && config.rack() != null;
+records.acceptPublished(member, isLocal);
+if (isLocal) { rejoinIfDead(member); }
+}
+figures.applyMemberList(list);
+}
 
     private final class MonitorOwner implements PeerMonitor.Owner {
         @Override
@@ -428,7 +374,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
 
         @Override
         public boolean isServiceConnected() {
-            return serviceConnected;
+            return link.isConnected();
         }
 
         @Override
@@ -437,62 +383,9 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         }
     }
 
-    private final class Sink implements TopicSink {
-        private long epoch;
-        private long version;
+    private final class LinkListener implements HealthLink.Listener {
+@Override public void handleConnect() { view = buildView(); seedService(); }
 
-        @Override
-        public long getEpoch() {
-            return epoch;
-        }
-
-        @Override
-        public long getVersion() {
-            return version;
-        }
-
-        @Override
-        public void applyDeltas(List<ByteString> deltas) {
-            boolean membersChanged = false;
-            for (ByteString delta : deltas) {
-                membersChanged |= applyMemberList(delta);
-                version++;
-            }
-            if (membersChanged) {
-                updateView();
-            } else {
-                view = buildView();
-            }
-        }
-
-        @Override
-        public void applySnapshot(long newEpoch, TopicSnapshot snapshot, NodeAddress sourceAddress) {
-            epoch = newEpoch;
-            version = snapshot.version();
-            publishedMembers.clear();
-            seedNeeded = true;
-            applyMemberList(snapshot.payload());
-            firstSnapshot.complete(true);
-            updateView();
-            sendHeartbeat();
-        }
-
-        /** Returns whether the list has any member. */
-        private boolean applyMemberList(ByteString payload) {
-            MemberList list = Payloads.parse(MemberList.parser(), Payloads.wrap(payload));
-            for (Member member : list.getMembersList()) {
-                publishedMembers.put(member.getName(), member);
-                Member known = members.get(member.getName());
-                if (member.getName().equals(localName) && config.rack() != null) {
-                    rejoinIfDead(member);
-                } else if (known != null && Members.supersedes(known, member)) {
-                    seedNeeded = true;
-                } else {
-                    putMember(member);
-                }
-            }
-            figures.applyMemberList(list);
-            return list.getMembersCount() > 0;
-        }
-    }
+@Override public void handleDisconnect(boolean wasConnected) { if (wasConnected) { view = buildView(); } peerMonitor.probeDeadPeers(); }
+}
 }
