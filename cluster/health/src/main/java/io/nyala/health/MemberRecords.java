@@ -91,7 +91,8 @@ final class MemberRecords {
      * @param localMember null on a node that is no worker
      * @param figures null if they are outdated
      */
-    MembershipView buildView(@Nullable Member localMember, @Nullable WorkerFigures figures, Predicate<String> isReachable) {
+    MembershipView buildView(
+            @Nullable Member localMember, @Nullable WorkerFigures figures, Predicate<String> isReachable) {
         Set<String> publishedNames = publishedMembers.keySet();
         Map<String, Integer> loads = figures == null ? Map.of() : figures.decodeLoads(publishedNames);
         List<WorkerInfo> workers = new ArrayList<>(peers.size() + 1);
@@ -99,7 +100,9 @@ final class MemberRecords {
                 workers.add(WorkerInfo.createFrom(member, loads.getOrDefault(name, 0), isReachable.test(name))));
         if (localMember != null) {
             Member published = findPublishedLocalMember();
-            Member member = localMember.toBuilder().setSlow(published != null && published.getSlow()).build();
+            Member member = localMember.toBuilder()
+                    .setSlow(published != null && published.getSlow())
+                    .build();
             workers.add(WorkerInfo.createFrom(member, loads.getOrDefault(localName, 0), true));
         }
         return new MembershipView(workers, figures == null ? Map.of() : figures.decodeCalibrations(publishedNames));

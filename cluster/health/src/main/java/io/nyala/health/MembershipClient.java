@@ -1,7 +1,5 @@
 package io.nyala.health;
 
-import com.google.protobuf.ByteString;
-import io.netty.buffer.Unpooled;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -13,30 +11,19 @@ import io.nyala.health.proto.SlowNodeReport;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.InboundMessage;
-import io.nyala.rpc.Lane;
-import io.nyala.rpc.NodeAddress;
-import io.nyala.rpc.Payloads;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.topic.Topic;
-import io.nyala.topic.TopicSink;
-import io.nyala.topic.TopicSnapshot;
 import io.nyala.topic.TopicSubscriber;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,15 +45,15 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private final ViewStore store;
     private final String localName;
     private final MemberRecords records;
-private final HealthLink link;
-private final TopicSubscriber subscriber;
+    private final HealthLink link;
+    private final TopicSubscriber subscriber;
     private final PeerMonitor peerMonitor;
     private final SilenceReporter silenceReporter;
     private final NameGuard nameGuard;
     private final WorkerFigures figures;
     private final CompletableFuture<Boolean> firstSnapshot = new CompletableFuture<>();
     private final List<Consumer<MembershipView>> listeners = new CopyOnWriteArrayList<>();
-    
+
     private Registration heartbeatTimer = () -> {};
     private boolean joined;
     private boolean draining;
@@ -89,12 +76,18 @@ private final TopicSubscriber subscriber;
         this.store = store;
         this.localName = transport.getLocalIdentity().name();
         this.subscriber = new TopicSubscriber(
-                transport, Topic.MEMBERSHIP, () -> List.of(config.serviceAddress()), new MembershipSink(this::applySnapshot, this::applyDeltas), controlLoop);
+                transport,
+                Topic.MEMBERSHIP,
+                () -> List.of(config.serviceAddress()),
+                new MembershipSink(this::applySnapshot, this::applyDeltas),
+                controlLoop);
         this.peerMonitor = new PeerMonitor(transport, new MonitorOwner());
         this.link = new HealthLink(transport, config.serviceAddress(), new LinkListener());
-List<Member> storedMembers = store.loadMembers();
-this.records = new MemberRecords(localName, storedMembers, this::monitorPeer);
-for (Member member : storedMembers) { if (member.getName().equals(localName) && member.getIncarnation() >= transport.getLocalIdentity().incarnation()) {
+        List<Member> storedMembers = store.loadMembers();
+        this.records = new MemberRecords(localName, storedMembers, this::monitorPeer);
+        for (Member member : storedMembers) {
+            if (member.getName().equals(localName)
+                    && member.getIncarnation() >= transport.getLocalIdentity().incarnation()) {
                 transport.setIncarnation(member.getIncarnation() + 1);
             }
         }
@@ -199,7 +192,8 @@ for (Member member : storedMembers) { if (member.getName().equals(localName) && 
     }
 
     private void sendReport(int messageType, String workerName) {
-        link.sendIfConnected(messageType, SlowNodeReport.newBuilder().setName(workerName).build());
+        link.sendIfConnected(
+                messageType, SlowNodeReport.newBuilder().setName(workerName).build());
     }
 
     @Override
@@ -229,7 +223,7 @@ for (Member member : storedMembers) { if (member.getName().equals(localName) && 
     /** The subscriber watches this connection, so heartbeats are not queued without bound for a silent service. */
     private void sendHeartbeat() {
         Connection connection = link.checkConnection();
-if (joined) {
+        if (joined) {
             connection.send(
                     HealthMessageTypes.HEARTBEAT,
                     Heartbeat.newBuilder()
@@ -238,16 +232,23 @@ if (joined) {
                             .setCalibrationMicros(calibrationSupplier.getAsInt())
                             .setMaxPauseMillis(pauseSupplier.getAsInt())
                             .build());
-            if (!link.isConnected()) { peerMonitor.probeNextPeer(); } }
-seedService();
-}
+            if (!link.isConnected()) {
+                peerMonitor.probeNextPeer();
+            }
+        }
+        seedService();
+    }
 
-private void seedService() {
-List<Member> members = link.isConnected() ? records.takeUnpublishedRecords() : List.of();
-if (!members.isEmpty()) { link.sendIfConnected(HealthMessageTypes.SEED, MemberList.newBuilder().addAllMembers(members).build()); }
-}
+    private void seedService() {
+        List<Member> members = link.isConnected() ? records.takeUnpublishedRecords() : List.of();
+        if (!members.isEmpty()) {
+            link.sendIfConnected(
+                    HealthMessageTypes.SEED,
+                    MemberList.newBuilder().addAllMembers(members).build());
+        }
+    }
 
-private void handleHello(InboundMessage message) {
+    private void handleHello(InboundMessage message) {
         if (!joined) {
             throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "node " + localName + " has not joined the cluster");
         }
@@ -295,7 +296,8 @@ private void handleHello(InboundMessage message) {
         }
     }
 
-    private void monitorPeer(Member member) { controlLoop.checkInLoop();
+    private void monitorPeer(Member member) {
+        controlLoop.checkInLoop();
         if (joined && config.connectToPeers()) {
             peerMonitor.updatePeer(member);
         }
@@ -336,30 +338,39 @@ private void handleHello(InboundMessage message) {
 
     private MembershipView buildView() {
         // The last digest before an outage may show congestion, for which queries would be refused until it ends.
-        return records.buildView(config.rack() == null ? null : getLocalMember(), link.isConnected() ? figures : null, peerMonitor::isReachable);
-}
+        return records.buildView(
+                config.rack() == null ? null : getLocalMember(),
+                link.isConnected() ? figures : null,
+                peerMonitor::isReachable);
+    }
 
-private void applySnapshot(MemberList list) {
-records.clearPublished();
-applyMemberList(list);
-firstSnapshot.complete(true);
-updateView();
-sendHeartbeat();
-}
+    private void applySnapshot(MemberList list) {
+        records.clearPublished();
+        applyMemberList(list);
+        firstSnapshot.complete(true);
+        updateView();
+        sendHeartbeat();
+    }
 
-private void applyDeltas(List<MemberList> lists) {
-lists.forEach(this::applyMemberList);
-if (lists.stream().anyMatch(list -> list.getMembersCount() > 0)) { updateView(); } else { view = buildView(); }
-}
+    private void applyDeltas(List<MemberList> lists) {
+        lists.forEach(this::applyMemberList);
+        if (lists.stream().anyMatch(list -> list.getMembersCount() > 0)) {
+            updateView();
+        } else {
+            view = buildView();
+        }
+    }
 
-private void applyMemberList(MemberList list) {
-for (Member member : list.getMembersList()) {
-boolean isLocal = member.getName().equals(localName) && config.rack() != null;
-records.acceptPublished(member, isLocal);
-if (isLocal) { rejoinIfDead(member); }
-}
-figures.applyMemberList(list);
-}
+    private void applyMemberList(MemberList list) {
+        for (Member member : list.getMembersList()) {
+            boolean isLocal = member.getName().equals(localName) && config.rack() != null;
+            records.acceptPublished(member, isLocal);
+            if (isLocal) {
+                rejoinIfDead(member);
+            }
+        }
+        figures.applyMemberList(list);
+    }
 
     private final class MonitorOwner implements PeerMonitor.Owner {
         @Override
@@ -384,8 +395,18 @@ figures.applyMemberList(list);
     }
 
     private final class LinkListener implements HealthLink.Listener {
-@Override public void handleConnect() { view = buildView(); seedService(); }
+        @Override
+        public void handleConnect() {
+            view = buildView();
+            seedService();
+        }
 
-@Override public void handleDisconnect(boolean wasConnected) { if (wasConnected) { view = buildView(); } peerMonitor.probeDeadPeers(); }
-}
+        @Override
+        public void handleDisconnect(boolean wasConnected) {
+            if (wasConnected) {
+                view = buildView();
+            }
+            peerMonitor.probeDeadPeers();
+        }
+    }
 }

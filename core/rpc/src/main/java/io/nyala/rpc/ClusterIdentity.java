@@ -1,17 +1,12 @@
 package io.nyala.rpc;
 
-import io.nyala.common.ChecksummedText;
-import io.nyala.common.DurableFiles;
-import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.common.VersionedFile;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,10 +21,9 @@ public final class ClusterIdentity {
     public static final String FILE_NAME = "cluster-id";
 
     private static final Logger LOG = LoggerFactory.getLogger(ClusterIdentity.class);
-    private static final String FILE_PREFIX = "format-version 2\ncluster-id ";
-    private static final Pattern FILE_PATTERN = Pattern.compile(FILE_PREFIX + "([0-9a-f]{16})\n");
-    private static final Pattern UNCHECKED_FILE_PATTERN =
-            Pattern.compile("format-version 1\ncluster-id ([0-9a-f]{16})\n");
+    private static final String ID_PREFIX = "cluster-id ";
+    private static final VersionedFile FORMAT = new VersionedFile(
+            VersionedFile.Layout.LINES, 2, Pattern.compile("format-version 1\n(cluster-id [0-9a-f]{16}\n)"));
 
     private final CompletableFuture<Long> id = new CompletableFuture<>();
 
@@ -77,38 +71,22 @@ public final class ClusterIdentity {
     /** Reads the id from the file FILE_NAME in directory. If that is missing or damaged, writes it as soon as the id is known. */
     public void bindDirectory(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
-        String content = FileLookups.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : null;
-        long storedId = content == null ? UNKNOWN : parseId(file, content);
+        VersionedFile.Content content = FORMAT.findContent(file).orElse(null);
+        long storedId = content == null
+                ? UNKNOWN
+                : HexFormat.fromHexDigitsToLong(
+                        content.body().substring(ID_PREFIX.length()).strip());
         setId(storedId);
         if (content == null || storedId == UNKNOWN) {
             addListener(() -> writeFile(file));
-        } else if (!content.startsWith(FILE_PREFIX)) {
+        } else if (content.version() < FORMAT.version()) {
             upgradeRequest.thenRun(() -> writeFile(file));
         }
     }
 
-    /** Returns UNKNOWN if file is damaged. */
-    private static long parseId(Path file, String content) {
-        String lines = ChecksummedText.findVerifiedLines(content).orElse(null);
-        Matcher match = lines != null ? FILE_PATTERN.matcher(lines) : UNCHECKED_FILE_PATTERN.matcher(content);
-        if (match.matches()) {
-            return HexFormat.fromHexDigitsToLong(match.group(1));
-        } else if (lines != null) {
-            throw new NyalaException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "%s has %s, and this release reads versions 1 and 2"
-                            .formatted(file, lines.lines().findFirst().orElse("no version")));
-        }
-        LOG.error("{} is damaged; writing it again from the metadata", file);
-        return UNKNOWN;
-    }
-
     private void writeFile(Path file) {
         try {
-            DurableFiles.replaceFile(
-                    file,
-                    ChecksummedText.appendChecksum(FILE_PREFIX + formatId(getId()) + "\n")
-                            .getBytes(StandardCharsets.UTF_8));
+            FORMAT.writeBody(file, ID_PREFIX + formatId(getId()) + "\n");
         } catch (IOException e) {
             LOG.error("Cannot write {}; the next start tries again: {}", file, e.toString());
         }

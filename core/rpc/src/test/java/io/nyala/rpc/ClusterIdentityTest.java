@@ -3,7 +3,7 @@ package io.nyala.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nyala.common.ChecksummedText;
+import io.nyala.common.VersionedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,9 +59,7 @@ class ClusterIdentityTest {
 
     @Test
     void intactFileOfALaterVersionIsRefused() throws IOException {
-        Files.writeString(
-                directory.resolve(ClusterIdentity.FILE_NAME),
-                ChecksummedText.appendChecksum("format-version 3\ncluster-id 0123456789abcdef\n"));
+        new VersionedFile(3).writeBody(directory.resolve(ClusterIdentity.FILE_NAME), "cluster-id 0123456789abcdef\n");
         assertThatThrownBy(this::bindIdentity).hasMessageContaining("format-version 3");
     }
 

@@ -1,32 +1,27 @@
 package io.nyala.catalog.raft;
 
-import io.nyala.common.ChecksummedText;
-import io.nyala.common.DurableFiles;
-import io.nyala.common.FileLookups;
+import io.nyala.common.VersionedFile;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** The witnesses that a replica has last applied. After a restart its log shows them only once a leader is elected. */
 final class WitnessFile {
-    private static final String HEADER = "format-version 2\n";
-    private static final String UNCHECKED_HEADER = "format-version 1\n";
+    private static final VersionedFile FORMAT =
+            new VersionedFile(VersionedFile.Layout.LINES, 2, Pattern.compile("(?s)format-version 1\n(.*)"));
 
     private final Path file;
     private volatile List<String> names;
     private volatile boolean hasChecksum;
 
-    /** Ignores a file that is damaged or of an unknown version. */
+    /** Ignores a file that is damaged. */
     WitnessFile(Path dataDirectory) throws IOException {
         file = dataDirectory.resolve("witnesses");
-        String content = FileLookups.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8) : "";
-        String lines = ChecksummedText.findVerifiedLines(content).orElse("");
-        hasChecksum = lines.startsWith(HEADER);
-        names = hasChecksum || content.startsWith(UNCHECKED_HEADER)
-                ? (hasChecksum ? lines : content).lines().skip(1).toList()
-                : List.of();
+        Optional<VersionedFile.Content> content = FORMAT.findContent(file);
+        hasChecksum = content.isPresent() && content.get().version() == FORMAT.version();
+        names = content.map(stored -> stored.body().lines().toList()).orElse(List.of());
     }
 
     /** Thread-safe. */
@@ -38,10 +33,7 @@ final class WitnessFile {
         if (!newNames.isEmpty() && (!hasChecksum || !newNames.equals(names))) {
             names = newNames;
             hasChecksum = true;
-            DurableFiles.replaceFile(
-                    file,
-                    ChecksummedText.appendChecksum(HEADER + String.join("\n", newNames) + "\n")
-                            .getBytes(StandardCharsets.UTF_8));
+            FORMAT.writeBody(file, String.join("\n", newNames) + "\n");
         }
     }
 }

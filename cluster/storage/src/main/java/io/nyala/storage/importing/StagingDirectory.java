@@ -2,9 +2,8 @@ package io.nyala.storage.importing;
 
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
-import io.nyala.storage.local.BlockChecksums;
+import io.nyala.common.VersionedFile;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
@@ -18,11 +17,11 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * The directory in which one worker keeps the sources of one IMPORT FILES ... MOVE until its write is closed. Each source is
@@ -31,12 +30,12 @@ import java.util.Set;
 record StagingDirectory(Path importDirectory, String workerName, long writeId) {
     private static final String NAME_PREFIX = ".moving-";
 
-    /** Holds the format version, a CRC32C of the rest, the cluster id, the imported path, and the path of each source, separated by NUL. */
+    /** Holds the cluster id, the imported path, and the path of each source, separated by NUL. */
     private static final String PATHS_FILE_NAME = "paths";
 
-    private static final String FORMAT_VERSION = "3";
-    private static final String VERSION_WITHOUT_CLUSTER_ID = "2";
-    private static final String VERSION_WITHOUT_CHECKSUM = "1";
+    private static final VersionedFile FORMAT =
+            new VersionedFile(VersionedFile.Layout.NUL_SEPARATED, 3, Pattern.compile("1\0([^\uFFFD]*)"));
+    private static final int FIRST_VERSION_WITH_CLUSTER_ID = 3;
 
     /**
      * The paths are relative to the import directory.
@@ -76,9 +75,7 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
         Files.createDirectories(getPath());
         List<String> fields = new ArrayList<>(List.of(Long.toString(paths.clusterId), paths.rootPath));
         fields.addAll(paths.sourcePaths);
-        String content =
-                String.join("\0", FORMAT_VERSION, formatChecksum(FORMAT_VERSION, fields), String.join("\0", fields));
-        DurableFiles.replaceFile(getPath().resolve(PATHS_FILE_NAME), content.getBytes(StandardCharsets.UTF_8));
+        FORMAT.writeBody(getPath().resolve(PATHS_FILE_NAME), String.join("\0", fields));
         DurableFiles.syncPath(getPath().resolve(".."));
         DurableFiles.syncPath(importDirectory);
     }
@@ -97,29 +94,16 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
 
     /** A crash may have left the directory without the file, in which case it has no source. */
     SourcePaths readPaths() throws IOException {
-        Path file = getPath().resolve(PATHS_FILE_NAME);
-        List<String> fields;
+        VersionedFile.Content content;
         try {
-            fields = List.of(Files.readString(file).split("\0", -1));
+            content = FORMAT.readContent(getPath().resolve(PATHS_FILE_NAME));
         } catch (NoSuchFileException _) {
             return new SourcePaths(0, "", List.of());
         }
-        String version = fields.getFirst();
-        int rootIndex = switch (version) {
-            case VERSION_WITHOUT_CHECKSUM -> 1;
-            case VERSION_WITHOUT_CLUSTER_ID -> 2;
-            case FORMAT_VERSION -> 3;
-            default ->
-                throw new IOException("%s has format version %s, and this build reads versions up to %s"
-                        .formatted(file, version, FORMAT_VERSION));
-        };
-        if (fields.size() <= rootIndex
-                || (!version.equals(VERSION_WITHOUT_CHECKSUM)
-                        && !fields.get(1).equals(formatChecksum(version, fields.subList(2, fields.size()))))) {
-            throw new IOException(file + " does not match its checksum");
-        }
+        List<String> fields = List.of(content.body().split("\0", -1));
+        int rootIndex = content.version() >= FIRST_VERSION_WITH_CLUSTER_ID ? 1 : 0;
         return new SourcePaths(
-                version.equals(FORMAT_VERSION) ? Long.parseLong(fields.get(2)) : 0,
+                rootIndex == 0 ? 0 : Long.parseLong(fields.getFirst()),
                 fields.get(rootIndex),
                 fields.subList(rootIndex + 1, fields.size()));
     }
@@ -237,12 +221,5 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
             throw new IOException("could not list " + directory, e);
         }
         return names;
-    }
-
-    /** From version 3 on it covers the version, since one flipped bit would otherwise shift the fields. */
-    private static String formatChecksum(String version, List<String> fields) {
-        String text = (version.equals(VERSION_WITHOUT_CLUSTER_ID) ? "" : version) + String.join("\0", fields);
-        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        return HexFormat.of().toHexDigits(BlockChecksums.computeChecksum(bytes, 0, bytes.length));
     }
 }

@@ -1,11 +1,11 @@
 package io.nyala.storage.local;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.nyala.common.ChecksummedText;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.common.VersionedFile;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.storage.disk.DiskProbes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -36,7 +36,8 @@ public final class ReplicaDirectory {
     private static final String SUFFIX = ".parquet";
 
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaDirectory.class);
-    private static final String OWNER_HEADER = "format-version 2\n";
+    private static final VersionedFile OWNER_FORMAT =
+            new VersionedFile(VersionedFile.Layout.LINES, 2, Pattern.compile("(-?[0-9]+ [0-9]+\n)"));
     private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.parquet");
 
     private final Path ownerFile;
@@ -124,19 +125,15 @@ public final class ReplicaDirectory {
      */
     public long claimForCluster(long clusterId) throws IOException {
         String prefix = clusterId + " ";
-        String content = FileLookups.exists(ownerFile) ? Files.readString(ownerFile, StandardCharsets.ISO_8859_1) : "";
-        // Version 1 has neither header nor checksum. A damaged file counts as that of another cluster.
-        String line = ChecksummedText.findVerifiedLines(content)
-                .filter(lines -> lines.startsWith(OWNER_HEADER))
-                .map(lines -> lines.substring(OWNER_HEADER.length()))
-                .orElse(content);
+        // A damaged file counts as that of another cluster.
+        VersionedFile.Content content = OWNER_FORMAT.findContent(ownerFile).orElse(new VersionedFile.Content(0, ""));
+        String line = content.body();
         boolean isClaimed = line.matches(prefix + "\\d{1,18}\n");
         long firstWriteId =
                 isClaimed ? Long.parseLong(line.substring(prefix.length()).strip()) : initialEndWriteId;
-        String newContent = ChecksummedText.appendChecksum(OWNER_HEADER + prefix + firstWriteId + "\n");
         try {
-            if (!newContent.equals(content)) {
-                DurableFiles.replaceFile(ownerFile, newContent.getBytes(StandardCharsets.UTF_8));
+            if (!isClaimed || content.version() < OWNER_FORMAT.version()) {
+                OWNER_FORMAT.writeBody(ownerFile, prefix + firstWriteId + "\n");
             }
         } catch (IOException e) {
             if (!isClaimed) {
