@@ -35,7 +35,6 @@ public final class LocalFileStore implements FileStore {
         this.workerName = workerName;
     }
 
-    @Override
     public Path getLocalPath(long fileId) {
         return directory.getPath(fileId);
     }

@@ -6,7 +6,7 @@ import io.nyala.rpc.Connection;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.RpcTransport;
-import io.nyala.storage.FileStore;
+import io.nyala.storage.FileWriteAccess;
 import io.nyala.worker.exchange.MessageTypes;
 import io.nyala.worker.proto.AttemptReference;
 import io.nyala.worker.proto.Frame;
@@ -141,7 +141,7 @@ public final class FragmentHost {
         attempt.closeAtEnd(() -> loop.execute(watch::close));
     }
 
-    private FileStore getFileStore() {
+    private FileWriteAccess getFileStore() {
         return Objects.requireNonNull(services.fileStore());
     }
 

@@ -1,7 +1,7 @@
 package io.nyala.worker;
 
 import io.nyala.rpc.RpcTransport;
-import io.nyala.storage.FileStore;
+import io.nyala.storage.FileWriteAccess;
 import io.nyala.worker.exchange.ExchangeService;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ public record HostServices(
         ExchangeService exchange,
         DemandListener demandListener,
         Executor decoder,
-        @Nullable FileStore fileStore) {
+        @Nullable FileWriteAccess fileStore) {
     /** Receives the processor demand of the hosted attempts. */
     @FunctionalInterface
     public interface DemandListener {

@@ -16,6 +16,7 @@ import io.nyala.storage.FileStore;
 import io.nyala.storage.HandoverEstimate;
 import io.nyala.storage.backup.BackupServer;
 import io.nyala.storage.config.StorageConfig;
+import io.nyala.storage.disk.DiskExecutor;
 import io.nyala.storage.disk.DiskHealth;
 import io.nyala.storage.disk.DiskWatchdog;
 import io.nyala.storage.guard.GuardedMetadataService;
@@ -27,6 +28,7 @@ import io.nyala.storage.importing.PartitionPath.ValueParser;
 import io.nyala.storage.importing.TableImport;
 import io.nyala.storage.importing.TreeDescription;
 import io.nyala.storage.importing.TreeListing;
+import io.nyala.storage.local.Disk;
 import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.FileOpener;
@@ -178,9 +180,13 @@ public final class StorageService implements FileStore, AutoCloseable {
         return reports.isReplicaConfirmed(worker, file.fileId());
     }
 
-    @Override
-    public Path getLocalPath(long fileId) {
-        return replicas.getPath(fileId);
+    /** Throws ReplicaFailureException if the replica is on a blocked disk. */
+    private Path getLocalPath(long fileId) {
+        Disk disk = replicas.getDisk(fileId);
+        if (disk.getExecutor().isBlocked()) {
+            throw new ReplicaFailureException(services.getLocalName(), fileId, DiskExecutor.createBlockedError());
+        }
+        return disk.getDirectory().getPath(fileId);
     }
 
     @Override

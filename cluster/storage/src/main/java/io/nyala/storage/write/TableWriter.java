@@ -11,7 +11,7 @@ import io.nyala.metadata.statistics.StatisticsCollector;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.parquet.write.WrittenFile;
-import io.nyala.storage.FileStore;
+import io.nyala.storage.FileWriteAccess;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.layout.SortOrder;
 import io.nyala.storage.layout.WriteLayout;
@@ -73,7 +73,7 @@ public final class TableWriter implements AutoCloseable {
         }
     }
 
-    private final FileStore store;
+    private final FileWriteAccess store;
     private final Set<Path> watchedDirectories = ConcurrentHashMap.newKeySet();
     private final FileIdRange fileIds;
     private final @Nullable SortOrder sortOrder;
@@ -125,7 +125,7 @@ public final class TableWriter implements AutoCloseable {
     private boolean isFinishing;
 
     /** @param sortOrder if not null, the rows arrive by partition and then in this order, which each file keeps */
-    public TableWriter(FileStore store, WriteLayout layout, FileIdRange fileIds, @Nullable SortOrder sortOrder) {
+    public TableWriter(FileWriteAccess store, WriteLayout layout, FileIdRange fileIds, @Nullable SortOrder sortOrder) {
         this.sortOrder = sortOrder;
         this.store = store;
         this.fileIds = fileIds;

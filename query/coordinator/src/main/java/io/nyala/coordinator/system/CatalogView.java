@@ -18,7 +18,7 @@ import io.nyala.plan.VirtualTable;
 import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
-import io.nyala.storage.FileStore;
+import io.nyala.storage.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -51,7 +51,7 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
             SessionSettings settings,
             int processId,
             MembershipService membership,
-            FileStore fileStore,
+            ReplicaStatus fileStore,
             QueryHistory history) {}
 
     /** Throws if the session's user no longer exists, or is no longer a member of the role that it has set. */

@@ -8,7 +8,7 @@ import io.nyala.execution.pipeline.WriteSinkFactory;
 import io.nyala.metadata.column.Column;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableWrite;
-import io.nyala.storage.FileStore;
+import io.nyala.storage.FileWriteAccess;
 import io.nyala.storage.layout.SortOrder;
 import io.nyala.storage.layout.WriteLayout;
 import io.nyala.storage.write.FileIdRange;
@@ -37,7 +37,7 @@ public final class TableWriteSink implements WriteSinkFactory {
     @GuardedBy("this")
     private long grantedBytes;
 
-    public TableWriteSink(FileStore store, TableWrite write, WriteContext writeContext, OperatorContext context) {
+    public TableWriteSink(FileWriteAccess store, TableWrite write, WriteContext writeContext, OperatorContext context) {
         writer = new TableWriter(
                 store,
                 createLayout(write),

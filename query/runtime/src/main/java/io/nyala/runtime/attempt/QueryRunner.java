@@ -22,7 +22,7 @@ import io.nyala.runtime.admission.WorkerMemory;
 import io.nyala.runtime.cache.CacheAdmission;
 import io.nyala.runtime.history.TrackedQuery;
 import io.nyala.runtime.spool.SpoolDirectory;
-import io.nyala.storage.FileStore;
+import io.nyala.storage.FileWriteAccess;
 import io.nyala.worker.FragmentHost;
 import io.nyala.worker.HostServices;
 import io.nyala.worker.NodeAssignment;
@@ -60,7 +60,7 @@ public final class QueryRunner {
             MetadataService metadata,
             ExecutionEngine engine,
             WorkerMemory memory,
-            FileStore fileStore,
+            FileWriteAccess fileStore,
             SpoolDirectory spools) {
         int processorCount = Runtime.getRuntime().availableProcessors();
         this.membership = membership;

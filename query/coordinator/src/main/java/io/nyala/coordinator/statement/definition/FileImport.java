@@ -15,7 +15,7 @@ import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parser.ast.AlterAction;
-import io.nyala.storage.FileStore;
+import io.nyala.storage.FileImporter;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.importing.ColumnCoverage;
 import io.nyala.storage.importing.ImportOptions;
@@ -146,7 +146,7 @@ final class FileImport {
                 getBooleanOption(RETURN_STAGED_SOURCES, false));
     }
 
-    private FileStore getFileStore() {
+    private FileImporter getFileStore() {
         return context.getSession().getServices().fileStore();
     }
 }

@@ -1,0 +1,24 @@
+package io.nyala.storage;
+
+import io.nyala.metadata.file.DataFile;
+import io.nyala.storage.local.OpenFile;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Opens data files. Thread-safe. Methods that return a future do not block. */
+public interface FileReadAccess {
+    /**
+     * Opens this worker's replica. Opening it and reading from it throw ReplicaFailureException, and start a repair,
+     * if the replica is missing or does not match file.
+     */
+    OpenFile openLocalFile(DataFile file);
+
+    /** Like openLocalFile, for a query thread. See FileOpener.openNonblocking. */
+    CompletableFuture<OpenFile> openNonblocking(DataFile file);
+
+    /** Opens a copy from one of workerNames, which stays in this worker's bounded cache. */
+    CompletableFuture<OpenFile> openRemoteFile(DataFile file, List<String> workerNames);
+
+    /** Starts the download that openRemoteFile would need. */
+    void prefetchFile(DataFile file, List<String> workerNames);
+}

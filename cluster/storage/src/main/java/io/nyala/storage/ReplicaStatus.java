@@ -1,0 +1,16 @@
+package io.nyala.storage;
+
+import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.file.DataFile;
+
+/** The state of the replicas on all workers. Thread-safe. */
+public interface ReplicaStatus {
+    /**
+     * Whether this incarnation of worker, a member of the file's replica set, has confirmed that it holds the file. It has
+     * not while it is starting or restoring, or if its replica is damaged. Takes no lock, and costs two hash lookups.
+     */
+    boolean isReplicaConfirmed(WorkerInfo worker, DataFile file);
+
+    /** Blocks while it asks the other workers. */
+    HandoverEstimate estimateHandover(String workerName, Runnable cancellationCheck);
+}
