@@ -377,6 +377,27 @@
   </build>
 
   <profiles>
+    <!-- The tests of bin/test with its option for a quick run. -->
+    <profile>
+      <id>quick</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <excludes>
+                <exclude>%regex[io/nyala/(benchmark|testing/(client|fault|simulation))/.*]</exclude>
+                <exclude>%regex[io/nyala/testing/sql/(benchmark|cache|function|random|synthetic|tpcds|tpch)/.*]</exclude>
+                <exclude>%regex[io/nyala/(catalog|testing/sql)/[^/]*]</exclude>
+                <exclude>%regex[.*/harness/(CommandLine|LoginGuess|RollingRestart|Web\w+)Test.*]</exclude>
+                <exclude>%regex[.*/execution/.*/(Aggregation|Join|Sort|Window)Test.*]</exclude>
+                <exclude>%regex[.*/(File\w+Storage|BackupCopier|Interoperability|RandomEvaluation|\w+Fuzz)Test.*]</exclude>
+              </excludes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone on all code and NullAway on the source, with warnings as errors. bin/test enables it. -->
     <profile>
       <id>lint</id>
