@@ -1,73 +1,123 @@
 package io.nyala.function.registry;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Our spelling of functions that other SQL dialects have, for the hint of error 42883. */
-final class ForeignFunctions {
+/**
+ * Our spelling of functions that other SQL dialects have, for the hint of error 42883. Names share a spelling only if they
+ * have the same result. MigrationTest evaluates each spelling, with its placeholders as column names.
+ */
+public final class ForeignFunctions {
+    private static final Map<String, String> SPELLINGS_BY_NAME = new HashMap<>();
+
+    static {
+        addSpelling("nvl", "coalesce(value, fallback)");
+        addSpelling("isnull", "coalesce(value, fallback), or value IS NULL for one argument");
+        addSpelling("nvl2", "if(value IS NOT NULL, result, fallback)");
+        addSpelling("iff iif", "if(condition, result, fallback)");
+        addSpelling("zeroifnull", "coalesce(value, 0)");
+        addSpelling("nullifzero", "nullif(value, 0)");
+        addSpelling("dayofweek", "extract(dow FROM value) + 1, which counts from 1 on Sunday, as Impala and Spark do");
+        addSpelling("weekday", "isodow(value) - 1, which counts from 0 on Monday, as Spark does");
+        addSpelling("dow", "isodow(value), which counts from 1 on Monday, as Trino does");
+        addSpelling("dayname", "to_char(value, 'FMDay'), or to_char(value, 'Dy') for Spark's abbreviation");
+        addSpelling("monthname", "to_char(value, 'FMMonth'), or to_char(value, 'Mon') for Spark's abbreviation");
+        addSpelling(
+                "date_add dateadd adddate days_add timestampadd",
+                "value + n * INTERVAL '1 day', with the unit that you need");
+        addSpelling("date_sub subdate days_sub", "value - n * INTERVAL '1 day', with the unit that you need");
+        addSpelling("months_add add_months", "value + n * INTERVAL '1 month'");
+        addSpelling("months_sub", "value - n * INTERVAL '1 month'");
+        addSpelling(
+                "datediff date_diff",
+                "date_diff('day', start, stop) for datediff(stop, start); the order of the arguments differs");
+        addSpelling(
+                "timestampdiff datesub",
+                "trunc(extract(epoch FROM stop - start) / 86400) for the whole days between two timestamps");
+        addSpelling("last_day last_day_of_month", "(date_trunc('month', value) + INTERVAL '1 month - 1 day')::date");
+        addSpelling("today curdate", "current_date");
+        addSpelling("getdate sysdate", "now()");
+        addSpelling("unix_timestamp", "floor(extract(epoch FROM value))::bigint");
+        addSpelling("to_unixtime epoch", "extract(epoch FROM value)");
+        addSpelling(
+                "from_unixtime",
+                "to_timestamp(seconds), or to_timestamp(seconds)::timestamp::text for the text of Impala and Spark");
+        addSpelling("strftime date_format format_datetime from_timestamp", "to_char(value, 'YYYY-MM-DD HH24:MI:SS')");
+        addSpelling("strptime date_parse parse_datetime str_to_date", "to_timestamp(text, 'YYYY-MM-DD HH24:MI:SS')");
+        addSpelling("from_utc_timestamp", "value::timestamp AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Berlin'");
+        addSpelling("to_utc_timestamp", "value::timestamp AT TIME ZONE 'Europe/Berlin' AT TIME ZONE 'UTC'");
+        addSpelling("convert_timezone", "value::timestamp AT TIME ZONE source_zone AT TIME ZONE target_zone");
+        addSpelling(
+                "at_timezone",
+                "value::timestamptz AT TIME ZONE 'Europe/Berlin', which returns the local time without its zone");
+        addSpelling("datetrunc", "date_trunc('day', value)");
+        addSpelling("datepart", "extract(year FROM value)");
+        addSpelling("group_concat listagg", "string_agg(value, separator ORDER BY key)");
+        addSpelling("list", "array_agg(value)");
+        addSpelling("collect_list", "coalesce(array_agg(value) FILTER (WHERE value IS NOT NULL), '{}')");
+        addSpelling("collect_set", "coalesce(array_agg(DISTINCT value) FILTER (WHERE value IS NOT NULL), '{}')");
+        addSpelling("approx_distinct ndv", "approx_count_distinct(value)");
+        addSpelling("approx_quantile appx_median", "approx_percentile(value, 0.5)");
+        addSpelling("median quantile quantile_disc", "percentile_disc(0.5) WITHIN GROUP (ORDER BY value)");
+        addSpelling("quantile_cont percentile", "percentile_cont(0.5) WITHIN GROUP (ORDER BY value)");
+        addSpelling("arbitrary", "any_value(value)");
+        addSpelling("first", "min_by(value, key), which skips NULL values");
+        addSpelling("last", "max_by(value, key), which skips NULL values");
+        addSpelling("mean", "avg(value)");
+        addSpelling("len char_len", "length(text), or cardinality(elements) for an array");
+        addSpelling("size array_size", "cardinality(elements)");
+        addSpelling("instr", "strpos(text, part)");
+        addSpelling("locate charindex", "strpos(text, part); the order of the arguments differs");
+        addSpelling("contains", "strpos(text, part) > 0, or value = ANY (elements) for an array");
+        addSpelling("array_contains list_contains", "value = ANY (elements)");
+        addSpelling("ends_with", "right(text, length(part)) = part");
+        addSpelling("lcase", "lower(text)");
+        addSpelling("ucase", "upper(text)");
+        addSpelling(
+                "split",
+                "string_to_array(text, separator), which has no element for empty text, or"
+                        + " regexp_split_to_array(text, pattern) as in Spark");
+        addSpelling("string_split str_split", "string_to_array(text, separator), which has no element for empty text");
+        addSpelling("array_join", "array_to_string(elements, separator)");
+        addSpelling("element_at", "elements[n], or elements[cardinality(elements) + 1 + n] if n is negative");
+        addSpelling("explode", "unnest(elements)");
+        addSpelling("range", "generate_series(start, stop - 1)");
+        addSpelling("sequence", "ARRAY(SELECT generate_series(start, stop, if(start <= stop, 1, -1)))");
+        addSpelling(
+                "regexp_extract",
+                "regexp_substr(text, pattern, 1, 1, '', n) for group n, which is NULL without a"
+                        + " match; Spark returns ''");
+        addSpelling("json_extract", "value::json -> 'key'");
+        addSpelling("json_extract_scalar json_extract_string get_json_object", "value::json ->> 'key'");
+        addSpelling("rand", "random()");
+        addSpelling("truncate", "trunc(value::numeric, n)");
+        addSpelling("log2", "log(2, value::numeric)");
+        addSpelling("typeof", "pg_typeof(value)");
+        addSpelling("safe_cast", "TRY_CAST(value AS numeric), with the type that you need");
+        addSpelling(
+                "try_to_number",
+                "TRY_CAST(value AS numeric), or to_number(value, '9,999') for a template, which can fail");
+        addSpelling(
+                "haversine st_distance_sphere earth_distance",
+                "great_circle_distance(latitude1, longitude1, latitude2, longitude2), which returns kilometers");
+    }
+
     private ForeignFunctions() {}
 
+    public static Set<String> getNames() {
+        return Set.copyOf(SPELLINGS_BY_NAME.keySet());
+    }
+
     static @Nullable String findSpelling(String name) {
-        return switch (name) {
-            case "nvl", "isnull" -> "coalesce(value, default)";
-            case "nvl2", "iff", "iif" -> "if(condition, value, other)";
-            case "zeroifnull" -> "coalesce(value, 0)";
-            case "nullifzero" -> "nullif(value, 0)";
-            case "dayofweek", "weekday", "dow" ->
-                "extract(dow FROM value), which counts from 0 on Sunday, or isodow(value), which counts from 1 on Monday";
-            case "dayname" -> "to_char(value, 'FMDay')";
-            case "monthname" -> "to_char(value, 'FMMonth')";
-            case "date_add", "dateadd", "adddate", "days_add", "months_add", "add_months", "timestampadd" ->
-                "value + n * INTERVAL '1 day', with the unit that you need";
-            case "date_sub", "datesub", "subdate", "days_sub", "months_sub" ->
-                "value - n * INTERVAL '1 day', with the unit that you need";
-            case "datediff", "date_diff", "timestampdiff" -> "date_diff('day', start, end), or end - start";
-            case "last_day", "last_day_of_month" -> "(date_trunc('month', value) + INTERVAL '1 month - 1 day')::date";
-            case "today", "curdate" -> "current_date";
-            case "getdate", "sysdate" -> "now()";
-            case "unix_timestamp", "to_unixtime", "epoch" -> "extract(epoch FROM value)";
-            case "from_unixtime" -> "to_timestamp(seconds)";
-            case "strftime", "date_format", "format_datetime", "from_timestamp" ->
-                "to_char(value, 'YYYY-MM-DD HH24:MI:SS')";
-            case "strptime", "date_parse", "parse_datetime", "str_to_date" ->
-                "to_timestamp(text, 'YYYY-MM-DD HH24:MI:SS')";
-            case "from_utc_timestamp", "to_utc_timestamp", "at_timezone", "convert_timezone" ->
-                "value AT TIME ZONE 'Europe/Berlin'";
-            case "datetrunc" -> "date_trunc('day', value)";
-            case "datepart" -> "extract(year FROM value)";
-            case "group_concat", "listagg" -> "string_agg(value, ',')";
-            case "list", "collect_list" -> "array_agg(value)";
-            case "collect_set" -> "array_agg(DISTINCT value)";
-            case "approx_distinct", "ndv" -> "approx_count_distinct(value)";
-            case "approx_quantile", "appx_median" -> "approx_percentile(value, 0.5)";
-            case "median", "quantile", "quantile_disc" -> "percentile_disc(0.5) WITHIN GROUP (ORDER BY value)";
-            case "quantile_cont", "percentile" -> "percentile_cont(0.5) WITHIN GROUP (ORDER BY value)";
-            case "arbitrary" -> "any_value(value)";
-            case "first", "last" -> "min_by(value, key) or max_by(value, key)";
-            case "mean" -> "avg(value)";
-            case "len", "char_len" -> "length(text), or cardinality(array)";
-            case "size", "array_size" -> "cardinality(array)";
-            case "instr", "locate", "charindex" -> "strpos(text, substring)";
-            case "contains", "array_contains", "list_contains" -> "strpos(text, substring) > 0, or value = ANY (array)";
-            case "ends_with" -> "text LIKE '%suffix'";
-            case "lcase" -> "lower(text)";
-            case "ucase" -> "upper(text)";
-            case "split", "string_split", "str_split" -> "string_to_array(text, delimiter)";
-            case "array_join" -> "array_to_string(array, delimiter)";
-            case "element_at" -> "array[index]";
-            case "explode" -> "unnest(array)";
-            case "range", "sequence" -> "generate_series(start, stop)";
-            case "regexp_extract" ->
-                "regexp_substr(text, pattern), or substring(text FROM pattern) for the first group";
-            case "json_extract", "json_extract_scalar", "json_extract_string", "get_json_object" ->
-                "value -> 'key', or value ->> 'key' for text";
-            case "rand" -> "random()";
-            case "truncate" -> "trunc(value, decimals)";
-            case "log2" -> "log(2, value)";
-            case "typeof" -> "pg_typeof(value)";
-            case "safe_cast", "try_to_number" -> "TRY_CAST(value AS type)";
-            case "haversine", "st_distance_sphere", "earth_distance" ->
-                "great_circle_distance(latitude1, longitude1, latitude2, longitude2)";
-            default -> null;
-        };
+        return SPELLINGS_BY_NAME.get(name);
+    }
+
+    /** @param names separated by spaces */
+    private static void addSpelling(String names, String spelling) {
+        for (String name : names.split(" ", -1)) {
+            SPELLINGS_BY_NAME.put(name, spelling);
+        }
     }
 }
