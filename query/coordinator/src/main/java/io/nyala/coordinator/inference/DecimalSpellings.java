@@ -23,7 +23,15 @@ final class DecimalSpellings {
 
     private boolean hasTwoSpellings;
 
-    /** Returns false, and ignores text, if it has an exponent or is no finite number. */
+    /** The scale range of the values with an exponent. A value that is not written like 1.50E-7 counts as -1. */
+    private int minExponentScale = Integer.MAX_VALUE;
+
+    private int maxExponentScale = Integer.MIN_VALUE;
+
+    /** Whether a zero is written like 0E-18, which no printed float is. */
+    private boolean hasScaledZero;
+
+    /** Returns false if text has an exponent or is no finite number. */
     boolean addNumber(String text) {
         int pointIndex = text.length();
         long hash = 0;
@@ -31,6 +39,7 @@ final class DecimalSpellings {
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
             if (character > '9') {
+                addExponent(text, index, Math.max(0, index - pointIndex - 1));
                 return false;
             }
             pointIndex = character == '.' ? index : pointIndex;
@@ -51,6 +60,9 @@ final class DecimalSpellings {
         minScale = Math.min(minScale, other.minScale);
         maxScale = Math.max(maxScale, other.maxScale);
         hasPaddedFraction |= other.hasPaddedFraction;
+        minExponentScale = Math.min(minExponentScale, other.minExponentScale);
+        maxExponentScale = Math.max(maxExponentScale, other.maxExponentScale);
+        hasScaledZero |= other.hasScaledZero;
         hasTwoSpellings |= other.hasTwoSpellings;
         if (!isFull()) {
             other.scalesByValue
@@ -68,15 +80,41 @@ final class DecimalSpellings {
         return hasTwoSpellings || (isFull() && hasPaddedFraction && hasMixedScales());
     }
 
+    /** Whether some values have an exponent, although the spellings show that the column holds decimals and not floats. */
+    boolean hasDecimalExponents() {
+        return hasExponents() && (hasScaledZero || hasPaddedFraction || (minScale == maxScale && hasOneScale()));
+    }
+
     /** Only unconstrained numeric keeps the trailing zeros of each value. */
     DataType getNumericType() {
-        int precision = integerDigitCount + maxScale;
-        if (precision > DataType.MAX_PRECISION || (hasPaddedFraction && hasMixedScales())) {
+        int scale = Math.max(maxScale, maxExponentScale);
+        int precision = Math.max(integerDigitCount, hasExponents() ? 1 : 0) + scale;
+        if (precision > DataType.MAX_PRECISION
+                || (hasExponents() && !hasOneScale())
+                || (hasPaddedFraction && hasMixedScales())) {
             return DataType.NUMERIC;
         }
         return DataType.ofNumeric(
-                precision <= DataType.MAX_LONG_PRECISION ? DataType.MAX_LONG_PRECISION : DataType.MAX_PRECISION,
-                maxScale);
+                precision <= DataType.MAX_LONG_PRECISION ? DataType.MAX_LONG_PRECISION : DataType.MAX_PRECISION, scale);
+    }
+
+    private void addExponent(String text, int letterIndex, int fractionDigitCount) {
+        int integerLength =
+                letterIndex - (fractionDigitCount > 0 ? fractionDigitCount + 1 : 0) - (text.startsWith("-") ? 1 : 0);
+        int scale = integerLength == 1 && text.startsWith("E-", letterIndex)
+                ? fractionDigitCount + Integer.parseInt(text, letterIndex + 2, text.length(), 10)
+                : -1;
+        minExponentScale = Math.min(minExponentScale, scale);
+        maxExponentScale = Math.max(maxExponentScale, scale);
+        hasScaledZero |= text.startsWith("0E-");
+    }
+
+    private boolean hasExponents() {
+        return minExponentScale <= maxExponentScale;
+    }
+
+    private boolean hasOneScale() {
+        return Math.min(minScale, minExponentScale) == Math.max(maxScale, maxExponentScale);
     }
 
     private boolean isFull() {

@@ -44,6 +44,7 @@ final class CsvChunks {
 
     private final Reader reader;
     private final char delimiter;
+    private final char quoteCharacter;
     private final char[] buffer;
     private String remainder = "";
     private long nextLineNumber;
@@ -53,9 +54,10 @@ final class CsvChunks {
     private char lineEnd;
 
     /** @param reader positioned at the start of line firstLineNumber */
-    CsvChunks(Reader reader, char delimiter, long firstLineNumber, int chunkLength) {
+    CsvChunks(Reader reader, char delimiter, char quoteCharacter, long firstLineNumber, int chunkLength) {
         this.reader = reader;
         this.delimiter = delimiter;
+        this.quoteCharacter = quoteCharacter;
         nextLineNumber = firstLineNumber;
         buffer = new char[chunkLength];
     }
@@ -84,7 +86,8 @@ final class CsvChunks {
             throws IOException {
         Reader text = openText(file, content, options);
         int chunkLength = Math.clamp(8 * file.sizeBytes(), 1, CHUNK_LENGTH);
-        CsvChunks chunks = new CsvChunks(text, delimiter, options.getFirstLineNumber(), chunkLength);
+        CsvChunks chunks =
+                new CsvChunks(text, delimiter, options.getQuote(), options.getFirstLineNumber(), chunkLength);
         return Stream.generate(() -> {
                     try {
                         Chunk chunk = chunks.readChunk();
@@ -172,7 +175,9 @@ final class CsvChunks {
 
     /** Returns the first quote from start on that begins a field, or -1. Any other quote is an ordinary character. */
     private int findOpeningQuote(String text, int start) {
-        for (int quote = text.indexOf('"', start); quote >= 0; quote = text.indexOf('"', quote + 1)) {
+        for (int quote = text.indexOf(quoteCharacter, start);
+                quote >= 0;
+                quote = text.indexOf(quoteCharacter, quote + 1)) {
             int index = quote - 1;
             while (index >= 0 && !endsField(text.charAt(index)) && text.charAt(index) <= ' ') {
                 index--;
@@ -197,10 +202,10 @@ final class CsvChunks {
     }
 
     /** Returns the index after the closing quote, or -1. */
-    private static int findQuotedEnd(String text, int opening) {
-        int quote = text.indexOf('"', opening + 1);
-        while (quote >= 0 && text.startsWith("\"", quote + 1)) {
-            quote = text.indexOf('"', quote + 2);
+    private int findQuotedEnd(String text, int opening) {
+        int quote = text.indexOf(quoteCharacter, opening + 1);
+        while (quote >= 0 && quote + 1 < text.length() && text.charAt(quote + 1) == quoteCharacter) {
+            quote = text.indexOf(quoteCharacter, quote + 2);
         }
         return quote < 0 ? -1 : quote + 1;
     }
@@ -216,7 +221,7 @@ final class CsvChunks {
         return lineCount;
     }
 
-    private static InputStream decompressContent(String fileName, InputStream content) throws IOException {
+    static InputStream decompressContent(String fileName, InputStream content) throws IOException {
         if (fileName.endsWith(".zst")) {
             return new ZstdInputStream(content);
         }

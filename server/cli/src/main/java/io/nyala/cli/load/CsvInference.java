@@ -1,5 +1,6 @@
 package io.nyala.cli.load;
 
+import io.nyala.cli.load.CsvHeaders.RepeatedName;
 import io.nyala.cli.load.CsvRecords.Row;
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.inference.TableInference;
@@ -9,26 +10,32 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a whole CSV file to find the types of its columns. */
-record CsvInference(CsvOptions options, ColumnCoverage coverage, TableInference table) {
+record CsvInference(CsvOptions options, ColumnCoverage coverage, TableInference table, CsvHeaders headers) {
+    private record ChunkResult(
+            List<TextTypeInference> inferences, @Nullable RepeatedName repeatedName) {}
+
     void addFile(InputFile file) throws IOException {
         CsvLayout layout = CsvLayout.detectLayout(file, List.of(), options);
-        for (String name : layout.names()) {
-            if (!options.hasHeader && name.matches("[-+]?\\d[-+\\d.,:/ TZ]*")) {
-                throw CsvRecords.createError(layout.headerLine(), "\"" + name + "\" could be a column name or a value")
-                        .withHint("Use --header or --no-header.");
-            }
-        }
+        headers.checkNames(layout);
+        AtomicReference<@Nullable RepeatedName> firstRepeatedName = new AtomicReference<>();
         List<TextTypeInference> inferences = createInferences(layout);
         try (Stream<CsvChunks.Chunk> chunks =
                 CsvChunks.streamChunks(file, Files.newInputStream(file.path()), layout.delimiter(), options)) {
             chunks.gather(CsvChunks.parseInParallel(chunk -> inferChunk(layout, chunk)))
-                    .forEachOrdered(results -> IntStream.range(0, results.size())
-                            .forEach(index -> inferences.get(index).mergeInference(results.get(index), true)));
+                    .forEachOrdered(result -> {
+                        for (int index = 0; index < inferences.size(); index++) {
+                            inferences.get(index).mergeInference(result.inferences.get(index), true);
+                        }
+                        firstRepeatedName.compareAndSet(null, result.repeatedName);
+                    });
         }
+        headers.addTextFile(file, layout, inferences, firstRepeatedName.get());
         table.addTextColumns(layout.names(), inferences);
     }
 
@@ -38,22 +45,33 @@ record CsvInference(CsvOptions options, ColumnCoverage coverage, TableInference 
                 .toList();
     }
 
-    private List<TextTypeInference> inferChunk(CsvLayout layout, CsvChunks.Chunk chunk) {
+    private ChunkResult inferChunk(CsvLayout layout, CsvChunks.Chunk chunk) {
         List<String> names = layout.names();
         List<TextTypeInference> inferences = createInferences(layout);
         int[] fieldIndexes = IntStream.range(0, names.size())
                 .filter(index -> !coverage.isListed(names.get(index)))
                 .toArray();
-        try (CsvRecords records = new CsvRecords(chunk, layout.delimiter())) {
+        RepeatedName repeatedName = null;
+        try (CsvRecords records = new CsvRecords(chunk, layout.delimiter(), options.getQuote())) {
             for (Row row = records.readRow(); row != null; row = records.readRow()) {
                 if (layout.acceptRow(row, options)) {
                     addFields(row, fieldIndexes, names, inferences);
+                    repeatedName = repeatedName != null ? repeatedName : findRepeatedName(row, names);
                 }
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return inferences;
+        return new ChunkResult(inferences, repeatedName);
+    }
+
+    private static @Nullable RepeatedName findRepeatedName(Row row, List<String> names) {
+        for (int index = 0; index < names.size(); index++) {
+            if (row.fields()[index].equals(names.get(index))) {
+                return new RepeatedName(names.get(index), row.lineNumber());
+            }
+        }
+        return null;
     }
 
     private static void addFields(Row row, int[] fieldIndexes, List<String> names, List<TextTypeInference> inferences) {

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +23,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param headerLine the last line at which a record that is no data starts, or 0
  * @param padding the spaces around unquoted fields that belong to the separator instead of the value; null if none do
+ * @param hasCertainQuoting whether an option or a fully quoted header shows what quotes mean in the file
  */
 record CsvLayout(
         char delimiter,
         long headerLine,
         List<String> names,
-        @Nullable Padding padding) {
-    private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+        @Nullable Padding padding,
+        boolean hasCertainQuoting) {
+    static final char HIVE_DELIMITER = 1;
+
+    private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|', HIVE_DELIMITER);
     private static final int SAMPLE_ROW_COUNT = 40;
 
     /** Excel's declaration of the separator, as the first line. */
@@ -94,14 +99,15 @@ record CsvLayout(
                     sample.delimiter,
                     sample.declarationLine,
                     names,
-                    Boolean.TRUE.equals(options.trimsSpaces) ? Padding.UNLIMITED : null);
+                    Boolean.TRUE.equals(options.trimsSpaces) ? Padding.UNLIMITED : null,
+                    options.usesQuotes != null);
         }
         Row header = sample.rows.getFirst();
         List<String> names = getNames(header);
         if (String.join("", names).indexOf(CsvRecords.INVALID_CHARACTER) >= 0) {
             throw CsvRecords.createError(header.lineNumber(), "the header is not " + options.getEncoding() + " text")
-                    .withHint(
-                            "If it is a CSV file, name its encoding, such as --encoding windows-1252 or --encoding UTF-16LE.");
+                    .withHint("Only CSV and Parquet can be loaded. If it is a CSV file, name its encoding,"
+                            + " such as --encoding windows-1252 or --encoding UTF-16LE.");
         } else if (!columns.isEmpty() && countMatches(sample, columns) == 0) {
             throw CsvRecords.createError(
                             header.lineNumber(),
@@ -109,7 +115,12 @@ record CsvLayout(
                                     + columns.stream().map(Column::name).toList())
                     .withHint("Use --no-header if it has no header. " + LAYOUT_HINT);
         }
-        return new CsvLayout(sample.delimiter, header.lineNumber(), names, findPadding(header, options));
+        return new CsvLayout(
+                sample.delimiter,
+                header.lineNumber(),
+                names,
+                findPadding(header, options),
+                options.usesQuotes != null || header.isFullyQuoted());
     }
 
     /** Returns the fields of a file without a header: columns, and each other columnN that coverage lists, as field N. */
@@ -125,7 +136,11 @@ record CsvLayout(
         return fields;
     }
 
-    private static String getDefaultName(int fieldNumber) {
+    static String formatCharacter(char character) {
+        return Character.isISOControl(character) ? "U+%04X".formatted((int) character) : "\"" + character + "\"";
+    }
+
+    static String getDefaultName(int fieldNumber) {
         return "column" + fieldNumber;
     }
 
@@ -148,18 +163,53 @@ record CsvLayout(
                             "it has %d fields, and the header has %d".formatted(row.getWidth(), names.size()))
                     .withHint(LAYOUT_HINT);
         }
+        if (!hasCertainQuoting) {
+            checkQuotedFields(row);
+        }
         return true;
+    }
+
+    private void checkQuotedFields(Row row) {
+        for (int index = 0; index < names.size(); index++) {
+            if (row.isQuoted()[index] && mayContainRecords(row.fields()[index]) && isEachLineComplete(row)) {
+                NyalaException error = new NyalaException(
+                                SqlState.BAD_COPY_FILE_FORMAT,
+                                "a quoted field spans several lines, each of which could also be a record")
+                        .withHint(
+                                "Use --no-quotes if quotes are ordinary characters in this file, and otherwise --quotes.");
+                throw CsvRecords.addPosition(row.lineNumber(), names.get(index), error);
+            }
+        }
+    }
+
+    /** Whether each line of row has as many fields as row, if quotes are ordinary characters. */
+    private boolean isEachLineComplete(Row row) {
+        String[] fields = row.fields();
+        return IntStream.range(0, fields.length)
+                .mapToObj(index -> row.isQuoted()[index] ? '"' + fields[index] + '"' : fields[index])
+                .collect(Collectors.joining(String.valueOf(delimiter)))
+                .lines()
+                .filter(line -> !line.isEmpty())
+                .allMatch(line ->
+                        line.chars().filter(character -> character == delimiter).count() == fields.length - 1);
+    }
+
+    /** Whether field has a line break and a separator. In an unpadded file, a separator before a space is punctuation. */
+    private boolean mayContainRecords(String field) {
+        return (field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
+                && (padding == null ? field.replace(delimiter + " ", "") : field).indexOf(delimiter) >= 0;
     }
 
     /** Returns one sample for each separator that the file may have. */
     private static List<Sample> readSamples(InputFile file, CsvOptions options) throws IOException {
         List<Sample> samples = new ArrayList<>();
-        NyalaException firstError = null;
+        NyalaException firstRecordError = null;
         for (char delimiter : options.delimiter == null ? DELIMITERS : List.of(options.delimiter)) {
             List<Row> rows = new ArrayList<>();
             try (CsvRecords records = new CsvRecords(
                     CsvChunks.openText(file, Files.newInputStream(file.path()), options),
                     delimiter,
+                    options.getQuote(),
                     options.getFirstLineNumber())) {
                 for (Row row = records.readRow();
                         row != null && rows.size() < SAMPLE_ROW_COUNT;
@@ -169,7 +219,7 @@ record CsvLayout(
                     }
                 }
             } catch (NyalaException e) {
-                firstError = firstError == null ? e : firstError;
+                firstRecordError = firstRecordError == null && rows.isEmpty() ? e : firstRecordError;
             }
             if (rows.size() > 1 && List.of(rows.getFirst().fields()).equals(List.of(DECLARATION_PREFIX, ""))) {
                 return List.of(new Sample(delimiter, rows.removeFirst().lineNumber(), rows));
@@ -177,8 +227,13 @@ record CsvLayout(
                 samples.add(new Sample(delimiter, 0, rows));
             }
         }
-        if (samples.isEmpty()) {
-            throw firstError != null ? firstError : new NyalaException(SqlState.BAD_COPY_FILE_FORMAT, "it is empty");
+        // Without a header, nothing else would show that the separator is the one with the error.
+        if (firstRecordError != null
+                && (samples.isEmpty()
+                        || (options.hasNoHeader && samples.stream().noneMatch(Sample::isMostlySplit)))) {
+            throw firstRecordError;
+        } else if (samples.isEmpty()) {
+            throw new NyalaException(SqlState.BAD_COPY_FILE_FORMAT, "it is empty");
         }
         return samples;
     }
@@ -195,8 +250,10 @@ record CsvLayout(
         if (fittingSamples.size() > 1) {
             throw new NyalaException(
                             SqlState.BAD_COPY_FILE_FORMAT,
-                            "its separator could be \"%s\" or \"%s\""
-                                    .formatted(fittingSamples.get(0).delimiter, fittingSamples.get(1).delimiter))
+                            "its separator could be %s or %s"
+                                    .formatted(
+                                            formatCharacter(fittingSamples.get(0).delimiter),
+                                            formatCharacter(fittingSamples.get(1).delimiter)))
                     .withHint("Name it with --delimiter.");
         }
         return fittingSamples.isEmpty()

@@ -50,6 +50,13 @@ final class CsvOptions {
     Boolean trimsSpaces;
 
     @Option(
+            names = "--quotes",
+            negatable = true,
+            description = "Double quotes enclose CSV fields, or are ordinary characters.")
+    @Nullable
+    Boolean usesQuotes;
+
+    @Option(
             names = "--quoted-null",
             paramLabel = "MEANING",
             description = "Whether \"\" or a quoted --null value in a text column is NULL or TEXT.")
@@ -67,6 +74,9 @@ final class CsvOptions {
             paramLabel = "TEXT",
             description = "A CSV or directory value that means NULL, besides the empty one. May be repeated.")
     List<String> nullMarkers = List.of();
+
+    @Option(names = "--keep-backslash-n", description = "An unquoted CSV field \\N is text, and not a marker of NULL.")
+    boolean keepsBackslashN;
 
     @Option(
             names = "--decimal-comma",
@@ -89,6 +99,10 @@ final class CsvOptions {
                     SqlState.INVALID_PARAMETER_VALUE, "--decimal-comma and --decimal-point cannot be used together");
         }
         return new TextNotation(nullMarkers, hasDecimalComma, dateOrder);
+    }
+
+    char getQuote() {
+        return Boolean.FALSE.equals(usesQuotes) ? CsvRecords.NO_QUOTE : '"';
     }
 
     long getFirstLineNumber() {

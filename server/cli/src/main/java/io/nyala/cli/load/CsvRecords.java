@@ -22,6 +22,9 @@ final class CsvRecords implements Closeable {
     /** Stands for bytes that the encoding does not allow. No text may contain it. */
     static final char INVALID_CHARACTER = 0;
 
+    /** The quote character under --no-quotes, since the parser needs one. It is a Unicode noncharacter. */
+    static final char NO_QUOTE = 0xFFFF;
+
     /** @param lineNumber of the record's first line, from 1 */
     record Row(long lineNumber, String[] fields, boolean[] isQuoted) {
         /** Returns the number of fields up to the last one that has more than unquoted spaces. */
@@ -46,15 +49,16 @@ final class CsvRecords implements Closeable {
     private final CsvReader<Row> reader;
     private final Iterator<Row> rows;
 
-    CsvRecords(CsvChunks.Chunk chunk, char delimiter) {
-        this(Reader.of(chunk.text()), delimiter, chunk.firstLineNumber());
+    CsvRecords(CsvChunks.Chunk chunk, char delimiter, char quote) {
+        this(Reader.of(chunk.text()), delimiter, quote, chunk.firstLineNumber());
     }
 
     /** Takes over text, which starts at line firstLineNumber of its file. */
-    CsvRecords(Reader text, char delimiter, long firstLineNumber) {
+    CsvRecords(Reader text, char delimiter, char quote, long firstLineNumber) {
         handler = new RowHandler(firstLineNumber);
         reader = CsvReader.builder()
                 .fieldSeparator(delimiter)
+                .quoteCharacter(quote)
                 .trimWhitespacesAroundQuotes(true)
                 .allowUnclosedQuote(false)
                 .skipEmptyLines(false)
@@ -70,7 +74,8 @@ final class CsvRecords implements Closeable {
         try {
             return rows.hasNext() ? rows.next() : null;
         } catch (CsvParseException e) {
-            throw createError(handler.lineNumber, "a quoted field is not closed, or is followed by other text");
+            throw createError(handler.lineNumber, "a quoted field is not closed, or is followed by other text")
+                    .withHint("Use --no-quotes if quotes are ordinary characters in this file.");
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }

@@ -91,6 +91,10 @@ final class CsvRowEncoder {
         CsvLayout.Padding padding = layout.padding();
         String text = !source.isText ? field.strip() : isQuoted || padding == null ? field : padding.stripField(field);
         if (!notation.isNullMarker(text)) {
+            if (text.equals("\\N") && !isQuoted && !options.keepsBackslashN) {
+                throw new NyalaException(SqlState.BAD_COPY_FILE_FORMAT, "\\N could be NULL, as Hive writes it, or text")
+                        .withHint("Use --null '\\N' or --keep-backslash-n.");
+            }
             options.checkDecimalPoint(source.column.type(), text, layout.delimiter() == ';');
             return notation.normalizeValue(source.column.type(), text);
         } else if (isQuoted && source.isText) {

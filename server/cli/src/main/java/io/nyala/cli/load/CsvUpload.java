@@ -93,7 +93,7 @@ final class CsvUpload {
         List<LineRun> runs = new ArrayList<>();
         int rowCount = 0;
         long expectedLine = 0;
-        try (CsvRecords records = new CsvRecords(task.chunk, source.layout.delimiter())) {
+        try (CsvRecords records = new CsvRecords(task.chunk, source.layout.delimiter(), options.getQuote())) {
             for (Row row = records.readRow(); row != null; row = records.readRow()) {
                 if (!source.layout.acceptRow(row, options)) {
                     continue;

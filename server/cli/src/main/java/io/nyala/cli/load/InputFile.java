@@ -120,7 +120,7 @@ record InputFile(
         Matcher suffix = OTHER_FORMAT.matcher(path.toString());
         if (suffix.find()) {
             throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "format " + suffix.group(1) + " is not supported")
-                    .withHint("Save it as Parquet or CSV. CSV may be compressed as .gz or .zst.");
+                    .withHint(TextContent.FORMAT_HINT);
         }
     }
 }

@@ -123,7 +123,8 @@ public final class LoadCommand implements Callable<Integer> {
         PrintWriter errorOutput = spec.commandLine().getErr();
         Warnings warnings = new Warnings(errorOutput);
         String sqlName = quoteTableName(tableName);
-        List<InputFile> files = InputFile.listFiles(root, skipsHiddenFiles, areAllFilesCurrent, warnings);
+        List<InputFile> files = TextContent.selectDataFiles(
+                InputFile.listFiles(root, skipsHiddenFiles, areAllFilesCurrent, warnings), csvOptions, warnings);
         ColumnCoverage coverage = new ColumnCoverage(excludedNames, warnings::printWarning);
         try (Connection connection = connectionOptions.openConnection("nyala load");
                 Statement statement = connection.createStatement()) {
@@ -186,19 +187,22 @@ public final class LoadCommand implements Callable<Integer> {
 
     private String inferTable(List<InputFile> files, String sqlName, ColumnCoverage coverage) {
         TableInference inference = new TableInference(csvOptions.getNotation(), coverage);
+        CsvHeaders headers = new CsvHeaders(csvOptions);
         for (InputFile file : files) {
             try {
                 FileSchema schema = file.parquetSchema();
                 if (schema == null) {
-                    new CsvInference(csvOptions, coverage, inference).addFile(file);
+                    new CsvInference(csvOptions, coverage, inference, headers).addFile(file);
                 } else {
                     inference.addParquetSchema(schema);
+                    headers.addParquetSchema(schema);
                 }
                 inference.addDirectories(PartitionPath.extendToTableRoot(file.name(), file.pathInTree()));
             } catch (IOException | NyalaException e) {
                 throw StorageErrors.addFileName(file.name(), e);
             }
         }
+        headers.checkAgreement();
         String columns = inference.getColumns().stream()
                 .map(column -> SqlQuoting.quoteIdentifier(column.name()) + " "
                         + column.type().formatDeclaration())

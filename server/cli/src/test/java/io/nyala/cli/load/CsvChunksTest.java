@@ -29,7 +29,7 @@ class CsvChunksTest {
             validCount += addRows(new CsvChunks.Chunk(text, 1), delimiter, expected) ? 1 : 0;
 
             List<String> actual = new ArrayList<>();
-            CsvChunks chunks = new CsvChunks(Reader.of(text), delimiter, 1, 1 + random.nextInt(12));
+            CsvChunks chunks = new CsvChunks(Reader.of(text), delimiter, '"', 1, 1 + random.nextInt(12));
             CsvChunks.Chunk chunk = chunks.readChunk();
             while (chunk != null && addRows(chunk, delimiter, actual)) {
                 chunk = chunks.readChunk();
@@ -43,7 +43,7 @@ class CsvChunksTest {
 
     /** Returns false after an error, whose message it adds too. */
     private static boolean addRows(CsvChunks.Chunk chunk, char delimiter, List<String> rows) throws IOException {
-        try (CsvRecords records = new CsvRecords(chunk, delimiter)) {
+        try (CsvRecords records = new CsvRecords(chunk, delimiter, '"')) {
             for (Row row = records.readRow(); row != null; row = records.readRow()) {
                 rows.add(row.lineNumber() + Arrays.toString(row.fields()) + Arrays.toString(row.isQuoted()));
             }
