@@ -2,6 +2,8 @@ package io.nyala.storage;
 
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.storage.proto.DiskStatus;
+import java.util.List;
 
 /** The state of the replicas on all workers. Thread-safe. */
 public interface ReplicaStatus {
@@ -13,4 +15,9 @@ public interface ReplicaStatus {
 
     /** Blocks while it asks the other workers. */
     HandoverEstimate estimateHandover(String workerName, Runnable cancellationCheck);
+
+    /** Blocks. Returns the disks of the workers that answer. */
+    default List<DiskStatus> listDisks() {
+        return List.of();
+    }
 }

@@ -39,8 +39,10 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.config.TlsConfig;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.storage.config.StorageConfig;
+import io.nyala.storage.disk.DiskWatchdog;
 import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.LocalReplicas;
+import io.nyala.storage.local.StorageDirectories;
 import io.nyala.storage.service.StorageService;
 import io.nyala.topic.Topic;
 import java.io.IOException;
@@ -51,6 +53,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -75,6 +78,7 @@ final class WorkerNode implements Node {
     private final ExecutionEngine engine;
     private final Coordinator coordinator;
     private final Authenticator authenticator;
+    private final DiskSet disks;
     private final StorageService storage;
     private final QueryMetrics queryMetrics = new QueryMetrics();
     private final CountDownLatch metadataLoaded = new CountDownLatch(1);
@@ -95,8 +99,11 @@ final class WorkerNode implements Node {
         membership.setCalibrationSupplier(new ProcessorMeter()::measureMicros);
         StorageConfig storageConfig = createStorageConfig(settings, dataDirectory);
         // A recovering catalog acts on this worker's first report, so the data files are listed before it is sent.
-        LocalReplicas replicas = new LocalReplicas(DiskSet.openDisks(
-                transport.getLocalIdentity().name(), List.of(dataDirectory), storageConfig.reservedBytes()));
+        disks = context.addResource(new StorageDirectories(
+                        dataDirectory,
+                        settings.findValue(DaemonSetting.STORAGE_DIRECTORIES).orElse(List.of(dataDirectory))))
+                .openDisks(transport.getLocalIdentity().name(), storageConfig.reservedBytes());
+        LocalReplicas replicas = new LocalReplicas(disks);
         FileSearch.registerHandler(transport, replicas::containsFile);
         metadata = context.addResource(WorkerMetadataService.start(
                 new MetadataConfig(
@@ -113,7 +120,7 @@ final class WorkerNode implements Node {
                 membership,
                 metadata,
                 settings.getValue(DaemonSetting.CATALOG_ADDRESSES)));
-        ExecutionConfig executionConfig = createExecutionConfig(settings);
+        ExecutionConfig executionConfig = createExecutionConfig(settings, disks);
         engine = context.addResource(new ExecutionEngine(executionConfig, new FileTableAccess(storage)));
         membership.setPauseSupplier(
                 new PauseEstimator(engine::getReservedBytes, engine.getMemoryPool()::getReservedBytes));
@@ -130,6 +137,14 @@ final class WorkerNode implements Node {
                         .map(DiskLimit::ofBytes)
                         .orElse(DiskLimit.ofFreeSpace(dataDirectory, 4)));
         storage.startWatchdog(engine.getSpillWatchdog());
+        if (spillsToStorageDirectories(settings)) {
+            // A blocked disk fails only its own spill files while another one works.
+            context.addResource(transport.getControlLoop().scheduleRepeating(DiskWatchdog.CHECK_INTERVAL, () -> {
+                if (disks.getWorkingDiskCount() > 1) {
+                    engine.getSpillWatchdog().recordProgress();
+                }
+            }));
+        }
         storage.startWatchdog(coordinator.getQueryRunner().getSpools().getWatchdog());
         QuotaCharge cacheCharge = new QuotaCharge(coordinator.getMemory().caches());
         context.addResource(transport
@@ -224,7 +239,7 @@ final class WorkerNode implements Node {
         fields.put("metadata_applied_at", metadataAppliedAt);
         fields.putIfAbsent(
                 "alerts",
-                Stream.concat(metadata.listAlerts().stream(), storage.findDiskFailure().stream())
+                Stream.concat(metadata.listAlerts().stream(), storage.streamAlerts())
                         .toList());
         fields.put("witnesses", metadata.getSnapshot().getWitnessNames());
         fields.put("witness_count", metadata.getSnapshot().getWitnessNames().size());
@@ -261,6 +276,10 @@ final class WorkerNode implements Node {
                         "catalog",
                         metadata.isCatalogReachable() ? 1 : 0));
         metrics.addGauge("nyala_client_connections", "Open client connections", getConnectionCount());
+        metrics.addGauge(
+                "nyala_failed_disks",
+                "Storage directories that have failed or are blocked",
+                disks.listAlerts().size());
         queryMetrics.addTo(metrics);
         WorkerMetrics.addLoad(metrics, coordinator, engine);
         WorkerMetrics.addStorage(metrics, storage.getStatistics());
@@ -337,7 +356,7 @@ final class WorkerNode implements Node {
                 settings.getValue(DaemonSetting.COMPACTION_DELAY));
     }
 
-    private static ExecutionConfig createExecutionConfig(Settings settings) {
+    private static ExecutionConfig createExecutionConfig(Settings settings, DiskSet disks) {
         ExecutionConfig defaults = ExecutionConfig.createDefault();
         long memoryBytes = settings.findValue(DaemonSetting.QUERY_MEMORY).orElse(defaults.memoryLimitBytes());
         if (memoryBytes > Runtime.getRuntime().maxMemory() / 10 * 8) {
@@ -351,20 +370,29 @@ final class WorkerNode implements Node {
                 settings.findValue(DaemonSetting.QUERY_THREADS).orElse(defaults.threadCount()),
                 memoryBytes,
                 (long) (memoryBytes * queryFraction),
-                createSpillConfig(settings));
+                createSpillConfig(settings, disks));
     }
 
-    private static SpillConfig createSpillConfig(Settings settings) {
+    private static boolean spillsToStorageDirectories(Settings settings) {
+        return settings.findValue(DaemonSetting.SPILL_DIRECTORY).isEmpty()
+                && settings.findValue(DaemonSetting.STORAGE_DIRECTORIES).isPresent();
+    }
+
+    private static SpillConfig createSpillConfig(Settings settings, DiskSet disks) {
+        Optional<DiskLimit> limit =
+                settings.findValue(DaemonSetting.SPILL_LIMIT).map(DiskLimit::ofBytes);
+        long thresholdBytes = settings.findValue(DaemonSetting.SPILL_THRESHOLD).orElse(SpillConfig.NO_THRESHOLD);
+        if (spillsToStorageDirectories(settings)) {
+            return new SpillConfig(
+                    () -> disks.chooseScratchDirectory("spill"),
+                    limit.orElse(new DiskLimit(() -> disks.getUsableBytes() / 2)),
+                    thresholdBytes);
+        }
         Path directory = settings.findValue(DaemonSetting.SPILL_DIRECTORY)
                 .orElse(settings.getValue(DaemonSetting.DATA_DIRECTORY).resolve("spill"));
         try {
             DiskLimit defaultLimit = DiskLimit.ofFreeSpace(Files.createDirectories(directory), 2);
-            return new SpillConfig(
-                    directory,
-                    settings.findValue(DaemonSetting.SPILL_LIMIT)
-                            .map(DiskLimit::ofBytes)
-                            .orElse(defaultLimit),
-                    settings.findValue(DaemonSetting.SPILL_THRESHOLD).orElse(SpillConfig.NO_THRESHOLD));
+            return new SpillConfig(directory, limit.orElse(defaultLimit), thresholdBytes);
         } catch (IOException e) {
             throw new NyalaException(
                     SqlState.CONFIG_FILE_ERROR, "cannot use spill-directory " + directory + ": " + e, e);

@@ -61,8 +61,13 @@ public final class DiskWatchdog {
 
     /** For a directory whose users enclose each file call in beginCall. */
     public DiskWatchdog(Path directory) {
+        this(directory.toString());
+    }
+
+    /** As for a directory, for the files that description names. */
+    public DiskWatchdog(String description) {
         sqlState = SqlState.IO_ERROR;
-        message = createMessage("the disk of %s has completed no read or write".formatted(directory));
+        message = createMessage("the disk of %s has completed no read or write".formatted(description));
         probeStarter = null;
     }
 

@@ -9,6 +9,7 @@ import io.nyala.storage.disk.DiskExecutor;
 import io.nyala.storage.disk.DiskHealth;
 import io.nyala.storage.disk.DiskWatchdog;
 import io.nyala.storage.disk.StorageErrors;
+import io.nyala.storage.proto.DiskStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -157,6 +158,12 @@ public final class DiskSet {
                         .orElseThrow();
     }
 
+    /** Blocks. Returns the subdirectory with name of a disk that chooseDisk returns. */
+    public ScratchDirectory chooseScratchDirectory(String name) {
+        Disk disk = chooseDisk(0);
+        return new ScratchDirectory(disk.getPath().resolve(name), disk);
+    }
+
     /** Blocks. Whether a disk can take byteCount more bytes and keep its reserve. */
     public boolean hasFreeSpace(long byteCount) {
         return disks.size() == 1
@@ -244,6 +251,11 @@ public final class DiskSet {
         }
     }
 
+    /** For the thread that calls checkDisks. */
+    public int getWorkingDiskCount() {
+        return workingDisks.size();
+    }
+
     /** Whether every online disk refuses new files. */
     public boolean haveAllFailed() {
         return streamOnlineDisks().allMatch(disk -> disk.getHealth().hasFailed());
@@ -254,6 +266,31 @@ public final class DiskSet {
         return disks.stream().allMatch(disk -> disk.getHealth().findFailure().isPresent())
                 ? disks.getFirst().getHealth().findFailure()
                 : Optional.empty();
+    }
+
+    public List<DiskStatus> describeDisks(String workerName) {
+        return disks.stream()
+                .map(disk -> DiskStatus.newBuilder()
+                        .setWorkerName(workerName)
+                        .setPath(disk.getPath().toString())
+                        .setState(describeState(disk))
+                        .setError(disk.getHealth().findFailure().orElse(""))
+                        .setTotalBytes(disk.getTotalBytes())
+                        .setFreeBytes(disk.getUsableBytes())
+                        .setReplicaCount(disk.isOnline() ? disk.getDirectory().getFileCount() : 0)
+                        .build())
+                .toList();
+    }
+
+    private String describeState(Disk disk) {
+        if (disk.getHealth().isBlocked()) {
+            return "blocked";
+        } else if (disk.getHealth().hasFailed() || !disk.isOnline()) {
+            return "failed";
+        } else if (disk.getHealth().isSuspect()) {
+            return disk.getHealth().isFull() ? "full" : "suspect";
+        }
+        return disk.getUsableBytes() <= reservedBytes ? "full" : "healthy";
     }
 
     public List<String> listAlerts() {

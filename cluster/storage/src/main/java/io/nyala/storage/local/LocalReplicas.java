@@ -151,9 +151,13 @@ public final class LocalReplicas {
         }
     }
 
+    /** A file that is on several disks fails this check, so that its copies are verified and only one stays. */
     public boolean hasRightSize(FileIdentity file) {
-        return streamHolders(file.fileId())
-                .anyMatch(disk -> tryCall(disk, () -> disk.getDirectory().hasRightSize(file)));
+        List<Disk> holders = streamHolders(file.fileId()).toList();
+        return holders.size() == 1
+                && holders.stream()
+                        .anyMatch(
+                                disk -> tryCall(disk, () -> disk.getDirectory().hasRightSize(file)));
     }
 
     /** Reads the whole replica, if there is one. readListener receives the size of each read, and may throttle. */

@@ -50,6 +50,9 @@ public final class ReplicaDirectory {
     @GuardedBy("this")
     private final Long2ObjectMap<LongSet> fileIdsByWriteId = new Long2ObjectOpenHashMap<>();
 
+    @GuardedBy("this")
+    private long fileCount;
+
     private volatile long maxWriteId;
     private volatile long initialEndWriteId;
 
@@ -246,7 +249,7 @@ public final class ReplicaDirectory {
     }
 
     public synchronized long getFileCount() {
-        return fileIdsByWriteId.values().stream().mapToLong(LongSet::size).sum();
+        return fileCount;
     }
 
     public synchronized long[] listFileIds(long writeId) {
@@ -266,14 +269,20 @@ public final class ReplicaDirectory {
 
     private synchronized void registerFile(long fileId) {
         maxWriteId = Math.max(maxWriteId, FileIds.getWriteId(fileId));
-        fileIdsByWriteId
+        if (fileIdsByWriteId
                 .computeIfAbsent(FileIds.getWriteId(fileId), _ -> new LongOpenHashSet(1))
-                .add(fileId);
+                .add(fileId)) {
+            fileCount++;
+        }
     }
 
     synchronized void unregisterFile(long fileId) {
         LongSet fileIds = fileIdsByWriteId.get(FileIds.getWriteId(fileId));
-        if (fileIds != null && fileIds.remove(fileId) && fileIds.isEmpty()) {
+        if (fileIds == null || !fileIds.remove(fileId)) {
+            return;
+        }
+        fileCount--;
+        if (fileIds.isEmpty()) {
             fileIdsByWriteId.remove(FileIds.getWriteId(fileId));
         }
     }

@@ -36,8 +36,10 @@ import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.proto.DiskStatus;
 import io.nyala.storage.repair.HandoverEstimator;
 import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.storage.transfer.DiskReporter;
 import io.nyala.storage.transfer.FileDownloader;
 import io.nyala.storage.transfer.FileReplicator;
 import io.nyala.storage.transfer.RemoteFileCache;
@@ -62,6 +64,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The file store of a worker in a cluster: the entry class of this module. */
 public final class StorageService implements FileStore, AutoCloseable {
@@ -137,6 +140,7 @@ public final class StorageService implements FileStore, AutoCloseable {
                 new ClusterServices(transport, membership, metadata),
                 new RestoreSource(transport, catalogAddresses));
         service.copier.registerHandler();
+        new DiskReporter(service.services, service.disks).registerHandler();
         new ReplicaServer(service.replicas, service.suspects::addFile)
                 .registerHandlers(transport, service.blockingExecutor);
         new BackupServer(service.replicas, service.suspects).registerHandler(transport);
@@ -202,6 +206,7 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     private ReplicaFailureException reportFailure(DataFile file, IOException error) {
         suspects.addFile(file.fileId());
+        replicas.getDisk(file.fileId()).getHealth().reportError();
         return new ReplicaFailureException(services.getLocalName(), file.fileId(), error);
     }
 
@@ -271,6 +276,11 @@ public final class StorageService implements FileStore, AutoCloseable {
     }
 
     @Override
+    public List<DiskStatus> listDisks() {
+        return new DiskReporter(services, disks).listDisks();
+    }
+
+    @Override
     public Executor getFileExecutor() {
         return fileExecutor;
     }
@@ -286,6 +296,11 @@ public final class StorageService implements FileStore, AutoCloseable {
                 .or(() -> watchdogs.stream()
                         .flatMap(watchdog -> watchdog.findFailure().stream())
                         .findFirst());
+    }
+
+    public Stream<String> streamAlerts() {
+        return Stream.concat(
+                disks.listAlerts().stream(), watchdogs.stream().flatMap(watchdog -> watchdog.findFailure().stream()));
     }
 
     /** See MovedSources.drainWrites. */

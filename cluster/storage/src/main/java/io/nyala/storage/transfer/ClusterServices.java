@@ -41,6 +41,7 @@ public record ClusterServices(RpcTransport transport, MembershipService membersh
     public static final int TEMPORARY_FILES_MESSAGE = 88;
     public static final int BOUNDS_MESSAGE = 89;
     public static final int HANDOVER_MESSAGE = 90;
+    public static final int DISKS_MESSAGE = 91;
 
     public String getLocalName() {
         return transport.getLocalIdentity().name();

@@ -15,6 +15,7 @@ import io.nyala.metadata.state.ForkHolds;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.runtime.proto.QueryInfo;
+import io.nyala.storage.proto.DiskStatus;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -82,6 +83,24 @@ final class ClusterTables {
                 ForkHolds.readFrom(catalog.getSnapshot()).getWorkerNames().stream()
                         .filter(name -> view.findWorker(name) == null)
                         .map(name -> new WorkerInfo(name, 0, UNKNOWN_ADDRESS, "", WorkerState.DEAD, 0, false, false)));
+    }
+
+    /** Only a superuser sees the paths of a worker, which errors contain too. */
+    static SystemTable<DiskStatus> defineDisks() {
+        return SystemTable.ofSmall("disks", catalog -> catalog.getEnvironment().fileStore().listDisks().stream())
+                .markBlocking()
+                .addColumns("node_name text", DiskStatus::getWorkerName)
+                .addLookups("path text", (catalog, disk) -> catalog.getRole().superuser() ? disk.getPath() : null)
+                .addColumns("state text", DiskStatus::getState)
+                .addColumns("total_bytes int8", DiskStatus::getTotalBytes)
+                .addColumns("free_bytes int8", DiskStatus::getFreeBytes)
+                .addColumns("replica_count int8", DiskStatus::getReplicaCount)
+                .addLookups(
+                        "error text",
+                        (catalog, disk) -> catalog.getRole().superuser()
+                                        && !disk.getError().isEmpty()
+                                ? disk.getError()
+                                : null);
     }
 
     private static boolean isUnlisted(WorkerInfo worker) {

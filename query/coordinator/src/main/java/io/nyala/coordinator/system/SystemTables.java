@@ -70,6 +70,7 @@ final class SystemTables {
         addEntries(entries, SystemSchema.PG_CATALOG, Comments.defineTables());
         addEntries(entries, SystemSchema.PG_CATALOG, PgDependencyTables.defineTables());
         addEntries(entries, SystemSchema.PG_CATALOG, List.of(AccessLists.defineDefaultsTable()));
+        addEntries(entries, SystemSchema.SYSTEM, List.of(ClusterTables.defineDisks()));
         return entries;
     }
 

@@ -9,7 +9,8 @@ public final class DiskLimit {
     private final LongSupplier source;
     private final AtomicLong limitBytes;
 
-    DiskLimit(LongSupplier source) {
+    /** @param source returns the limit: now, and again whenever it is reached */
+    public DiskLimit(LongSupplier source) {
         this.source = source;
         limitBytes = new AtomicLong(source.getAsLong());
     }

@@ -1,12 +1,12 @@
 package io.nyala.execution.spill;
 
 import com.google.protobuf.ByteString;
+import io.nyala.storage.local.ScratchDirectory;
 import io.nyala.storage.local.UnlinkedFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /** A file of blocks. It is unlinked as soon as it is open, so a crash leaves no data behind. */
@@ -18,6 +18,7 @@ final class SpillFile {
     private static final ThreadLocal<ByteBuffer> WRITE_BUFFER =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES));
 
+    final ScratchDirectory directory;
     final FileChannel channel;
     private final Runnable progressListener;
 
@@ -26,10 +27,11 @@ final class SpillFile {
     int liveBlockCount;
 
     /** @param progressListener runs after each system call */
-    SpillFile(Path directory, Runnable progressListener) throws IOException {
+    SpillFile(ScratchDirectory directory, Runnable progressListener) throws IOException {
         this.progressListener = progressListener;
+        this.directory = directory;
         channel = UnlinkedFiles.createFile(
-                directory,
+                directory.path(),
                 ".spill",
                 path -> FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE),
                 progressListener);

@@ -36,7 +36,7 @@ public final class SpillManager implements AutoCloseable {
 
     public SpillManager(SpillConfig config, int queryThreadCount) {
         this.config = config;
-        watchdog = new DiskWatchdog(config.directory());
+        watchdog = new DiskWatchdog("the spill files");
         ioExecutor = Executors.newFixedThreadPool(
                 Math.max(MIN_IO_THREAD_COUNT, queryThreadCount), createThreadFactory("spill-io-"));
     }

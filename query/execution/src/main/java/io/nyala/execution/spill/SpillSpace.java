@@ -5,7 +5,9 @@ import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.rpc.Registration;
+import io.nyala.storage.disk.DiskCall;
 import io.nyala.storage.disk.StorageErrors;
+import io.nyala.storage.local.ScratchDirectory;
 import io.nyala.vector.Batch;
 import io.nyala.vector.codec.BatchCodec;
 import java.io.IOException;
@@ -110,19 +112,13 @@ public final class SpillSpace implements AutoCloseable {
                     "out of memory in " + operatorName
                             + ": the query needs more than its limit on one worker, and cannot spill");
         }
-        ByteString bytes = ByteString.EMPTY;
-        for (Batch batch : batches) {
-            ByteString encoding = BatchCodec.encodeBatch(batch);
-            bytes = bytes.concat(ByteString.copyFrom(
-                            ByteBuffer.allocate(Integer.BYTES).putInt(0, encoding.size())))
-                    .concat(encoding);
-        }
+        ByteString bytes = encodeBatches(batches);
         try (Registration _ = manager.watchdog.beginCall()) {
             SpillBlock block = allocateBlock(bytes.size(), computeChecksum(bytes.asReadOnlyByteBufferList()));
-            block.file.writeBytes(bytes, block.position);
-            return block;
-        } catch (IOException e) {
-            throw createIoError("write", e);
+            return runFileCall(block.file.directory, "write", () -> {
+                block.file.writeBytes(bytes, block.position);
+                return block;
+            });
         }
     }
 
@@ -130,12 +126,12 @@ public final class SpillSpace implements AutoCloseable {
     public Iterator<Batch> readBlock(SpillBlock block) {
         ByteBuffer bytes;
         try (Registration _ = manager.watchdog.beginCall()) {
-            bytes = block.file.readBytes(block.position, block.byteCount);
-        } catch (IOException e) {
-            throw createIoError("read", e);
+            bytes = runFileCall(
+                    block.file.directory, "read", () -> block.file.readBytes(block.position, block.byteCount));
         }
         if (computeChecksum(List.of(bytes.duplicate())) != block.checksum) {
-            throw createIoError("read", new IOException("wrong checksum at offset " + block.position));
+            throw createIoError(
+                    block.file.directory, "read", new IOException("wrong checksum at offset " + block.position));
         }
         List<ByteBuffer> encodings = new ArrayList<>();
         while (bytes.hasRemaining()) {
@@ -177,7 +173,7 @@ public final class SpillSpace implements AutoCloseable {
         }
     }
 
-    private SpillBlock allocateBlock(int byteCount, int checksum) throws IOException {
+    private SpillBlock allocateBlock(int byteCount, int checksum) {
         appendLock.lock();
         try {
             SpillBlock block = appendToNewestFile(byteCount, checksum);
@@ -185,8 +181,11 @@ public final class SpillSpace implements AutoCloseable {
                 return block;
             }
             manager.checkQuota(this, byteCount);
+            ScratchDirectory directory = manager.config.directoryChooser().get();
             return appendToNewFile(
-                    new SpillFile(manager.config.directory(), manager.watchdog::recordProgress), byteCount, checksum);
+                    runFileCall(directory, "write", () -> new SpillFile(directory, manager.watchdog::recordProgress)),
+                    byteCount,
+                    checksum);
         } finally {
             appendLock.unlock();
         }
@@ -227,11 +226,12 @@ public final class SpillSpace implements AutoCloseable {
         newestFile = newestFile == file ? null : newestFile;
         fileBytes -= file.sizeBytes;
         manager.releaseDisk(this, file.sizeBytes);
-        Thread.startVirtualThread(() -> {
+        // A virtual thread would keep its carrier while the disk is blocked.
+        Thread.ofPlatform().daemon().name("spill-close").start(() -> {
             try {
                 file.channel.close();
             } catch (IOException e) {
-                LOG.warn("Cannot close a spill file in {}", manager.config.directory(), e);
+                LOG.warn("Cannot close a spill file in {}", file.directory.path(), e);
             }
         });
     }
@@ -242,11 +242,30 @@ public final class SpillSpace implements AutoCloseable {
         }
     }
 
-    private NyalaException createIoError(String action, IOException cause) {
+    private static <T> T runFileCall(ScratchDirectory directory, String action, DiskCall<T> call) {
+        try {
+            return directory.runCall(call);
+        } catch (IOException e) {
+            throw createIoError(directory, action, e);
+        }
+    }
+
+    private static NyalaException createIoError(ScratchDirectory directory, String action, IOException cause) {
         return new NyalaException(
                 StorageErrors.getSqlState(cause),
-                "cannot %s a spill file in %s: %s".formatted(action, manager.config.directory(), cause),
+                "cannot %s a spill file in %s: %s".formatted(action, directory.path(), cause),
                 cause);
+    }
+
+    private static ByteString encodeBatches(List<Batch> batches) {
+        ByteString bytes = ByteString.EMPTY;
+        for (Batch batch : batches) {
+            ByteString encoding = BatchCodec.encodeBatch(batch);
+            bytes = bytes.concat(ByteString.copyFrom(
+                            ByteBuffer.allocate(Integer.BYTES).putInt(0, encoding.size())))
+                    .concat(encoding);
+        }
+        return bytes;
     }
 
     private static int computeChecksum(List<ByteBuffer> parts) {

@@ -44,6 +44,13 @@ public final class ClusterCommand {
             @Option(names = "--catalog-replicas", paramLabel = "COUNT", description = "1 or 3. Default: 3.") @Nullable
                     Integer replicaCount,
             @Option(
+                            names = "--disks",
+                            paramLabel = "COUNT",
+                            description =
+                                    "The storage directories of each worker. Default: its data directory alone. A higher number later adds some at each worker's next start.")
+                    @Nullable
+                    Integer diskCount,
+            @Option(
                             names = "--base-port",
                             paramLabel = "PORT",
                             description =
@@ -81,7 +88,8 @@ public final class ClusterCommand {
                 replicaCount,
                 basePort,
                 heapSize == null ? null : parseHeapSize(heapSize),
-                settings == null ? Map.of() : settings);
+                settings == null ? Map.of() : settings,
+                diskCount);
         BackupReader backup = backupRoot == null ? null : BackupReader.openBackup(backupRoot, null);
         if (tls) {
             directory.createCertificate();
@@ -121,8 +129,9 @@ public final class ClusterCommand {
             throws IOException {
         ClusterDirectory directory = new ClusterDirectory(root);
         List<Map<String, @Nullable Object>> nodes = new ArrayList<>();
-        for (NodeSpec node : directory.readSpec().nodes()) {
-            nodes.add(describeNode(directory, node));
+        ClusterSpec spec = directory.readSpec();
+        for (NodeSpec node : spec.nodes()) {
+            nodes.add(describeNode(directory, spec, node));
         }
         if (json) {
             System.out.println(
@@ -192,8 +201,8 @@ public final class ClusterCommand {
         return spec;
     }
 
-    private static Map<String, @Nullable Object> describeNode(ClusterDirectory directory, NodeSpec node)
-            throws IOException {
+    private static Map<String, @Nullable Object> describeNode(
+            ClusterDirectory directory, ClusterSpec spec, NodeSpec node) throws IOException {
         Optional<ProcessHandle> process = new NodeProcess(directory, node).findProcess();
         boolean worker = node.role() == NodeRole.WORKER;
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
@@ -202,6 +211,13 @@ public final class ClusterCommand {
         fields.put("pid", process.map(ProcessHandle::pid).orElse(null));
         fields.put("running", process.isPresent());
         fields.put("data_directory", directory.getDataDirectory(node).toString());
+        fields.put(
+                "storage_directories",
+                worker
+                        ? directory.getStorageDirectories(spec, node).stream()
+                                .map(Path::toString)
+                                .toList()
+                        : null);
         fields.put("sql_port", worker ? node.getSqlPort() : null);
         fields.put("sql_url", worker ? directory.getSqlUrl(node) : null);
         fields.put("http_url", directory.getHttpUrl(node));

@@ -65,6 +65,12 @@ public final class ClusterDirectory {
         return root.resolve("data").resolve(node.name());
     }
 
+    public List<Path> getStorageDirectories(ClusterSpec spec, NodeSpec worker) {
+        return spec.listDiskNames().stream()
+                .map(getDataDirectory(worker)::resolve)
+                .toList();
+    }
+
     public Path getImportDirectory(NodeSpec node) {
         return root.resolve("import").resolve(node.name());
     }
@@ -150,6 +156,13 @@ public final class ClusterDirectory {
         values.put(DaemonSetting.SQL_PORT, node.getSqlPort());
         values.put(DaemonSetting.RACK, node.rack());
         values.put(DaemonSetting.DATA_DIRECTORY, getDataDirectory(node));
+        if (spec.diskNames() != null) {
+            values.put(
+                    DaemonSetting.STORAGE_DIRECTORIES,
+                    getStorageDirectories(spec, node).stream()
+                            .map(Path::toString)
+                            .collect(Collectors.joining(",")));
+        }
         values.put(DaemonSetting.IMPORT_DIRECTORY, getImportDirectory(node));
         values.put(DaemonSetting.SECRET_FILE, getSecretFile());
         findMetricsTokenFile().ifPresent(file -> values.put(DaemonSetting.METRICS_TOKEN_FILE, file));

@@ -13,4 +13,14 @@ public record ClusterOptions(
         @Nullable Integer catalogReplicaCount,
         @Nullable Integer basePort,
         @Nullable Long heapBytes,
-        Map<String, String> settings) {}
+        Map<String, String> settings,
+        @Nullable Integer diskCount) {
+    public ClusterOptions(
+            @Nullable Integer workerCount,
+            @Nullable Integer catalogReplicaCount,
+            @Nullable Integer basePort,
+            @Nullable Long heapBytes,
+            Map<String, String> settings) {
+        this(workerCount, catalogReplicaCount, basePort, heapBytes, settings, null);
+    }
+}

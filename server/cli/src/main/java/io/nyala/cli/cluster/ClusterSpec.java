@@ -1,5 +1,6 @@
 package io.nyala.cli.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.daemon.config.NodeRole;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,15 +17,32 @@ import org.jspecify.annotations.Nullable;
  *
  * @param heapBytes the heap of each worker, or 0 to size it from the machine
  * @param bootstrapped whether the first start has completed, after which the catalog is never formatted again
+ * @param diskNames each worker's storage directories, relative to its data directory; null for that directory alone
  */
 public record ClusterSpec(
-        int formatVersion, List<NodeSpec> nodes, long heapBytes, Map<String, String> settings, boolean bootstrapped) {
+        int formatVersion,
+        List<NodeSpec> nodes,
+        long heapBytes,
+        Map<String, String> settings,
+        boolean bootstrapped,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> diskNames) {
     static final int FORMAT_VERSION = 1;
     private static final int DEFAULT_WORKER_COUNT = 4;
     private static final int DEFAULT_CATALOG_REPLICA_COUNT = 3;
     private static final int MAX_WORKER_COUNT = 1000;
     private static final int FIRST_DEFAULT_PORT = 5440;
     private static final int RACK_COUNT = 10;
+
+    private static final int MAX_DISK_COUNT = 64;
+
+    public ClusterSpec(
+            int formatVersion,
+            List<NodeSpec> nodes,
+            long heapBytes,
+            Map<String, String> settings,
+            boolean bootstrapped) {
+        this(formatVersion, nodes, heapBytes, settings, bootstrapped, null);
+    }
 
     public static ClusterSpec create(ClusterOptions options) {
         int workerCount = checkWorkerCount(Objects.requireNonNullElse(options.workerCount(), DEFAULT_WORKER_COUNT));
@@ -45,7 +64,12 @@ public record ClusterSpec(
                     "catalog-" + (index + 1), NodeRole.CATALOG, basePort + NodeSpec.PORT_COUNT * nodes.size(), ""));
         }
         return new ClusterSpec(
-                FORMAT_VERSION, nodes, Objects.requireNonNullElse(options.heapBytes(), 0L), options.settings(), false);
+                FORMAT_VERSION,
+                nodes,
+                Objects.requireNonNullElse(options.heapBytes(), 0L),
+                options.settings(),
+                false,
+                options.diskCount() == null ? null : addDisks(List.of(), options.diskCount()));
     }
 
     /** Returns this cluster with more workers, another heap size or more settings. Refuses any other change. */
@@ -70,11 +94,27 @@ public record ClusterSpec(
                 newNodes,
                 Objects.requireNonNullElse(options.heapBytes(), heapBytes),
                 newSettings,
-                bootstrapped);
+                bootstrapped,
+                options.diskCount() == null ? diskNames : addDisks(listDiskNames(), options.diskCount()));
     }
 
     ClusterSpec markBootstrapped() {
-        return new ClusterSpec(formatVersion, nodes, heapBytes, settings, true);
+        return new ClusterSpec(formatVersion, nodes, heapBytes, settings, true, diskNames);
+    }
+
+    List<String> listDiskNames() {
+        return diskNames == null ? List.of("") : diskNames;
+    }
+
+    private static List<String> addDisks(List<String> existingNames, int diskCount) {
+        if (diskCount < 1 || diskCount > MAX_DISK_COUNT) {
+            throw createError("--disks must be from 1 to " + MAX_DISK_COUNT + ", not " + diskCount);
+        } else if (diskCount < existingNames.size()) {
+            throw createError("each worker has " + existingNames.size() + " disks, so --disks cannot be " + diskCount);
+        }
+        return IntStream.range(0, diskCount)
+                .mapToObj(index -> index < existingNames.size() ? existingNames.get(index) : "disk-" + (index + 1))
+                .toList();
     }
 
     public List<NodeSpec> getNodes(NodeRole role) {

@@ -45,13 +45,20 @@ public record DaemonSetting<T>(
             null,
             EnumSet.of(WORKER, CATALOG),
             "Where the node keeps its state. Required.");
+    public static final DaemonSetting<List<Path>> STORAGE_DIRECTORIES = define(
+            "storage-directories",
+            "DIRECTORY,...",
+            ValueParsers::parseDirectories,
+            null,
+            EnumSet.of(WORKER),
+            "One directory per disk, for data files and spills. Default: data-directory alone.");
     public static final DaemonSetting<Path> IMPORT_DIRECTORY = define(
             "import-directory",
             "DIRECTORY",
             Path::of,
             null,
             EnumSet.of(WORKER),
-            "The only directory that IMPORT FILES reads; it must be on the file system of data-directory. Default: import in data-directory.");
+            "The only directory that IMPORT FILES reads. MOVE copies its files unless it is on the file system of a storage directory. Default: import in data-directory.");
     public static final DaemonSetting<String> RACK = define(
             "rack",
             "NAME",
@@ -195,7 +202,7 @@ public record DaemonSetting<T>(
             Path::of,
             null,
             EnumSet.of(WORKER),
-            "Where queries write the operator state that does not fit query-memory. Default: spill in data-directory.");
+            "Where queries write the operator state that does not fit query-memory. Default: spill in each storage directory.");
     public static final DaemonSetting<Long> SPILL_LIMIT = define(
             "spill-limit",
             "SIZE",
@@ -230,7 +237,7 @@ public record DaemonSetting<T>(
             ValueParsers::parseSize,
             "128m",
             EnumSet.of(WORKER),
-            "The free disk space below which this worker accepts no new replicas.");
+            "The free disk space below which a disk accepts no new replicas.");
     public static final DaemonSetting<Duration> REPAIR_DELAY = define(
             "repair-delay",
             "DURATION",

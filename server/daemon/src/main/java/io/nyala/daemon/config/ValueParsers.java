@@ -1,6 +1,7 @@
 package io.nyala.daemon.config;
 
 import io.nyala.rpc.NodeAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -86,6 +87,20 @@ public final class ValueParsers {
             throw new IllegalArgumentException("an address occurs twice");
         }
         return addresses;
+    }
+
+    static List<Path> parseDirectories(String text) {
+        List<String> names =
+                Arrays.stream(text.split(",", -1)).map(String::strip).toList();
+        List<Path> paths = names.stream()
+                .map(name -> Path.of(name).toAbsolutePath().normalize())
+                .toList();
+        if (names.contains("")) {
+            throw new IllegalArgumentException("a directory name is empty");
+        } else if (Set.copyOf(paths).size() < paths.size()) {
+            throw new IllegalArgumentException("a directory occurs twice");
+        }
+        return paths;
     }
 
     private static Matcher requireMatch(Pattern pattern, String text, String expectedForm) {

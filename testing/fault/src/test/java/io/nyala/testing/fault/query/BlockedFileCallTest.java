@@ -4,7 +4,6 @@ import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nyala.cli.NyalaCommand;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -50,7 +49,7 @@ class BlockedFileCallTest {
     void startCluster(@TempDir Path directory) throws Exception {
         Map<String, String> settings = Map.of("query-threads", "2", "spill-threshold", "256k");
         cluster = LocalCluster.start(directory.resolve("cluster"), 3, 1, 512 << 20, settings);
-        restartWorkersWithLibrary(directory.resolve("faults.so"));
+        BlockedFileCalls.restartWorkers(cluster, directory.resolve("faults.so"));
         cluster.executeSql(0, """
                 CREATE TABLE facts PARTITIONED BY (part) AS SELECT id, id % 12 AS part FROM generate_series(1, 3000000) id;
                 CREATE TABLE totals (total bigint); CREATE TABLE refused (id int); CREATE TABLE accepted (id int)""");
@@ -176,31 +175,5 @@ class BlockedFileCallTest {
         try (Connection connection = openConnection()) {
             return connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new ByteArrayInputStream(input));
         }
-    }
-
-    /** Restarts all workers, because a worker that restarts alone gets little work. */
-    private void restartWorkersWithLibrary(Path library) throws Exception {
-        runProcess(new ProcessBuilder(
-                "gcc", "-shared", "-fPIC", "-o", library.toString(), "src/test/c/block_file_write.c"));
-        cluster.killNodes(cluster.getWorkerNames().toArray(String[]::new));
-        ProcessBuilder launcher = new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                NyalaCommand.class.getName(),
-                "cluster",
-                "start",
-                "--dir",
-                cluster.getDirectory().getRoot().toString());
-        launcher.environment().put("LD_PRELOAD", library.toString());
-        runProcess(launcher);
-    }
-
-    static void runProcess(ProcessBuilder builder) throws Exception {
-        Process process = builder.redirectErrorStream(true).start();
-        List<String> outputLines = process.inputReader().lines().toList();
-        assertThat(process.waitFor())
-                .as("the exit status after %s", outputLines)
-                .isZero();
     }
 }

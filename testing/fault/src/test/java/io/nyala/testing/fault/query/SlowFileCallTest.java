@@ -1,6 +1,6 @@
 package io.nyala.testing.fault.query;
 
-import static io.nyala.testing.fault.query.BlockedFileCallTest.runProcess;
+import static io.nyala.testing.fault.query.BlockedFileCalls.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.SqlState;

@@ -1,0 +1,19 @@
+package io.nyala.storage.local;
+
+import io.nyala.storage.disk.DiskCall;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** A directory for the temporary files of queries. Their file calls must go through runCall. */
+public record ScratchDirectory(Path path, @Nullable Disk disk) {
+    /** For a directory outside the storage directories. */
+    public ScratchDirectory(Path path) {
+        this(path, null);
+    }
+
+    /** See Disk.runCall. */
+    public <T> T runCall(DiskCall<T> call) throws IOException {
+        return disk == null ? call.runCall() : disk.runCall(call);
+    }
+}

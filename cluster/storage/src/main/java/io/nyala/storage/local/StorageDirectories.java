@@ -1,0 +1,163 @@
+package io.nyala.storage.local;
+
+import io.nyala.common.FileLookups;
+import io.nyala.common.FileTrees;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.common.VersionedFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens the directories of the setting storage-directories. It locks them, and stores the mount point of each in the data
+ * directory, so that the empty mount point of an unmounted disk is not taken for a new disk. Thread-safe.
+ */
+public final class StorageDirectories implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StorageDirectories.class);
+    private static final VersionedFile FORMAT = new VersionedFile(1);
+
+    @FunctionalInterface
+    interface MountFinder {
+        Path findMountPoint(Path directory) throws IOException;
+    }
+
+    private final Path dataDirectory;
+    private final List<Path> paths;
+    private final MountFinder mountFinder;
+    private final Map<Path, Path> mountPointsByPath = new ConcurrentHashMap<>();
+    private final Map<Path, FileChannel> lockFilesByPath = new ConcurrentHashMap<>();
+
+    /** @param paths may include dataDirectory, which the caller has locked */
+    public StorageDirectories(Path dataDirectory, List<Path> paths) throws IOException {
+        this(dataDirectory, paths, StorageDirectories::findMountPoint);
+    }
+
+    StorageDirectories(Path dataDirectory, List<Path> paths, MountFinder mountFinder) throws IOException {
+        this.dataDirectory = dataDirectory.toAbsolutePath().normalize();
+        this.paths =
+                paths.stream().map(path -> path.toAbsolutePath().normalize()).toList();
+        this.mountFinder = mountFinder;
+        checkNoReplicaIsOmitted();
+        loadMountPoints();
+    }
+
+    /** Throws if no directory can be used. */
+    public DiskSet openDisks(String workerName, long reservedBytes) {
+        return DiskSet.openDisks(
+                workerName, paths, reservedBytes, this::prepareDirectory, DiskSet.createProbeExecutor());
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (FileChannel lockFile : lockFilesByPath.values()) {
+            lockFile.close();
+        }
+    }
+
+    /** Creates path only at its first use. Throws if its disk is not mounted, or if another process uses it. */
+    void prepareDirectory(Path path) throws IOException {
+        Path knownMountPoint = mountPointsByPath.get(path);
+        if (knownMountPoint == null && !path.equals(dataDirectory)) {
+            FileTrees.createPrivateDirectory(path);
+        }
+        if (!FileLookups.isDirectory(path)) {
+            throw new IOException(path + " does not exist. Mount its disk, or create the directory on a new one");
+        }
+        if (path.equals(dataDirectory)) {
+            return;
+        }
+        Path mountPoint = mountFinder.findMountPoint(path);
+        if (knownMountPoint != null
+                && !knownMountPoint.equals(mountPoint)
+                && knownMountPoint.startsWith(mountPoint)
+                && !FileLookups.exists(Disk.getReplicaRoot(path))) {
+            throw new IOException("no file system is mounted at " + knownMountPoint);
+        }
+        lockDirectory(path);
+        if (!mountPoint.equals(mountPointsByPath.put(path, mountPoint))) {
+            saveMountPoints();
+        }
+    }
+
+    private void checkNoReplicaIsOmitted() throws IOException {
+        ReplicaDirectory directory = new ReplicaDirectory(Disk.getReplicaRoot(dataDirectory));
+        Path fileDirectory = directory.getProbes().fileDirectory();
+        if (paths.contains(dataDirectory) || !FileLookups.isDirectory(fileDirectory)) {
+            return;
+        }
+        directory.loadFileIds();
+        if (directory.getFileCount() > 0) {
+            throw new NyalaException(
+                            SqlState.CONFIG_FILE_ERROR,
+                            "storage-directories omits data-directory %s, which has %d replicas"
+                                    .formatted(dataDirectory, directory.getFileCount()))
+                    .withHint("Add it to storage-directories, or move its directory \"files\" into one of them.");
+        }
+    }
+
+    /** The lock file of a replaced disk is a new one. */
+    private void lockDirectory(Path path) throws IOException {
+        FileChannel previousLockFile = lockFilesByPath.remove(path);
+        if (previousLockFile != null) {
+            previousLockFile.close();
+        }
+        FileChannel lockFile =
+                FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        lockFilesByPath.put(path, lockFile);
+        try {
+            if (lockFile.tryLock() == null) {
+                throw new IOException(path + " is in use by another process");
+            }
+        } catch (OverlappingFileLockException e) {
+            throw new IOException(path + " is a link to another directory of this worker", e);
+        }
+    }
+
+    /** Returns the highest directory above directory that is on the same device. */
+    static Path findMountPoint(Path directory) throws IOException {
+        Path mountPoint = directory.toRealPath();
+        Object device = Files.getAttribute(mountPoint, "unix:dev");
+        for (Path parent = mountPoint.getParent();
+                parent != null && device.equals(Files.getAttribute(parent, "unix:dev"));
+                parent = parent.getParent()) {
+            mountPoint = parent;
+        }
+        return mountPoint;
+    }
+
+    /** Forgets the directories that the setting no longer has. */
+    private void loadMountPoints() throws IOException {
+        List<String> lines = FORMAT.findContent(getMountFile()).stream()
+                .flatMap(content -> content.body().lines())
+                .toList();
+        for (int index = 0; index + 1 < lines.size(); index += 2) {
+            mountPointsByPath.put(Path.of(lines.get(index)), Path.of(lines.get(index + 1)));
+        }
+        if (mountPointsByPath.keySet().retainAll(paths)) {
+            saveMountPoints();
+        }
+    }
+
+    private synchronized void saveMountPoints() {
+        StringBuilder text = new StringBuilder();
+        mountPointsByPath.forEach((path, mountPoint) -> text.append(path + "\n" + mountPoint + "\n"));
+        try {
+            FORMAT.writeBody(getMountFile(), text.toString());
+        } catch (IOException e) {
+            LOG.warn("Could not write {}: {}", getMountFile(), e.toString());
+        }
+    }
+
+    private Path getMountFile() {
+        return dataDirectory.resolve("mount-points");
+    }
+}
