@@ -19,7 +19,7 @@ FastCSV always has a quote character, so `--no-quotes` sets it to the noncharact
 
 ## Headers
 
-An existing table has names to compare. With `--create`, a name above values of another type confirms the header. A header above only text is
+An existing table has names to compare. With `--create`, a name above values of another type confirms the header, unless it [could be one of them](bugs/load-191-value-confirms-header.md). A header above only text is
 refused if a name recurs in its own column, or if, among several files, no other has more than half of its names.
 
 Refusing only headers that share no name misses `OSL,open` beside `TKU,open`. Requiring equal headers refuses an added column.

@@ -194,6 +194,7 @@ public final class ImportServer {
                     .setPathExists(true)
                     .addAllEntries(List.of(entries))
                     .addAllCommitMarkers(listing.markers())
+                    .addAllHiveBasePaths(listing.hiveBasePaths())
                     .addAllFooters(
                             request.getIncludesFooters() ? sampleFooters(files, pathFormatter, client) : List.of())
                     .build();

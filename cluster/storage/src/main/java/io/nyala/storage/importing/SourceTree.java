@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class SourceTree {
     public static final int MAX_FILE_COUNT = 1_000_000;
 
-    /** What Hadoop, Spark, Dask, macOS, Windows and MovedSources leave beside data files. */
+    /** What Hadoop, Hive, Spark, Dask, macOS, Windows and MovedSources leave beside data files. */
     private static final Pattern MARKER_NAME =
             Pattern.compile("_SUCCESS|_(common_)?metadata|_temporary|\\..*\\.crc|\\.DS_Store|\\._.*|\\.moving-.*"
-                    + "|.*_\\$folder\\$|Thumbs\\.db|desktop\\.ini");
+                    + "|.*_\\$folder\\$|Thumbs\\.db|desktop\\.ini|_metadata_acid|_orc_acid_version");
 
     /**
      * The suffixes of unfinished copies and of backup copies. The ambiguous ones count only after the extension of a data
@@ -39,21 +39,26 @@ public final class SourceTree {
 
     public record SourceFile(Path path, BasicFileAttributes attributes) {}
 
-    /** @param markers the commit markers among the files of the tree, or beside a root that is a file */
-    record Listing(List<SourceFile> files, List<CommitMarker> markers) {}
+    /**
+     * @param markers the commit markers among the files of the tree, or beside a root that is a file
+     * @param hiveBasePaths the base directories of a transactional Hive table, also those without files
+     */
+    public record Listing(List<SourceFile> files, List<CommitMarker> markers, List<String> hiveBasePaths) {}
 
     private SourceTree() {}
 
     /** Returns the files of walkTree that the commit markers admit. Any other is an error unless skipsHiddenFiles. */
-    public static List<SourceFile> listFiles(Path root, Set<FileVisitOption> options, boolean skipsHiddenFiles)
+    public static Listing listFiles(
+            Path root, Set<FileVisitOption> options, boolean skipsHiddenFiles, Function<Path, String> pathFormatter)
             throws IOException {
-        Listing listing = walkTree(root, options, skipsHiddenFiles, Path::toString);
+        Listing listing = walkTree(root, options, skipsHiddenFiles, pathFormatter);
         Set<String> excludedPaths = Set.copyOf(new CommitMarkers(listing.markers())
                 .findExcludedPaths(
-                        listing.files().stream().map(file -> file.path().toString()), skipsHiddenFiles));
-        return listing.files().stream()
-                .filter(file -> !excludedPaths.contains(file.path().toString()))
+                        listing.files().stream().map(file -> pathFormatter.apply(file.path())), skipsHiddenFiles));
+        List<SourceFile> files = listing.files().stream()
+                .filter(file -> !excludedPaths.contains(pathFormatter.apply(file.path())))
                 .toList();
+        return new Listing(files, listing.markers(), listing.hiveBasePaths());
     }
 
     /**
@@ -63,7 +68,7 @@ public final class SourceTree {
      *
      * @param options without FOLLOW_LINKS a symbolic link is an error
      * @param skipsHiddenFiles if false, a hidden file that is not empty is an error
-     * @param pathFormatter gives the path of each commit marker
+     * @param pathFormatter gives the path of each commit marker and base directory
      */
     static Listing walkTree(
             Path root, Set<FileVisitOption> options, boolean skipsHiddenFiles, Function<Path, String> pathFormatter)
@@ -71,6 +76,7 @@ public final class SourceTree {
         TableFormats.checkAncestors(root);
         List<SourceFile> files = new ArrayList<>();
         List<CommitMarker> markers = new ArrayList<>();
+        List<String> hiveBasePaths = new ArrayList<>();
         Files.walkFileTree(root, options, Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
@@ -79,6 +85,9 @@ public final class SourceTree {
                     return FileVisitResult.SKIP_SUBTREE;
                 }
                 TableFormats.checkDirectory(directory);
+                if (TableFormats.isHiveBase(directory)) {
+                    hiveBasePaths.add(pathFormatter.apply(directory));
+                }
                 return FileVisitResult.CONTINUE;
             }
 
@@ -122,7 +131,7 @@ public final class SourceTree {
             }
         });
         files.sort(Comparator.comparing(SourceFile::path));
-        return new Listing(files, markers);
+        return new Listing(files, markers, hiveBasePaths);
     }
 
     private static void checkFile(Path relativePath, BasicFileAttributes attributes, int fileCount) {

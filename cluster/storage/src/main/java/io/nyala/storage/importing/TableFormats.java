@@ -16,6 +16,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses the trees of table formats whose log decides which files and rows are current, and uncommitted output. */
@@ -42,15 +43,23 @@ public final class TableFormats {
         }
     }
 
+    static boolean isHiveBase(Path directory) {
+        String name = directory.getFileName() + "/";
+        return name.startsWith("base") && HIVE_DIRECTORY.matcher(name).matches();
+    }
+
     /**
      * Throws if the paths are those of a transactional Hive table, unless each partition consists of one base directory.
      * Only the metastore knows which other directories are committed.
      *
      * @param filePaths of all files of a tree, on any worker, separated by slashes
+     * @param basePaths of its base directories. The one that a TRUNCATE adds has no data file
      */
-    public static void checkHiveDirectories(List<String> filePaths) {
+    public static void checkHiveDirectories(Stream<String> filePaths, Stream<String> basePaths) {
+        List<String> paths =
+                Stream.concat(filePaths, basePaths.map(path -> path + "/")).toList();
         Map<String, String> basesByPartition = new HashMap<>();
-        for (String path : filePaths) {
+        for (String path : paths) {
             Matcher directory = HIVE_DIRECTORY.matcher(path);
             if (directory.find()) {
                 if (!directory.group(1).equals("base")) {
@@ -60,7 +69,7 @@ public final class TableFormats {
             }
         }
         if (!basesByPartition.isEmpty()) {
-            NavigableSet<String> sortedPaths = new TreeSet<>(filePaths);
+            NavigableSet<String> sortedPaths = new TreeSet<>(paths);
             basesByPartition.forEach((partition, base) -> {
                 for (String path : sortedPaths.subSet(partition, partition + Character.MAX_VALUE)) {
                     if (!path.startsWith(base)) {
@@ -86,7 +95,7 @@ public final class TableFormats {
 
     private static NyalaException createHiveError(String path) {
         return createUnknownStateError(
-                "file \"" + path + "\" belongs to a transactional Hive table",
+                "\"" + path + "\" belongs to a transactional Hive table",
                 "Run a major compaction in Hive, and wait until each partition has only its base directory.");
     }
 

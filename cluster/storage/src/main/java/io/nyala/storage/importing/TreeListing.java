@@ -68,7 +68,8 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
         TreeListing listing = new TreeListing(path, responses, !skippedNames.isEmpty());
         if (!options.areAllFilesCurrent()) {
             TableFormats.checkHiveDirectories(
-                    listing.streamEntries().map(ImportEntry::getPath).toList());
+                    listing.streamEntries().map(ImportEntry::getPath),
+                    responses.values().stream().flatMap(response -> response.getHiveBasePathsList().stream()));
         }
         List<String> excludedPaths = listing.findExcludedPaths(options.skipsHiddenFiles());
         if (includesFooters) {

@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.coordinator.copy.ExactText;
 import io.nyala.vector.type.DataType;
 import java.math.BigDecimal;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Optional;
@@ -46,6 +47,13 @@ public final class TextTypeInference {
     /** Whether there is a value, and all values have the syntax of one type other than text. */
     public boolean hasOnlyTypedValues() {
         return hasValue && !candidates.isEmpty();
+    }
+
+    /** Whether field is a usual marker of NULL, or has a syntax that all values so far have. */
+    public boolean isPlausibleValue(String field) {
+        TextTypeInference fieldInference = new TextTypeInference(notation);
+        fieldInference.addField(field);
+        return NULL_MARKERS.contains(field) || !Collections.disjoint(candidates, fieldInference.candidates);
     }
 
     void addDirectoryValue(String text) {

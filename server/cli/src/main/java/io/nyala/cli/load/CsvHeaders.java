@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses a first record that may be data, where no table has names to compare it with. See journal/text-misreads.md. */
 final class CsvHeaders {
+    /** Numbers, dates, Hive's NULL, booleans, UUIDs and e-mail addresses. */
     private static final Pattern VALUE_SYNTAX =
-            Pattern.compile("[-+]?\\d[-+\\d.,:/ TZ]*|-?[\\d.]+[eE][-+]\\d+|\\\\N|(?i)true|false");
+            Pattern.compile("[-+]?\\d[-+\\d.,:/ TZ]*|-?[\\d.]+[eE][-+]\\d+|\\\\N|(?i)true|false"
+                    + "|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|[-+.\\w]+@[-\\w]+\\.[-.a-z]+");
+
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cntrl}&&\\S]");
 
     /** The first occurrence of a header that the types of its columns do not confirm. */
@@ -53,7 +56,7 @@ final class CsvHeaders {
                                         + CsvLayout.formatCharacter(name.charAt(control.start())))
                         .withHint("Use --delimiter if it is the separator, and --header or --no-header.");
             } else if (VALUE_SYNTAX.matcher(name).matches()) {
-                throw createAmbiguityError(layout, "\"" + name + "\" could be a column name or a value");
+                throw createNameError(layout, name);
             }
         }
     }
@@ -62,8 +65,15 @@ final class CsvHeaders {
     void addTextFile(
             InputFile file, CsvLayout layout, List<TextTypeInference> inferences, @Nullable RepeatedName repeatedName) {
         Set<String> names = countHeader(layout.names());
-        if (isDeclared() || isConfirmedByTypes(layout.names(), inferences)) {
+        List<Integer> typedIndexes = listTypedIndexes(layout.names(), inferences);
+        if (isDeclared()
+                || typedIndexes.stream()
+                        .anyMatch(index -> !inferences
+                                .get(index)
+                                .isPlausibleValue(layout.names().get(index)))) {
             return;
+        } else if (!typedIndexes.isEmpty()) {
+            throw createNameError(layout, layout.names().get(typedIndexes.getFirst()));
         } else if (repeatedName != null) {
             throw createAmbiguityError(
                     layout,
@@ -107,16 +117,21 @@ final class CsvHeaders {
         return names;
     }
 
-    /** Whether a name is text above values of another type. */
-    private boolean isConfirmedByTypes(List<String> names, List<TextTypeInference> inferences) {
+    /** Returns the indexes of the named columns whose values are not text. A name that is text confirms the header there. */
+    private static List<Integer> listTypedIndexes(List<String> names, List<TextTypeInference> inferences) {
         return IntStream.range(0, names.size())
-                .anyMatch(index -> inferences.get(index).hasOnlyTypedValues()
-                        && !names.get(index).equals(CsvLayout.getDefaultName(index + 1))
-                        && !options.nullMarkers.contains(names.get(index)));
+                .filter(index -> inferences.get(index).hasOnlyTypedValues()
+                        && !names.get(index).equals(CsvLayout.getDefaultName(index + 1)))
+                .boxed()
+                .toList();
     }
 
     private static boolean shareMostNames(Set<String> left, Set<String> right) {
         return 2 * left.stream().filter(right::contains).count() > Math.min(left.size(), right.size());
+    }
+
+    private static NyalaException createNameError(CsvLayout layout, String name) {
+        return createAmbiguityError(layout, "\"" + name + "\" could be a column name or a value");
     }
 
     private static NyalaException createAmbiguityError(CsvLayout layout, String problem) {

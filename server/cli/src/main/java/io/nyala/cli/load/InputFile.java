@@ -52,11 +52,10 @@ record InputFile(
             throw new NyalaException(SqlState.UNDEFINED_FILE, "\"" + root + "\" does not exist");
         }
         List<InputFile> files = new ArrayList<>();
-        for (SourceTree.SourceFile file :
-                SourceTree.listFiles(root, Set.of(FileVisitOption.FOLLOW_LINKS), skipsHiddenFiles)) {
-            String name = StreamSupport.stream(file.path().normalize().spliterator(), false)
-                    .map(Path::toString)
-                    .collect(Collectors.joining("/", root.isAbsolute() ? "/" : "", ""));
+        SourceTree.Listing listing = SourceTree.listFiles(
+                root, Set.of(FileVisitOption.FOLLOW_LINKS), skipsHiddenFiles, InputFile::formatName);
+        for (SourceTree.SourceFile file : listing.files()) {
+            String name = formatName(file.path());
             try {
                 files.add(new InputFile(
                         file.path(),
@@ -73,10 +72,15 @@ record InputFile(
             throw new NyalaException(SqlState.UNDEFINED_FILE, "path \"" + root + "\" has no data files");
         }
         if (!areAllFilesCurrent) {
-            TableFormats.checkHiveDirectories(
-                    files.stream().map(InputFile::name).toList());
+            TableFormats.checkHiveDirectories(files.stream().map(InputFile::name), listing.hiveBasePaths().stream());
         }
         return removeAliases(files, warnings);
+    }
+
+    private static String formatName(Path path) {
+        return StreamSupport.stream(path.normalize().spliterator(), false)
+                .map(Path::toString)
+                .collect(Collectors.joining("/", path.isAbsolute() ? "/" : "", ""));
     }
 
     /** Keeps one of the paths that symbolic links give to a file. They must agree on their column=value directories. */

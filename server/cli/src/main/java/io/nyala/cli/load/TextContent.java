@@ -33,9 +33,9 @@ final class TextContent {
             new Signature("Zstandard", "\\x28\\xb5\\x2f\\xfd", "Give its name the suffix .zst."),
             new Signature("Parquet", "PAR1\\x15", "Load it with the suffix .parquet, and without outer compression."));
 
-    /** An object, or an array that is not a bracketed column name such as [id]. */
-    private static final Pattern JSON_START =
-            Pattern.compile("\\s*+(\\{\\s*+(\"[^\"]*+\"\\s*+:|})|\\[\\s*+([\"{\\[]|[-\\d.]++\\s*+,))");
+    /** An object, or an array that is not a bracketed column name such as [id]. Python prints them with single quotes. */
+    private static final Pattern JSON_START = Pattern.compile("\\s*+(\\{\\s*+((\"[^\"]*+\"|'[^']*+')\\s*+:|})"
+            + "|\\[\\s*+([\"'{\\[]|([-\\d.]++|true|false|null)\\s*+,))");
 
     private static final Pattern JSON_FIRST_FIELD = Pattern.compile(".*[}\\]][;\\t|\\x01]");
     private static final Pattern MARKUP_START = Pattern.compile("(?i)\\s*+<(\\?xml|!doctype|html)");

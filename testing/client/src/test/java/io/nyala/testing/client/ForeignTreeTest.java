@@ -62,6 +62,32 @@ class ForeignTreeTest extends LoadTestBase {
         assertThat(query("SELECT id, count(*) FROM t GROUP BY 1 ORDER BY 1")).containsExactly("1|4", "2|4", "3|2");
     }
 
+    /** A TRUNCATE adds a base directory without data files. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "_empty", "_metadata_acid"})
+    void refusesATruncatedTransactionalHiveTable(String markerName) throws Exception {
+        writeId(0, "day=1/base_0000001/0", 1);
+        for (int workerIndex : List.of(1, 0)) {
+            Path base = Files.createDirectories(getPath(workerIndex, "day=1/base_0000002"));
+            if (!markerName.isEmpty()) {
+                Files.createFile(base.resolve(markerName));
+            }
+            assertFails(formatCreate(""), "0A000").hasMessageContaining("transactional Hive");
+        }
+        assertLoadFails(getPath(0, ""), "transactional Hive", "--create", "--skip-hidden-files");
+    }
+
+    @Test
+    void loadsACompactedHiveTableWithItsMarkers() throws Exception {
+        Path file = writeId(0, "day=1/base_0000005_v0000012/0", 1);
+        Files.writeString(file.resolveSibling("_orc_acid_version"), "2");
+        Files.writeString(file.resolveSibling("_metadata_acid"), "{}");
+        createEmptyFile(0, "day=2/base_0000006/_empty");
+        assertLoadSucceeds(getPath(0, ""), "--create");
+        execute(formatImport(""));
+        assertThat(query("TABLE t")).containsExactly("1|1", "1|1");
+    }
+
     @ParameterizedTest
     @CsvSource({"00000-0-0d4d6db5-b915-46bd-a18a-2cf223066248.parquet,other", "renamed.parquet,iceberg.schema"})
     void refusesTheDataFilesOfATableWithoutItsLog(String fileName, String footerKey) throws Exception {

@@ -23,6 +23,8 @@ class LoadTextTest extends LoadTestBase {
                 "{\"id\": 1, \"a\": 2}\n{\"id\": 2, \"a\": 3}\n",
                 "\uFEFF\n{\"id\":1}\n",
                 "[\n {\n \"id\": 1\n }\n]",
+                "{'id': 1, 'a': 2}\n{'id': 2, 'a': 3}\n",
+                "[null,\"a\"]\n[1,\"b\"]\n",
                 "[1,2]\n[3,4]\n"
             })
     void refusesJsonWithoutASuffix(String content) throws Exception {
@@ -60,6 +62,9 @@ class LoadTextTest extends LoadTestBase {
             strings = {
                 "ORCID,name\nx,a\ny,b\n",
                 "SEQ\n1\n2\n",
+                "t,f\n1,2\n3,4\n",
+                "NA,EU\n1,2\n3,4\n",
+                ",name\n0,a\n1,b\n",
                 "[id],[name]\n1,a\n2,b\n",
                 "word,count\nword,5\nthe,9\n",
                 "name,address\nAda,\"Main St 1\nOslo, Norway\"\nBo,\"a\n\"\n",
@@ -126,6 +131,23 @@ class LoadTextTest extends LoadTestBase {
         writeText("part-1.csv", secondRecords.replace(' ', '\n'));
         assertLoadFails(directory, "Use --header or --no-header", "--create");
         assertThat(assertLoadSucceeds(directory, "--create", "--no-header")).contains("Loaded 4 rows");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NULL, 5",
+        "NaN, 5.5",
+        ".5, 5.5",
+        "1.0E7, 5.5",
+        "t, f",
+        "2026-01-01 10:00:00 UTC, 2026-01-02 10:00:00 UTC",
+        "c8283929-4e0c-4944-b4a8-5725bb81e2c2, 708726cf-c403-45f1-8896-5566012b4442",
+        "a@example.com, b@example.com"
+    })
+    void refusesANameThatCouldBeAValueOfItsColumn(String firstValue, String secondValue) throws Exception {
+        Path file = writeText("a.csv", "OSL,%s\nTKU,%s\n".formatted(firstValue, secondValue));
+        assertLoadFails(file, "\"" + firstValue + "\" could be a column name or a value", "--create");
+        assertThat(assertLoadSucceeds(file, "--create", "--header")).contains("Loaded 1 rows");
     }
 
     @Test
