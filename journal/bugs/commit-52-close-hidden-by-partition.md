@@ -10,7 +10,24 @@ That included all 10 in which the client had sent Terminate, as libpq does.
 20 ms and sends another, and fails if that write fails or the input has ended. That alone left all 10 cases with Terminate, because the relay absorbed both probes. After
 Terminate, as after a pause, it therefore probes for another 0.5 s. The script then had no late commit in 20 tries.
 
-**What stays.** The close can arrive later than the request, or never. No fix covers every client. Take a client behind a relay, such as a load balancer, and two runs:
+**Fix, for a close that arrives later.** A commit could still wait for up to 13 s after that probe, for a catalog election, a paused worker or a delayed message, and longer in the queue of bulk commits.
+A request that was delayed by under 1 s had no probe at all. Both are covered by one rule: a write that was logged while the client was still connected is not one of its later writes.
+
+Each commit states the objects that it changes, and a time at which its client was connected, on the leader's clock (`CommitClients`). The leader remembers when it last logged a write of each object (`RecentWrites`).
+If another session's conflicting write is later, or the leader is newer than that time, it refuses the commit, atomically with the order of the log. The worker then probes its client, and sends the same commit with the time of that probe.
+A refusal is not logged and aborts no write, so no statement is executed again, no client that waits gets an error, and no format changes. A leader of 6e1d1183 ignores the field.
+
+| Option | Why not, or why |
+|---|---|
+| A destructive change verifies what its statement saw | A delayed statement takes its snapshot after the later write. `GRANT`, then `REVOKE`, also restores the value that a delayed `GRANT` saw. A `DROP TABLE` would never succeed under a continuous load |
+| A short deadline after each probe | It leaves that interval open for every commit, and probes every slow one |
+| **The leader compares the time of the last conflicting write** | Chosen. It costs nothing without such a write |
+
+Two leases trade exactness for progress. Under continuous writes every probe is overtaken, so the second covers 100 ms, and each later one twice as much. A client that closes within that time, and writes, sends the
+same bytes as a client that waits beside one more loader, whose `TRUNCATE` must succeed. A commit that only writes rows gets 1 s, so that short loads beside a `DELETE` do not wait 20 ms each. It removes only
+files of its own snapshot.
+
+**What stays.** The close may never arrive. No fix covers every client. Take a client behind a relay, such as a load balancer, and two runs:
 
 1. The client sends `TRUNCATE`. The network delays it, and loses the close. The client connects again, and its `INSERT` is acknowledged. Then the `TRUNCATE` arrives.
 2. The client is idle. Another client of the same role makes that `INSERT`. The first then sends `TRUNCATE`, and waits for the answer.
@@ -24,7 +41,6 @@ The second run must truncate, so the first does. PostgreSQL behaves alike. Only 
 2. The client waits for its answer. Another client of the same role makes that `INSERT` at the same moment.
 
 Again every node receives the same bytes at the same times. A client that abandons a connection without closing it gives the first run for a delay of any length, since its kernel acknowledges every probe.
-A worker that pauses between its last probe and the start of the commit's deadline gives it too.
 
 The check would still help: for a client that closes a direct connection, it would bound the delay by its own timeout plus the commit's. It was not built, for the reasons in the table.
 In a trial on loopback, with `ioctl(TIOCOUTQ)` from Python, the probe after 1.1 s of silence was acknowledged within 0.2 ms in 10 of 10 samples, so its cost on Linux is about one round trip.
@@ -36,6 +52,7 @@ In a trial on loopback, with `ioctl(TIOCOUTQ)` from Python, the probe after 1.1 
 | Refuse a request after a silence | An idle client is silent too |
 
 **Tests.** `WireChannelTest`, whose three cases fail without the probe; `clientThatWaitsForResultsAfterTerminateIsOnlyProbed` also fails without the longer one alone.
-`LostConnectionTest` has the open case, marked as expected to fail, and shows that a label covers it. That second test fails if `TRUNCATE` records no label.
+`OvertakenCommitSimulationTest` delays a commit on its way to the catalog, also across an election, and `LostConnectionTest` a request in a short pause. The latter also has the open case, marked as expected to fail, and shows that a label covers it. That second test fails if `TRUNCATE` records no label.
 
 **Cost.** 20 ms and two `ParameterStatus` messages for the first commit of a connection after it has sent nothing for 1 s, and 0.5 s more if Terminate follows it at once.
+The same for a commit that is overtaken: once, or twice for a `TRUNCATE` or `DROP PARTITION` of a table under continuous load.

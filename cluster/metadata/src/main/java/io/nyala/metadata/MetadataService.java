@@ -1,5 +1,6 @@
 package io.nyala.metadata;
 
+import org.jspecify.annotations.Nullable;
 import io.nyala.metadata.file.FileDeletion;
 import java.time.Duration;
 import java.util.List;
@@ -68,12 +69,12 @@ public interface MetadataService {
      */
     CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync, Duration timeout);
 
-    /** @param cancellationCheck may throw to end a long verification before the commit is sent, which aborts writeIds */
+    /** @param client null for a commit of maintenance */
     default CommitResult commitChanges(
             List<? extends Change> changes,
             List<Long> writeIds,
             boolean sync,
-            Runnable cancellationCheck,
+            @Nullable CommitClient client,
             Duration timeout) {
         return commitChanges(changes, writeIds, sync, timeout);
     }

@@ -57,6 +57,7 @@ final class MessageQueue {
 
     private @Nullable ConnectionException failure;
     private volatile long requestNanos;
+    private volatile long earliestSendNanos;
 
     /**
      * @param readAheadTimer has the interval READ_AHEAD_DELAY
@@ -88,6 +89,11 @@ final class MessageQueue {
     /** Returns a System.nanoTime value at which the last message taken had been received. */
     long getRequestNanos() {
         return requestNanos;
+    }
+
+    /** Returns a System.nanoTime value before which a client that awaits each response had not sent the last message taken. */
+    long getEarliestSendNanos() {
+        return earliestSendNanos;
     }
 
     /**
@@ -176,6 +182,7 @@ final class MessageQueue {
             copyProbeIntervalNanos = FIRST_COPY_PROBE_INTERVAL.toNanos();
         }
         requestNanos = arrival.receivedNanos();
+earliestSendNanos = arrival.previousReadNanos();
         return arrival.message();
     }
 
@@ -185,6 +192,7 @@ final class MessageQueue {
         if (receiver.awaitInput(timeout)) {
             MessageReceiver.Arrival arrival = receiver.receiveMessage(() -> {});
             requestNanos = arrival.receivedNanos();
+earliestSendNanos = arrival.previousReadNanos();
             message = arrival.message();
         }
         runLocked(() -> {

@@ -21,8 +21,11 @@ final class MessageReceiver {
     /** A request that the network has delayed follows a silence of at least that delay. */
     static final Duration MIN_SILENCE = Duration.ofSeconds(1);
 
-    /** @param receivedNanos a System.nanoTime value, which is the same for all messages of one socket read */
-    record Arrival(FrontendMessage message, long receivedNanos) {}
+    /**
+     * @param receivedNanos a System.nanoTime value, which is the same for all messages of one socket read
+     * @param previousReadNanos that of the read before
+     */
+    record Arrival(FrontendMessage message, long receivedNanos, long previousReadNanos) {}
 
     private final Socket socket;
     private final MessageMemory memory;
@@ -30,6 +33,7 @@ final class MessageReceiver {
     private final MessageDecoder decoder;
     private final AtomicLong silenceCount = new AtomicLong();
     private long lastReadNanos = System.nanoTime();
+    private long previousReadNanos = lastReadNanos;
     private volatile boolean hasInputEnded;
     private volatile boolean hasReceivedTerminate;
 
@@ -83,7 +87,7 @@ final class MessageReceiver {
                 setReadTimeout(Duration.ZERO);
             }
             hasReceivedTerminate = message.getType() == 'X';
-            return new Arrival(message, lastReadNanos);
+            return new Arrival(message, lastReadNanos, previousReadNanos);
         } catch (IOException e) {
             throw ConnectionException.ofLostConnection();
         } catch (OutOfMemoryError e) {
@@ -119,6 +123,7 @@ final class MessageReceiver {
             if (nowNanos - lastReadNanos >= MIN_SILENCE.toNanos()) {
                 silenceCount.incrementAndGet();
             }
+            previousReadNanos = lastReadNanos;
             lastReadNanos = nowNanos;
             hasInputEnded = byteCount < 0;
             return byteCount;

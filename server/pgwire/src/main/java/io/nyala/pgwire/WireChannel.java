@@ -24,6 +24,7 @@ final class WireChannel implements ClientChannel {
     private final PauseCounter pauseCounter;
     private long verifiedPauseCount;
     private long verifiedSilenceCount;
+    private volatile long lastProbeStartNanos = Long.MIN_VALUE;
 
     WireChannel(
             int processId,
@@ -55,10 +56,7 @@ final class WireChannel implements ClientChannel {
     public void verifyAfterDelay() {
         long silenceCount = receiver.getSilenceCount();
         if (silenceCount != verifiedSilenceCount) {
-            probeClient(1, SHORT_PROBE_INTERVAL);
-            if (receiver.hasReceivedTerminate()) {
-                probeClient(LONG_PROBE_COUNT, LONG_PROBE_INTERVAL);
-            }
+            verifyConnection();
             verifiedSilenceCount = silenceCount;
         }
         for (long pauseCount = pauseCounter.countPauses();
@@ -67,6 +65,19 @@ final class WireChannel implements ClientChannel {
             probeClient(LONG_PROBE_COUNT, LONG_PROBE_INTERVAL);
             verifiedPauseCount = pauseCount;
         }
+    }
+
+    @Override
+    public void verifyConnection() {
+        probeClient(1, SHORT_PROBE_INTERVAL);
+        if (receiver.hasReceivedTerminate()) {
+            probeClient(LONG_PROBE_COUNT, LONG_PROBE_INTERVAL);
+        }
+    }
+
+    @Override
+    public long getConnectedNanos() {
+        return Math.max(lastProbeStartNanos, messages.getEarliestSendNanos());
     }
 
     @Override
@@ -104,6 +115,7 @@ final class WireChannel implements ClientChannel {
 
     /** A relay may accept the probes although it has passed on its client's close, so the end of the input counts too. */
     private void probeClient(int intervalCount, Duration interval) {
+        long startNanos = System.nanoTime();
         writer.sendProbeBlocking();
         for (int index = 0; index < intervalCount; index++) {
             try {
@@ -116,5 +128,6 @@ final class WireChannel implements ClientChannel {
         if (receiver.hasInputEnded()) {
             throw ConnectionException.ofLostConnection();
         }
+        lastProbeStartNanos = startNanos;
     }
 }

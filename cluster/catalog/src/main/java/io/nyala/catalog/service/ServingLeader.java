@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class ServingLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ServingLeader.class);
     private static final int EXPIRY_TICK_COUNT = 10;
+    private static final CommitResponse OVERTAKEN_REFUSAL = createRefusal("other sessions keep changing the same objects").toBuilder().setIsOvertaken(true).build();
     /** A decoded file list takes about 15 times its encoded size. An entry that exhausts the heap would do so at every replay. */
     private static final long MAX_PENDING_COMMIT_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
@@ -52,6 +53,7 @@ final class ServingLeader {
     private final ReplicaClock clock;
     private final BulkCommitQueue bulkQueue = new BulkCommitQueue(MAX_PENDING_COMMIT_BYTES);
     private final DurablePrefix prefix;
+    private final RecentWrites recentWrites;
     private final PendingCommits pendingCommits;
     private CompletableFuture<?> runningWitnessChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> runningExpiry = CompletableFuture.completedFuture(null);
@@ -78,6 +80,7 @@ final class ServingLeader {
                 clock,
                 controlLoop,
                 Histories.getLastCommitVersion(runtime.store().getState()));
+        this.recentWrites = new RecentWrites(controlLoop);
         this.prefix = new DurablePrefix(this::appendEmptyCommit, controlLoop);
     }
 
@@ -220,16 +223,21 @@ final class ServingLeader {
 
     /** The replica may lead a later term by the time of the append, whose log is not verified yet. */
     private CompletableFuture<CommitResponse> appendBeforeDeadline(CommitRequest request) {
-        AtomicBoolean isRefused = new AtomicBoolean();
+        // A refusal by the log is costly, and so is left to the rare races.
+        if (recentWrites.isOvertaken(request.getClientOrder())) {
+            return CompletableFuture.completedFuture(OVERTAKEN_REFUSAL);
+        }
+        CompletableFuture<CommitResponse> refusal = new CompletableFuture<>();
         return runtime.log()
-                .appendCommit(request, () -> {
-                    isRefused.set(stopped || clock.isExpired(request));
-                    return !isRefused.get();
+                .appendCommit(request.toBuilder().clearClientOrder().build(), () -> {
+                    if (stopped || clock.isExpired(request)) {
+                        refusal.complete(createRefusal("the commit did not reach the catalog's log in time"));
+                    } else if (!recentWrites.tryRecordWrite(request.getClientOrder())) {
+                        refusal.complete(OVERTAKEN_REFUSAL);
+                    }
+                    return !refusal.isDone();
                 })
-                .exceptionallyCompose(error -> isRefused.get()
-                        ? CompletableFuture.completedFuture(
-                                createRefusal("the commit did not reach the catalog's log in time"))
-                        : CompletableFuture.failedFuture(error));
+                .exceptionallyCompose(error -> refusal.isDone() ? refusal : CompletableFuture.failedFuture(error));
     }
 
     /** The rejection of a retry also decides the earlier copies, one of which a recovery could otherwise bring back. */

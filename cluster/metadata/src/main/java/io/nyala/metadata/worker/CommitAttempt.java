@@ -1,5 +1,6 @@
 package io.nyala.metadata.worker;
 
+import io.nyala.metadata.CommitClient;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -35,6 +36,7 @@ final class CommitAttempt {
     /** Large commits get more time, since the catalog first distributes their manifests. */
     private static final int BYTES_PER_EXTRA_SECOND = 512 << 10;
 
+    private static final int MAX_COMMIT_BYTES = 30 << 20;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final long MAX_OUTAGE_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long MIN_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -46,10 +48,17 @@ final class CommitAttempt {
     private static final long MAX_UNRECORDED_QUEUE_NANOS =
             Duration.ofSeconds(10).toNanos();
 
+    /**
+     * Under continuous writes to its objects, a commit is overtaken during every probe. The second probe therefore covers
+     * this much time after its start, and each later one twice that of the previous.
+     */
+    private static final long FIRST_PROBE_LEASE_NANOS = Duration.ofMillis(100).toNanos();
+
     private final RpcTransport transport;
     private final ControlLoop controlLoop;
     private final CatalogLink link;
     private final List<? extends Change> changes;
+    private final @Nullable CommitClient client;
     private final Executor encodingExecutor;
     private final Duration timeout;
     private final Set<FenceRule> rules;
@@ -67,20 +76,28 @@ final class CommitAttempt {
     private String lastObstacle;
     private long deadlineNanos;
     private long queuedNanos;
+    private long connectedNanos;
+    private long probeLeaseNanos;
+
+    /** True from the start of a probe until it has succeeded. */
+    private boolean isProbePending;
 
     /** The part of queuedNanos by which the time in request has been advanced. */
     private long recordedQueueNanos;
 
     private volatile Registration deadlineTimer = () -> {};
 
-    /** @param changes those that request holds encoded */
     CommitAttempt(
             RpcTransport transport,
             CatalogLink link,
-            CommitRequest request,
+            CommitRequest.Builder requestBuilder,
             List<? extends Change> changes,
+            @Nullable CommitClient client,
             Duration baseTimeout,
             ReplicaRuntime runtime) {
+        this.request = requestBuilder.setChanges(ChangeWriter.encodeChanges(changes)).build();
+        this.client = client;
+        this.connectedNanos = client == null ? 0 : client.connectedNanos();
         this.rules = runtime.rules();
         this.changes = changes;
         this.encodingExecutor = runtime.backgroundExecutor();
@@ -89,13 +106,19 @@ final class CommitAttempt {
         this.controlLoop = transport.getControlLoop();
         this.link = link;
         this.lastObstacle = link.describeOutage();
-        this.request = request;
         this.timeout = baseTimeout.plusSeconds(request.getChanges().size() / BYTES_PER_EXTRA_SECOND);
         this.startNanos = controlLoop.getNanos();
         this.deadlineNanos = startNanos + timeout.toNanos();
     }
 
     CompletableFuture<CommitResponse> start() {
+        if (request.getChanges().size() > MAX_COMMIT_BYTES) {
+            return CompletableFuture.failedFuture(new NyalaException(
+                                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                                "the commit has %d bytes of metadata, but the limit is %d"
+                                        .formatted(request.getChanges().size(), MAX_COMMIT_BYTES))
+                        .withHint("Commit fewer files at a time."));
+        }
         deadlineTimer = controlLoop.schedule(timeout, this::giveUp);
         List<Registration> registrations = List.of(
                 link.addLeaderListener(this::sendRequest),
@@ -117,7 +140,7 @@ final class CommitAttempt {
             }
             return;
         }
-        if (result.isDone() || leader == addressedLeader || !leader.connection().isOpen()) {
+        if (result.isDone() || isProbePending || leader == addressedLeader || !leader.connection().isOpen()) {
             return;
         }
         if (wasRefused && undecidedCount == 0 && deadlineNanos - controlLoop.getNanos() < LAST_ANSWER_NANOS) {
@@ -207,6 +230,9 @@ final class CommitAttempt {
         if (reading != null) {
             baseVersion = Math.min(baseVersion, reading.reading().getVersion());
             builder.setDeadline(reading.convertTime(deadlineNanos));
+            if (client != null) {
+                builder.setClientOrder(client.order().toBuilder().setConnectedNanos(reading.convertTime(connectedNanos).getNanos()));
+            }
         }
         CommitRequest copy = builder.setSenderVersion(baseVersion)
                 .setRetry(undecidedCount > 0)
@@ -237,6 +263,9 @@ final class CommitAttempt {
             undecidedCount--;
             wasRefused = true;
             lastObstacle = response.getMessage();
+            if (response.getIsOvertaken() && client != null && !isProbePending && !result.isDone()) {
+                probeClient(client);
+            }
         } else if (response.getOutcome() == CommitResponse.Outcome.OUTCOME_REJECTED) {
             result.completeExceptionally(
                     new NyalaException(SqlState.fromCode(response.getSqlState()), response.getMessage())
@@ -244,6 +273,22 @@ final class CommitAttempt {
         } else {
             result.complete(response);
         }
+    }
+
+    /** If the probe fails while a copy is undecided, the deadline ends the attempt. */
+    private void probeClient(CommitClient probedClient) {
+        long probeStartNanos = controlLoop.getNanos();
+        isProbePending = true;
+        probedClient.prober().get().whenCompleteAsync((_, error) -> {
+            if (error == null) {
+                connectedNanos = probeStartNanos + probeLeaseNanos;
+                probeLeaseNanos = Math.max(FIRST_PROBE_LEASE_NANOS, 2 * probeLeaseNanos);
+                isProbePending = false;
+                sendRequest();
+            } else if (undecidedCount == 0) {
+                result.completeExceptionally(error);
+            }
+        }, controlLoop);
     }
 
     /** The catalog records the rejection of a retry, and then rejects every other copy too. */

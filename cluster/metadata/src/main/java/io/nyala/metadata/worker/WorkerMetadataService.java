@@ -1,5 +1,6 @@
 package io.nyala.metadata.worker;
 
+import io.nyala.metadata.CommitClient;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import io.nyala.common.Futures;
@@ -66,7 +67,6 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     private static final Duration LOCAL_APPLY_TIMEOUT = Duration.ofSeconds(1);
     private static final int BACKGROUND_THREAD_COUNT = 3;
     private static final int OBJECT_ID_BLOCK_SIZE = 64;
-    private static final int MAX_COMMIT_BYTES = 30 << 20;
 
     private final RpcTransport transport;
     private final MembershipService membership;
@@ -208,12 +208,18 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                 .thenApply(CommitResponse::getFirstWriteId);
     }
 
-    /** Also waits briefly for the local replica, so that getSnapshot normally shows the commit. */
     @Override
     public CommitResult commitChanges(
             List<? extends Change> changes, List<Long> writeIds, boolean sync, Duration timeout) {
+        return commitChanges(changes, writeIds, sync, null, timeout);
+    }
+
+    /** Also waits briefly for the local replica, so that getSnapshot normally shows the commit. */
+    @Override
+    public CommitResult commitChanges(
+            List<? extends Change> changes, List<Long> writeIds, boolean sync, @Nullable CommitClient client, Duration timeout) {
         try {
-            return submitCommit(changes, writeIds, sync, timeout)
+            return submitCommit(changes, writeIds, sync, client, timeout)
                     .thenCompose(result -> waitForVersion(result.version()).thenApply(_ -> result))
                     .join();
         } catch (CompletionException e) {
@@ -224,21 +230,17 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     /** The non-blocking form of commitChanges. */
     public CompletableFuture<CommitResult> submitCommit(
             List<? extends Change> changes, List<Long> writeIds, boolean sync, Duration timeout) {
-        ByteString encodedChanges = ChangeWriter.encodeChanges(changes);
-        CommitRequest request = CommitRequest.newBuilder()
+        return submitCommit(changes, writeIds, sync, null, timeout);
+    }
+
+    public CompletableFuture<CommitResult> submitCommit(
+            List<? extends Change> changes, List<Long> writeIds, boolean sync, @Nullable CommitClient client, Duration timeout) {
+        CommitRequest.Builder request = CommitRequest.newBuilder()
                 .setCommitId(runtime.random().nextLong(1, Long.MAX_VALUE))
                 .setSenderVersion(getSnapshot().getVersion())
                 .setSync(sync)
-                .setChanges(encodedChanges)
-                .addAllWriteIds(writeIds)
-                .build();
-        CompletableFuture<CommitResponse> response = encodedChanges.size() <= MAX_COMMIT_BYTES
-                ? new CommitAttempt(transport, link, request, changes, timeout, runtime).start()
-                : CompletableFuture.failedFuture(new NyalaException(
-                                SqlState.PROGRAM_LIMIT_EXCEEDED,
-                                "the commit has %d bytes of metadata, but the limit is %d"
-                                        .formatted(encodedChanges.size(), MAX_COMMIT_BYTES))
-                        .withHint("Commit fewer files at a time."));
+                .addAllWriteIds(writeIds);
+        CompletableFuture<CommitResponse> response = new CommitAttempt(transport, link, request, changes, client, timeout, runtime).start();
         // An abort is harmless after an unknown outcome too: whichever of the two the catalog applies first wins.
         return response.whenComplete((_, error) -> {
                     if (error != null) {
@@ -417,9 +419,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         return new CommitAttempt(
                         transport,
                         link,
-                        request.setChanges(ChangeWriter.encodeChanges(operations))
-                                .build(),
-                        operations,
+                        request, operations, null,
                         timeout,
                         runtime)
                 .start();

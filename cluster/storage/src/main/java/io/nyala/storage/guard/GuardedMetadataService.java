@@ -1,5 +1,7 @@
 package io.nyala.storage.guard;
 
+import io.nyala.metadata.CommitClient;
+import org.jspecify.annotations.Nullable;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
@@ -103,7 +105,7 @@ public final class GuardedMetadataService implements MetadataService {
     @Override
     public CommitResult commitChanges(
             List<? extends Change> changes, List<Long> writeIds, boolean sync, Duration timeout) {
-        return commitChanges(changes, writeIds, sync, () -> {}, timeout);
+        return commitChanges(changes, writeIds, sync, null, timeout);
     }
 
     @Override
@@ -111,7 +113,7 @@ public final class GuardedMetadataService implements MetadataService {
             List<? extends Change> changes,
             List<Long> writeIds,
             boolean sync,
-            Runnable cancellationCheck,
+            @Nullable CommitClient client,
             Duration timeout) {
         long startNanos = System.nanoTime();
         Duration remainingTimeout;
@@ -127,7 +129,7 @@ public final class GuardedMetadataService implements MetadataService {
             List<String> removedNames = listRemovedWorkers(changes);
             if (!removedNames.isEmpty()) {
                 guardedChanges = Stream.concat(
-                                removalGuard.checkRemoval(removedNames, cancellationCheck).stream(),
+                                removalGuard.checkRemoval(removedNames, client == null ? () -> {} : client.cancellationCheck()).stream(),
                                 guardedChanges.stream())
                         .toList();
             }
@@ -136,7 +138,7 @@ public final class GuardedMetadataService implements MetadataService {
             throw e;
         }
         writeIds.forEach(initialViewsByWriteId::remove);
-        return delegate.commitChanges(renewTime(guardedChanges), writeIds, sync, remainingTimeout);
+        return delegate.commitChanges(renewTime(guardedChanges), writeIds, sync, client, remainingTimeout);
     }
 
     @Override

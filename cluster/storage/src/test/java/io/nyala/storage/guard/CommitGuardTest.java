@@ -1,5 +1,8 @@
 package io.nyala.storage.guard;
 
+import io.nyala.metadata.proto.ClientOrder;
+import io.nyala.metadata.CommitClient;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -392,9 +395,9 @@ class CommitGuardTest {
                             List.of(new Change.SetWorkerLifecycle("a", WorkerLifecycle.REMOVED)),
                             List.of(),
                             true,
-                            () -> {
+                            new CommitClient(ClientOrder.getDefaultInstance(), 0, CompletableFuture::new, () -> {
                                 throw cancellation;
-                            },
+                            }),
                             MetadataService.TIMEOUT))
                     .isSameAs(cancellation);
         }

@@ -17,6 +17,14 @@ public interface ClientChannel {
      */
     default void verifyAfterDelay() {}
 
+    /** Throws if the client has closed the connection. For any thread; it blocks briefly. */
+    default void verifyConnection() {}
+
+    /** Returns a System.nanoTime value at which the client had not closed the connection. */
+    default long getConnectedNanos() {
+        return System.nanoTime();
+    }
+
     /** Ends the connection, and with it the session. For any thread; it does not block. */
     default void terminateConnection() {}
 

@@ -1,5 +1,7 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.metadata.CommitClient;
+import org.jspecify.annotations.Nullable;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
@@ -61,11 +63,15 @@ public final class CatalogCalls {
     }
 
     CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync) {
+        return commitChanges(changes, writeIds, sync, null);
+    }
+
+    CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync, @Nullable CommitClient client) {
         Duration remaining = STATEMENT_TIMEOUT.minusNanos(Math.min(waitedNanos, MetadataService.TIMEOUT.toNanos()));
         long startNanos = clock.getNanos();
         try {
             return metadata.commitChanges(
-                    changes, writeIds, sync, cancellationCheck, findMinimum(remaining, MetadataService.TIMEOUT));
+                    changes, writeIds, sync, client, findMinimum(remaining, MetadataService.TIMEOUT));
         } finally {
             recordWait(clock.getNanos() - startNanos);
         }

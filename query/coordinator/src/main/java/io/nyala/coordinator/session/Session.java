@@ -43,6 +43,7 @@ public final class Session implements ClientSession {
     private final SessionSettings settings;
     private final SessionFence fence;
     private final CatalogCalls catalogCalls;
+    private final CommitClients commitClients;
     private final SessionMemory memory;
     private final SessionActivity activity;
     private final Registration activityRegistration;
@@ -77,6 +78,7 @@ public final class Session implements ClientSession {
                 () -> settings.isEnabled(Setting.SYNC_MODE),
                 cancellation::checkNotCancelled,
                 System::nanoTime);
+        commitClients = new CommitClients(channel, cancellation::checkNotCancelled);
         activity = new SessionActivity(role, channel);
         activityRegistration = services.history().addSession(channel.getProcessId(), activity);
     }
@@ -318,7 +320,7 @@ public final class Session implements ClientSession {
     public Transaction getTransaction() {
         if (transaction == null) {
             transaction =
-                    new Transaction(services.metadata(), channel, settings, portals, temporarySchema, statementMicros);
+                    new Transaction(services.metadata(), commitClients, settings, portals, temporarySchema, statementMicros);
         }
         return transaction;
     }

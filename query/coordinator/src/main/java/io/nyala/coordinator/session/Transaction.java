@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.metadata.CommitClient;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.ChangedRows;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 /** The uncommitted work of a session. Nothing of it is visible elsewhere before commit, which is one catalog commit. */
 public final class Transaction {
     private final MetadataService metadata;
-    private final ClientChannel channel;
+    private final CommitClients commitClients;
     private final SessionSettings settings;
     private final PortalRegistry portals;
     private final TemporarySchema temporarySchema;
@@ -79,7 +80,7 @@ public final class Transaction {
 
     Transaction(
             MetadataService metadata,
-            ClientChannel channel,
+            CommitClients commitClients,
             SessionSettings settings,
             PortalRegistry portals,
             TemporarySchema temporarySchema,
@@ -87,7 +88,7 @@ public final class Transaction {
         this.temporarySchema = temporarySchema;
         this.portals = portals;
         this.metadata = metadata;
-        this.channel = channel;
+        this.commitClients = commitClients;
         this.settings = settings;
         this.startMicros = startMicros;
         initialSettings = settings.getState();
@@ -419,12 +420,12 @@ public final class Transaction {
         // A write that changes nothing may owe that to a commit which the witnesses lack, so it waits for them too.
         if (!request.isEmpty() || writeLog.hasPermanentWrite()) {
             checkLocksNotExpired();
-            channel.verifyAfterDelay();
+            CommitClient client = commitClients.createClient(changes, metadata.getSnapshot());
             // From here on the catalog decides about the writes, so a later rollback must not abort them.
             List<Long> committedWriteIds = List.copyOf(writeIds);
             writeIds.clear();
             result = Optional.of(
-                    catalogCalls.commitChanges(request, committedWriteIds, settings.isEnabled(Setting.SYNC_MODE)));
+                    catalogCalls.commitChanges(request, committedWriteIds, settings.isEnabled(Setting.SYNC_MODE), client));
             if (result.get().duplicateLabel()) {
                 labels.checkEffectsStand(catalogCalls.awaitSnapshot(result.get().version()));
             }

@@ -263,7 +263,7 @@ class SessionVisibilityTest {
                     default -> throw new AssertionError("unexpected call of " + method);
                 });
         ClientChannel channel = createFake(ClientChannel.class, (_, method, _) -> switch (method.getName()) {
-            case "getRequestNanos" -> requestNanos;
+            case "getRequestNanos", "getConnectedNanos" -> requestNanos;
             case "getProcessId" -> 1;
             default -> null;
         });

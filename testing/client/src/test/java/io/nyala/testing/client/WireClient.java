@@ -138,6 +138,10 @@ final class WireClient implements AutoCloseable {
         return new Message((char) input.readUnsignedByte(), input.readNBytes(input.readInt() - 4));
     }
 
+    int getProcessId() {
+        return ByteBuffer.wrap(backendKey).getInt();
+    }
+
     /** Returns once the server has processed the request, and closed its connection. */
     void cancelStatement() throws IOException {
         try (Socket cancelSocket = new Socket(socket.getInetAddress(), socket.getPort())) {

@@ -1,0 +1,17 @@
+package io.nyala.metadata;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import io.nyala.metadata.proto.ClientOrder;
+
+/**
+ * The SQL client that waits for a commit. It may close its connection, and write through another one, while the commit is
+ * delayed. See journal/bugs/commit-52-close-hidden-by-partition.md.
+ *
+ * @param order the session and the keys of the commit
+ * @param connectedNanos a time of the control loop's clock at which the client had not closed its connection
+ * @param prober completes normally if the connection was still open at its call. It must not block
+ * @param cancellationCheck may throw to end a long verification before the commit is sent
+ */
+public record CommitClient(
+        ClientOrder order, long connectedNanos, Supplier<CompletableFuture<?>> prober, Runnable cancellationCheck) {}

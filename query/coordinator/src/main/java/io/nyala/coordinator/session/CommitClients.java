@@ -1,0 +1,93 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.metadata.Change;
+import io.nyala.coordinator.client.ClientChannel;
+import io.nyala.metadata.CommitClient;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import io.nyala.metadata.MetadataSnapshot;
+import java.util.OptionalInt;
+import io.nyala.metadata.relation.Relation;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.concurrent.ThreadLocalRandom;
+import io.nyala.metadata.proto.ClientOrder;
+
+/** Describes a session's commits to the catalog, so that none follows a conflicting write that the client made after its disconnect. */
+final class CommitClients {
+    /** A short write of rows does not wait for a probe, and so assumes that its client stays this long. */
+    private static final long ROW_WRITE_LEASE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final long sessionId = ThreadLocalRandom.current().nextLong();
+    private final ClientChannel channel;
+    private final Runnable cancellationCheck;
+
+    CommitClients(ClientChannel channel, Runnable cancellationCheck) {
+        this.channel = channel;
+        this.cancellationCheck = cancellationCheck;
+    }
+
+    /** Throws if the request was delayed and its client has disconnected. */
+    CommitClient createClient(List<Change> changes, MetadataSnapshot snapshot) {
+        channel.verifyAfterDelay();
+        Set<Long> sharedKeys = new HashSet<>();
+        Set<Long> exclusiveKeys = new HashSet<>();
+        for (Change change : changes) {
+            int targetId = ChangeTargets.getObjectId(change);
+            findNewSchemaId(change).ifPresent(schemaId -> sharedKeys.add(getContentKey(schemaId)));
+            switch (change) {
+                case Change.AddFiles _ -> sharedKeys.add(getContentKey(targetId));
+                case Change.RecordImport _ -> {}
+                case Change.DeleteFiles _, Change.OverwritePartitions _, Change.DropPartitions _ ->
+                    exclusiveKeys.add(getContentKey(targetId));
+                case Change.DropRelation _, Change.DropColumn _, Change.RenameRelation _, Change.RenameColumn _ ->
+                    exclusiveKeys.addAll(List.of(getContentKey(targetId), getDefinitionKey(targetId)));
+                case Change.DropSchema _ ->
+                    Stream.concat(
+                                    Stream.of(targetId),
+                                    snapshot.getRelations().stream()
+                                            .filter(relation -> relation.getSchemaId() == targetId)
+                                            .map(Relation::getId))
+                            .forEach(id -> exclusiveKeys.addAll(List.of(getContentKey(id), getDefinitionKey(id))));
+                default -> exclusiveKeys.add(getDefinitionKey(targetId));
+            }
+        }
+        boolean writesOnlyRows = changes.stream()
+                .allMatch(change -> change instanceof Change.AddFiles
+                        || change instanceof Change.RecordImport
+                        || change instanceof Change.DeleteFiles
+                        || change instanceof Change.OverwritePartitions);
+        return new CommitClient(
+                ClientOrder.newBuilder()
+                        .setSessionId(sessionId)
+                        .addAllSharedKeys(sharedKeys)
+                        .addAllExclusiveKeys(exclusiveKeys)
+                        .build(),
+                channel.getConnectedNanos() + (writesOnlyRows ? ROW_WRITE_LEASE_NANOS : 0),
+                () -> CompletableFuture.runAsync(channel::verifyConnection, Thread::startVirtualThread),
+                cancellationCheck);
+    }
+
+    /** Returns the schema to which change adds a relation. */
+    private static OptionalInt findNewSchemaId(Change change) {
+        return switch (change) {
+            case Change.CreateTable create -> OptionalInt.of(create.schemaId());
+            case Change.CreateView create -> OptionalInt.of(create.schemaId());
+            case Change.UndropTable undrop -> OptionalInt.of(undrop.schemaId());
+            case Change.RenameRelation rename -> OptionalInt.of(rename.newSchemaId());
+            default -> OptionalInt.empty();
+        };
+    }
+
+    /** Stands for the rows of a table, or the relations of a schema. */
+    private static long getContentKey(int objectId) {
+        return 2L * objectId;
+    }
+
+    /** Stands for the name, definition, owner and privileges of an object. */
+    private static long getDefinitionKey(int objectId) {
+        return 2L * objectId + 1;
+    }
+}

@@ -1,0 +1,106 @@
+package io.nyala.testing.simulation.metadata;
+
+import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitClient;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import io.nyala.metadata.fence.FenceRule;
+import java.util.List;
+import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.common.NyalaException;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.nyala.metadata.access.Role;
+import io.nyala.common.SqlState;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.metadata.proto.ClientOrder;
+
+/** A commit is delayed on its way to the catalog, while another session commits. */
+class OvertakenCommitSimulationTest {
+    private static final long KEY = 7;
+    private static final Duration PROBE_DURATION = Duration.ofMillis(20);
+
+    private final MetadataCluster cluster = new MetadataCluster(1, 3, 3, FenceRule.ALL);
+    private int nextSchemaId = MetadataSnapshot.FIRST_OBJECT_ID;
+    private int probeCount;
+
+    @ParameterizedTest
+    @CsvSource({"true, true, false", "true, false, false", "false, true, false", "true, false, true"})
+    void commitOfADisconnectedClientDoesNotFollowAConflictingOne(
+            boolean isExclusive, boolean isLaterExclusive, boolean restartsLeader) {
+        CompletableFuture<?> delayedCommit = overtakeCommit(isExclusive, isLaterExclusive, false, restartsLeader);
+
+        assertThat(delayedCommit).isCompletedExceptionally();
+        assertThat(cluster.getService("worker-1").getSnapshot().findSchema(MetadataSnapshot.FIRST_OBJECT_ID)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitOfAConnectedClientSucceeds(boolean restartsLeader) {
+        assertThat(overtakeCommit(true, true, true, restartsLeader)).isCompleted();
+    }
+
+    @Test
+    void sharedKeysNeedNoProbe() {
+        assertThat(overtakeCommit(false, false, true, false)).isCompleted();
+        assertThat(probeCount).isZero();
+    }
+
+    @Test
+    void continuousWritesDoNotStarveAnExclusiveCommit() {
+        cluster.simulator.runFor(Duration.ofSeconds(2));
+        long connectedNanos = cluster.simulator.getNanos();
+        CompletableFuture<?> commit = new CompletableFuture<>();
+        for (int step = 0; step < 200; step++) {
+            submitCommit("worker-1", false, true, cluster.simulator.getNanos());
+            if (step == 10) {
+                commit = submitCommit("worker-0", true, true, connectedNanos);
+            }
+            cluster.simulator.runFor(Duration.ofMillis(5));
+        }
+
+        assertThat(commit).isCompleted();
+    }
+
+    private CompletableFuture<?> overtakeCommit(
+            boolean isExclusive, boolean isLaterExclusive, boolean isConnected, boolean restartsLeader) {
+        cluster.simulator.runFor(Duration.ofSeconds(2));
+        cluster.network.setMessageDelays(
+                (messageType, _) -> messageType == MetadataMessages.COMMIT ? Duration.ofSeconds(3) : Duration.ZERO);
+        CompletableFuture<?> delayedCommit = submitCommit("worker-0", isExclusive, isConnected, cluster.simulator.getNanos());
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+        cluster.network.setMessageDelays((_, _) -> Duration.ZERO);
+        CompletableFuture<?> laterCommit = submitCommit("worker-1", isLaterExclusive, true, cluster.simulator.getNanos());
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+        assertThat(laterCommit).isCompleted();
+        if (restartsLeader) {
+            cluster.catalog.startReplica(cluster.catalog.findLeaderName().orElseThrow());
+        }
+        cluster.simulator.runFor(MetadataService.TIMEOUT);
+        return delayedCommit;
+    }
+
+    private CompletableFuture<?> submitCommit(String workerName, boolean isExclusive, boolean isConnected, long connectedNanos) {
+        int schemaId = nextSchemaId++;
+        ClientOrder.Builder order = ClientOrder.newBuilder().setSessionId(schemaId);
+        CommitClient client = new CommitClient(
+                (isExclusive ? order.addExclusiveKeys(KEY) : order.addSharedKeys(KEY)).build(),
+                connectedNanos,
+                () -> probeClient(isConnected),
+                () -> {});
+        Change change = new Change.CreateSchema(schemaId, "s" + schemaId, Role.ADMINISTRATOR_ID);
+        return cluster.getService(workerName).submitCommit(List.of(change), List.of(), true, client, MetadataService.TIMEOUT);
+    }
+
+    private CompletableFuture<?> probeClient(boolean isConnected) {
+        probeCount++;
+        CompletableFuture<Boolean> probe = new CompletableFuture<>();
+        cluster.simulator.schedule(PROBE_DURATION, () -> probe.complete(true));
+        return isConnected ? probe : CompletableFuture.failedFuture(new NyalaException(SqlState.CONNECTION_FAILURE, "the client has disconnected"));
+    }
+}
