@@ -1,8 +1,8 @@
 package io.nyala.metadata;
 
+import io.nyala.metadata.proto.ClientOrder;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import io.nyala.metadata.proto.ClientOrder;
 
 /**
  * The SQL client that waits for a commit. It may close its connection, and write through another one, while the commit is

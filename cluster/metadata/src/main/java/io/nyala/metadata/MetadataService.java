@@ -1,12 +1,12 @@
 package io.nyala.metadata;
 
-import org.jspecify.annotations.Nullable;
 import io.nyala.metadata.file.FileDeletion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's access to the metadata. Methods that return no future block, for at most 15 s each, and throw

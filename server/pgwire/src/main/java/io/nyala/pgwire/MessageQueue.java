@@ -182,7 +182,7 @@ final class MessageQueue {
             copyProbeIntervalNanos = FIRST_COPY_PROBE_INTERVAL.toNanos();
         }
         requestNanos = arrival.receivedNanos();
-earliestSendNanos = arrival.previousReadNanos();
+        earliestSendNanos = arrival.previousReadNanos();
         return arrival.message();
     }
 
@@ -192,7 +192,7 @@ earliestSendNanos = arrival.previousReadNanos();
         if (receiver.awaitInput(timeout)) {
             MessageReceiver.Arrival arrival = receiver.receiveMessage(() -> {});
             requestNanos = arrival.receivedNanos();
-earliestSendNanos = arrival.previousReadNanos();
+            earliestSendNanos = arrival.previousReadNanos();
             message = arrival.message();
         }
         runLocked(() -> {

@@ -1,13 +1,10 @@
 package io.nyala.catalog.service;
 
-import java.util.LinkedHashMap;
-import io.nyala.common.MonotonicClock;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.SequencedMap;
-import java.util.stream.Stream;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.MonotonicClock;
 import io.nyala.metadata.proto.ClientOrder;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /** When one leader last logged a commit with each key of a ClientOrder. Thread-safe. */
 final class RecentWrites {

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +37,10 @@ import org.slf4j.LoggerFactory;
 final class ServingLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ServingLeader.class);
     private static final int EXPIRY_TICK_COUNT = 10;
-    private static final CommitResponse OVERTAKEN_REFUSAL = createRefusal("other sessions keep changing the same objects").toBuilder().setIsOvertaken(true).build();
+    private static final CommitResponse OVERTAKEN_REFUSAL =
+            createRefusal("other sessions keep changing the same objects").toBuilder()
+                    .setIsOvertaken(true)
+                    .build();
     /** A decoded file list takes about 15 times its encoded size. An entry that exhausts the heap would do so at every replay. */
     private static final long MAX_PENDING_COMMIT_BYTES = Runtime.getRuntime().maxMemory() / 32;
 

@@ -1,10 +1,10 @@
 package io.nyala.metadata.worker;
 
-import io.nyala.metadata.CommitClient;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitClient;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.AdmissionRequest;
 import io.nyala.metadata.proto.AdmissionResponse;
@@ -95,7 +95,8 @@ final class CommitAttempt {
             @Nullable CommitClient client,
             Duration baseTimeout,
             ReplicaRuntime runtime) {
-        this.request = requestBuilder.setChanges(ChangeWriter.encodeChanges(changes)).build();
+        this.request =
+                requestBuilder.setChanges(ChangeWriter.encodeChanges(changes)).build();
         this.client = client;
         this.connectedNanos = client == null ? 0 : client.connectedNanos();
         this.rules = runtime.rules();
@@ -114,10 +115,10 @@ final class CommitAttempt {
     CompletableFuture<CommitResponse> start() {
         if (request.getChanges().size() > MAX_COMMIT_BYTES) {
             return CompletableFuture.failedFuture(new NyalaException(
-                                SqlState.PROGRAM_LIMIT_EXCEEDED,
-                                "the commit has %d bytes of metadata, but the limit is %d"
-                                        .formatted(request.getChanges().size(), MAX_COMMIT_BYTES))
-                        .withHint("Commit fewer files at a time."));
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "the commit has %d bytes of metadata, but the limit is %d"
+                                    .formatted(request.getChanges().size(), MAX_COMMIT_BYTES))
+                    .withHint("Commit fewer files at a time."));
         }
         deadlineTimer = controlLoop.schedule(timeout, this::giveUp);
         List<Registration> registrations = List.of(
@@ -140,7 +141,10 @@ final class CommitAttempt {
             }
             return;
         }
-        if (result.isDone() || isProbePending || leader == addressedLeader || !leader.connection().isOpen()) {
+        if (result.isDone()
+                || isProbePending
+                || leader == addressedLeader
+                || !leader.connection().isOpen()) {
             return;
         }
         if (wasRefused && undecidedCount == 0 && deadlineNanos - controlLoop.getNanos() < LAST_ANSWER_NANOS) {
@@ -231,7 +235,8 @@ final class CommitAttempt {
             baseVersion = Math.min(baseVersion, reading.reading().getVersion());
             builder.setDeadline(reading.convertTime(deadlineNanos));
             if (client != null) {
-                builder.setClientOrder(client.order().toBuilder().setConnectedNanos(reading.convertTime(connectedNanos).getNanos()));
+                builder.setClientOrder(client.order().toBuilder()
+                        .setConnectedNanos(reading.convertTime(connectedNanos).getNanos()));
             }
         }
         CommitRequest copy = builder.setSenderVersion(baseVersion)
@@ -279,16 +284,21 @@ final class CommitAttempt {
     private void probeClient(CommitClient probedClient) {
         long probeStartNanos = controlLoop.getNanos();
         isProbePending = true;
-        probedClient.prober().get().whenCompleteAsync((_, error) -> {
-            if (error == null) {
-                connectedNanos = probeStartNanos + probeLeaseNanos;
-                probeLeaseNanos = Math.max(FIRST_PROBE_LEASE_NANOS, 2 * probeLeaseNanos);
-                isProbePending = false;
-                sendRequest();
-            } else if (undecidedCount == 0) {
-                result.completeExceptionally(error);
-            }
-        }, controlLoop);
+        probedClient
+                .prober()
+                .get()
+                .whenCompleteAsync(
+                        (_, error) -> {
+                            if (error == null) {
+                                connectedNanos = probeStartNanos + probeLeaseNanos;
+                                probeLeaseNanos = Math.max(FIRST_PROBE_LEASE_NANOS, 2 * probeLeaseNanos);
+                                isProbePending = false;
+                                sendRequest();
+                            } else if (undecidedCount == 0) {
+                                result.completeExceptionally(error);
+                            }
+                        },
+                        controlLoop);
     }
 
     /** The catalog records the rejection of a retry, and then rejects every other copy too. */

@@ -1,7 +1,5 @@
 package io.nyala.metadata.worker;
 
-import io.nyala.metadata.CommitClient;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -11,6 +9,7 @@ import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitClient;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
@@ -26,7 +25,6 @@ import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.MetadataMessages;
-import io.nyala.metadata.state.ChangeWriter;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.store.FileReplicaStorage;
 import io.nyala.metadata.store.ReplicaStorage;
@@ -217,7 +215,11 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     /** Also waits briefly for the local replica, so that getSnapshot normally shows the commit. */
     @Override
     public CommitResult commitChanges(
-            List<? extends Change> changes, List<Long> writeIds, boolean sync, @Nullable CommitClient client, Duration timeout) {
+            List<? extends Change> changes,
+            List<Long> writeIds,
+            boolean sync,
+            @Nullable CommitClient client,
+            Duration timeout) {
         try {
             return submitCommit(changes, writeIds, sync, client, timeout)
                     .thenCompose(result -> waitForVersion(result.version()).thenApply(_ -> result))
@@ -234,13 +236,18 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     }
 
     public CompletableFuture<CommitResult> submitCommit(
-            List<? extends Change> changes, List<Long> writeIds, boolean sync, @Nullable CommitClient client, Duration timeout) {
+            List<? extends Change> changes,
+            List<Long> writeIds,
+            boolean sync,
+            @Nullable CommitClient client,
+            Duration timeout) {
         CommitRequest.Builder request = CommitRequest.newBuilder()
                 .setCommitId(runtime.random().nextLong(1, Long.MAX_VALUE))
                 .setSenderVersion(getSnapshot().getVersion())
                 .setSync(sync)
                 .addAllWriteIds(writeIds);
-        CompletableFuture<CommitResponse> response = new CommitAttempt(transport, link, request, changes, client, timeout, runtime).start();
+        CompletableFuture<CommitResponse> response =
+                new CommitAttempt(transport, link, request, changes, client, timeout, runtime).start();
         // An abort is harmless after an unknown outcome too: whichever of the two the catalog applies first wins.
         return response.whenComplete((_, error) -> {
                     if (error != null) {
@@ -416,13 +423,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     private CompletableFuture<CommitResponse> sendOperations(
             List<Operation> operations, CommitRequest.Builder request, Duration timeout) {
-        return new CommitAttempt(
-                        transport,
-                        link,
-                        request, operations, null,
-                        timeout,
-                        runtime)
-                .start();
+        return new CommitAttempt(transport, link, request, operations, null, timeout, runtime).start();
     }
 
     private CompletableFuture<Void> waitForVersion(long version) {

@@ -1,10 +1,9 @@
 package io.nyala.storage.guard;
 
-import io.nyala.metadata.CommitClient;
-import org.jspecify.annotations.Nullable;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitClient;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
@@ -28,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The metadata service for everything that commits data files or removes workers: commits pass the guards first. */
 public final class GuardedMetadataService implements MetadataService {
@@ -129,7 +129,10 @@ public final class GuardedMetadataService implements MetadataService {
             List<String> removedNames = listRemovedWorkers(changes);
             if (!removedNames.isEmpty()) {
                 guardedChanges = Stream.concat(
-                                removalGuard.checkRemoval(removedNames, client == null ? () -> {} : client.cancellationCheck()).stream(),
+                                removalGuard
+                                        .checkRemoval(
+                                                removedNames, client == null ? () -> {} : client.cancellationCheck())
+                                        .stream(),
                                 guardedChanges.stream())
                         .toList();
             }

@@ -1,8 +1,5 @@
 package io.nyala.storage.guard;
 
-import io.nyala.metadata.proto.ClientOrder;
-import io.nyala.metadata.CommitClient;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,12 +8,14 @@ import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitClient;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.metadata.proto.ClientOrder;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
@@ -31,6 +30,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;

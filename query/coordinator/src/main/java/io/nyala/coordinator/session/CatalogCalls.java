@@ -1,12 +1,11 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.metadata.CommitClient;
-import org.jspecify.annotations.Nullable;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitClient;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
@@ -19,6 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's calls to the catalog. Those of one statement and of its implicit commit share one timeout with the fence, so
@@ -66,7 +66,8 @@ public final class CatalogCalls {
         return commitChanges(changes, writeIds, sync, null);
     }
 
-    CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync, @Nullable CommitClient client) {
+    CommitResult commitChanges(
+            List<? extends Change> changes, List<Long> writeIds, boolean sync, @Nullable CommitClient client) {
         Duration remaining = STATEMENT_TIMEOUT.minusNanos(Math.min(waitedNanos, MetadataService.TIMEOUT.toNanos()));
         long startNanos = clock.getNanos();
         try {

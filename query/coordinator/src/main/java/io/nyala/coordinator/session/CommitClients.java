@@ -1,19 +1,19 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.metadata.Change;
 import io.nyala.coordinator.client.ClientChannel;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitClient;
-import java.util.concurrent.CompletableFuture;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.proto.ClientOrder;
+import io.nyala.metadata.relation.Relation;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import io.nyala.metadata.MetadataSnapshot;
 import java.util.OptionalInt;
-import io.nyala.metadata.relation.Relation;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import io.nyala.metadata.proto.ClientOrder;
+import java.util.stream.Stream;
 
 /** Describes a session's commits to the catalog, so that none follows a conflicting write that the client made after its disconnect. */
 final class CommitClients {

@@ -46,11 +46,11 @@ final class CommitLabels {
         }
     }
 
-    /** Returns the labels, and the markers that record the values which the transaction assigns. */
+    /** Returns the labels, and the markers that record the generated values which the transaction assigns. */
     List<Change> listChanges() {
         List<Change.RecordLabel> skippingLabels = streamSkippingLabels().toList();
         List<Long> valueDigests = Stream.concat(
-                        effectsByDescription.values().stream(),
+                        effectsByDescription.values().stream().filter(Effect::isGenerated),
                         rowTableNames.stream()
                                 .filter(name -> !hasTableLabel(skippingLabels, name, result))
                                 .map(Effect::ofName))
@@ -65,8 +65,8 @@ final class CommitLabels {
     }
 
     /**
-     * Throws 42710 unless the skipped transaction's effects stand: each property has the value that this execution or the
-     * first one assigned, and each name of a table whose rows it changes denotes the table of the first one.
+     * Throws 42710 unless the skipped transaction's effects stand: each property has the value that this execution assigns or the
+     * first one generated, and each name of a table whose rows it changes denotes the table of the first one.
      *
      * @param current includes the first execution
      */
@@ -76,7 +76,8 @@ final class CommitLabels {
                 .toList();
         Change.RecordLabel label = recordedLabels.getFirst();
         OptionalLong effectsKey = LoadLabels.findEffectsKey(current, label);
-        Predicate<Effect> hasFirstValue = effect -> effectsKey.isPresent()
+        Predicate<Effect> hasFirstValue = effect -> effect.isGenerated()
+                && effectsKey.isPresent()
                 && LoadLabels.hasEffectMarker(current, effectsKey.getAsLong(), effect.hashValue(current));
         for (Effect effect : effectsByDescription.values()) {
             if (effect.hashValue(current) != effect.hashValue(result) && !hasFirstValue.test(effect)) {

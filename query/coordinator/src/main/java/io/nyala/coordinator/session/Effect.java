@@ -6,14 +6,10 @@ import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.Relation;
-import io.nyala.metadata.relation.Schema;
-import io.nyala.metadata.relation.ViewMetadata;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -24,11 +20,16 @@ import java.util.stream.Stream;
  * value, so neither may ever change.
  *
  * @param valueFinder gives the property's value in a snapshot, or nothing if its object is absent
+ * @param isGenerated whether each execution assigns another value: an id, or a salted password
  */
-record Effect(String description, Function<MetadataSnapshot, Optional<?>> valueFinder) {
+record Effect(String description, Function<MetadataSnapshot, Optional<?>> valueFinder, boolean isGenerated) {
+    private Effect(String description, Function<MetadataSnapshot, Optional<?>> valueFinder) {
+        this(description, valueFinder, false);
+    }
+
     /** The property whose value is the id of the object with name. */
     static Effect ofName(ObjectName name) {
-        return new Effect(name.formatName(), name::findId);
+        return new Effect(name.formatName(), name::findId, true);
     }
 
     /**
@@ -49,14 +50,28 @@ record Effect(String description, Function<MetadataSnapshot, Optional<?>> valueF
         if (!previousName.equals(newName)) {
             Stream.concat(previousName.stream(), newName.stream()).forEach(name -> effects.add(ofName(name)));
         }
+        if (newName.isEmpty()
+                && change instanceof Change.SetExtension set
+                && set.objectId() == Change.SetExtension.CLUSTER_ID) {
+            effects.add(new Effect(
+                    "comment " + targetId,
+                    snapshot -> Optional.of(snapshot.getClusterExtensions().getValue(set.tag()))));
+        }
         newName.ifPresent(name -> {
             streamColumnNames(change, base, result)
                     .forEach(columnName -> effects.add(ofProperty(
-                            "column \"%s\"".formatted(columnName),
-                            name,
-                            (snapshot, id) ->
-                                    snapshot.findRelation(id).flatMap(table -> table.findColumn(columnName)))));
+                                    "column \"%s\"".formatted(columnName),
+                                    name,
+                                    (snapshot, id) ->
+                                            snapshot.findRelation(id).flatMap(table -> table.findColumn(columnName)))
+                            .asGenerated()));
             effects.addAll(listProperties(change, name, result));
+            if (previousName.isEmpty()) {
+                effects.add(ofProperty(
+                        "the definition or the privileges",
+                        name,
+                        (snapshot, id) -> Optional.of(ObjectDefinitions.describeObject(snapshot, id))));
+            }
         });
         return effects;
     }
@@ -64,6 +79,10 @@ record Effect(String description, Function<MetadataSnapshot, Optional<?>> valueF
     long hashValue(MetadataSnapshot snapshot) {
         return ContentDigest.hashFields(
                 description, valueFinder.apply(snapshot).stream().toList());
+    }
+
+    private Effect asGenerated() {
+        return new Effect(description, valueFinder, true);
     }
 
     private static Stream<String> streamColumnNames(Change change, MetadataSnapshot base, MetadataSnapshot result) {
@@ -97,7 +116,8 @@ record Effect(String description, Function<MetadataSnapshot, Optional<?>> valueF
                                 (snapshot, id) -> grantee.map(role -> role.findId(snapshot))
                                         .orElse(Optional.of(set.granteeId()))
                                         .filter(granteeId ->
-                                                snapshot.getGrants(id).contains(new Grant(granteeId, privilege)))))
+                                                snapshot.getGrants(id).contains(new Grant(granteeId, privilege)))
+                                        .map(_ -> true)))
                         .toList();
             }
             case Change.SetMembership set ->
@@ -108,10 +128,12 @@ record Effect(String description, Function<MetadataSnapshot, Optional<?>> valueF
                                 (snapshot, id) -> group.findId(snapshot)
                                         .filter(snapshot.findRole(id)
                                                 .orElseThrow()
-                                                .memberOfIds()::contains)))
+                                                .memberOfIds()::contains)
+                                        .map(_ -> true)))
                         .toList();
-            case Change.SetOwner _ -> List.of(ofProperty("the owner", name, Effect::findOwnerId));
-            case Change.CreateView _ -> List.of(ofProperty("the query", name, Effect::findViewQuery));
+            case Change.SetOwner _ -> List.of(ofProperty("the owner", name, ObjectDefinitions::findOwnerName));
+            case Change.CreateView _ -> List.of(ofProperty("the query", name, ObjectDefinitions::findViewQuery));
+            case Change.CreateRole _ -> List.of(ofPassword(name));
             case Change.AlterRole alter -> listRoleProperties(alter, name);
             case Change.SetExtension set
             when set.objectId() == Change.SetExtension.CLUSTER_ID ->
@@ -128,18 +150,17 @@ record Effect(String description, Function<MetadataSnapshot, Optional<?>> valueF
     /** AlterRole has all attributes of its role, but its statement assigns only some. */
     private static List<Effect> listRoleProperties(Change.AlterRole alter, ObjectName name) {
         List<Effect> effects = new ArrayList<>();
-        Map.<String, Function<Role, ?>>of(
-                        "SUPERUSER", Role::superuser,
-                        "LOGIN", Role::canLogin,
-                        "the password", role -> Objects.toString(role.scramVerifier()))
-                .forEach((attribute, getter) -> {
-                    if (!getter.apply(alter.role()).equals(getter.apply(alter.baseRole()))) {
-                        effects.add(ofProperty(
-                                attribute,
-                                name,
-                                (snapshot, id) -> snapshot.findRole(id).map(getter)));
-                    }
-                });
+        if (alter.role().superuser() != alter.baseRole().superuser()) {
+            effects.add(ofProperty(
+                    "SUPERUSER", name, (snapshot, id) -> snapshot.findRole(id).map(Role::superuser)));
+        }
+        if (alter.role().canLogin() != alter.baseRole().canLogin()) {
+            effects.add(ofProperty(
+                    "LOGIN", name, (snapshot, id) -> snapshot.findRole(id).map(Role::canLogin)));
+        }
+        if (!Objects.equals(alter.role().scramVerifier(), alter.baseRole().scramVerifier())) {
+            effects.add(ofPassword(name));
+        }
         Stream.of(alter.role(), alter.baseRole())
                 .flatMap(role -> role.extensions().valuesByTag().keySet().stream())
                 .filter(tag -> !alter.role()
@@ -148,6 +169,14 @@ record Effect(String description, Function<MetadataSnapshot, Optional<?>> valueF
                         .equals(alter.baseRole().extensions().getValue(tag)))
                 .forEach(tag -> effects.add(ofExtension(name, tag)));
         return effects;
+    }
+
+    private static Effect ofPassword(ObjectName name) {
+        return ofProperty(
+                        "the password",
+                        name,
+                        (snapshot, id) -> snapshot.findRole(id).map(Role::scramVerifier))
+                .asGenerated();
     }
 
     private static Effect ofExtension(ObjectName name, int tag) {
@@ -166,20 +195,5 @@ record Effect(String description, Function<MetadataSnapshot, Optional<?>> valueF
         return new Effect(
                 "%s (%s)".formatted(name.formatName(), property),
                 snapshot -> name.findId(snapshot).flatMap(id -> valueFinder.apply(snapshot, id)));
-    }
-
-    private static Optional<Integer> findOwnerId(MetadataSnapshot snapshot, int objectId) {
-        return snapshot.findRelation(objectId)
-                .map(Relation::getOwnerId)
-                .or(() -> snapshot.findSchema(objectId).map(Schema::ownerId));
-    }
-
-    private static Optional<?> findViewQuery(MetadataSnapshot snapshot, int relationId) {
-        return snapshot.findRelation(relationId).orElse(null) instanceof ViewMetadata view
-                ? Optional.of(List.of(
-                        view.getDefinition().sqlText(),
-                        view.getDefinition().dependencies(),
-                        new TreeMap<>(view.getExtensions().valuesByTag()).tailMap(0)))
-                : Optional.empty();
     }
 }

@@ -319,8 +319,8 @@ public final class Session implements ClientSession {
     /** Returns the current transaction, starting an implicit one if there is none. */
     public Transaction getTransaction() {
         if (transaction == null) {
-            transaction =
-                    new Transaction(services.metadata(), commitClients, settings, portals, temporarySchema, statementMicros);
+            transaction = new Transaction(
+                    services.metadata(), commitClients, settings, portals, temporarySchema, statementMicros);
         }
         return transaction;
     }

@@ -1,15 +1,14 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.metadata.CommitClient;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.session.DefinitionChecks.ActingRoles;
 import io.nyala.coordinator.session.SavepointStack.Savepoint;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitClient;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataService;
@@ -424,8 +423,8 @@ public final class Transaction {
             // From here on the catalog decides about the writes, so a later rollback must not abort them.
             List<Long> committedWriteIds = List.copyOf(writeIds);
             writeIds.clear();
-            result = Optional.of(
-                    catalogCalls.commitChanges(request, committedWriteIds, settings.isEnabled(Setting.SYNC_MODE), client));
+            result = Optional.of(catalogCalls.commitChanges(
+                    request, committedWriteIds, settings.isEnabled(Setting.SYNC_MODE), client));
             if (result.get().duplicateLabel()) {
                 labels.checkEffectsStand(catalogCalls.awaitSnapshot(result.get().version()));
             }

@@ -53,6 +53,13 @@ class LabelEffectTest extends ClientTestBase {
             COMMENT ON TABLE t IS 'loading' | COMMENT ON TABLE t IS 'ready'
             COMMENT ON ROLE @ IS 'loading' | COMMENT ON ROLE @ IS 'ready'
             CREATE OR REPLACE VIEW v AS SELECT n FROM t WHERE false | CREATE OR REPLACE VIEW v AS SELECT n FROM t
+            CREATE OR REPLACE VIEW v AS SELECT * FROM t | ALTER TABLE t ADD bonus int
+            CREATE OR REPLACE VIEW v AS SELECT n FROM t | ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t
+            DROP ROLE @_group; CREATE ROLE @_group | ALTER ROLE @_group SUPERUSER
+            DROP ROLE @_group; CREATE ROLE @_group | GRANT @_group TO @
+            DROP TABLE u; CREATE TABLE u (n int) | ALTER TABLE u ADD salary int
+            DROP TABLE u; CREATE TABLE u (n int) | GRANT SELECT ON u TO @
+            COMMENT ON DATABASE nyala IS 'loading' | COMMENT ON DATABASE nyala IS NULL
             DROP TABLE u | UNDROP TABLE u
             DROP TABLE IF EXISTS v | CREATE TABLE v (n int)
             ALTER TABLE u RENAME TO v | ALTER TABLE v RENAME TO u
@@ -79,9 +86,10 @@ class LabelEffectTest extends ClientTestBase {
             CREATE OR REPLACE VIEW v AS SELECT n FROM t | COMMENT ON VIEW v IS 'ready'
             ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u; GRANT SELECT ON t TO @ | GRANT INSERT ON u TO @
             ALTER TABLE t RENAME n TO x; ALTER TABLE t RENAME salary TO n; ALTER TABLE t RENAME x TO salary | ALTER TABLE t ADD bonus int
-            DROP TABLE t; CREATE TABLE t AS SELECT 1 n; ALTER TABLE t ADD bonus int; GRANT SELECT ON t TO @ | GRANT INSERT ON t TO @
+            DROP TABLE t; CREATE TABLE t AS SELECT 1 n; ALTER TABLE t ADD bonus int; GRANT SELECT ON t TO @ | INSERT INTO t VALUES (2)
+            DROP TABLE t CASCADE; CREATE TABLE t AS SELECT 1 n; CREATE VIEW v AS TABLE t | GRANT INSERT ON u TO @
             ALTER TABLE t ADD pay bigint; UPDATE t SET pay = salary; ALTER TABLE t DROP salary; ALTER TABLE t RENAME pay TO salary | ALTER TABLE t ADD bonus int
-            DROP ROLE @_group; CREATE ROLE @_group; GRANT @_group TO @ | ALTER ROLE @_group LOGIN
+            DROP ROLE @_group; CREATE ROLE @_group; GRANT @_group TO @ | ALTER ROLE @ LOGIN
             """)
     void repetitionIsSkippedAfterAnUnrelatedChange(String sql, String laterSql) throws SQLException {
         query(job, expandRole(sql));

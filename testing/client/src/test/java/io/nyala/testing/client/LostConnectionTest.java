@@ -1,15 +1,15 @@
 package io.nyala.testing.client;
 
-import io.nyala.testing.harness.Await;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.nyala.testing.client.WireClient.encodeMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Each WireClient stands for a relay, such as a load balancer, whose own client has given up a request that the network delays.
@@ -37,7 +37,8 @@ class LostConnectionTest extends ClientTestBase {
             ALTER TABLE t DROP COLUMN id | INSERT INTO t VALUES (1)
             GRANT SELECT ON t TO PUBLIC | REVOKE SELECT ON t FROM PUBLIC; INSERT INTO t VALUES (1)
             """)
-    void requestThatArrivesWithItsCloseDoesNotFollowALaterWrite(String sql, String laterSql) throws IOException, SQLException {
+    void requestThatArrivesWithItsCloseDoesNotFollowALaterWrite(String sql, String laterSql)
+            throws IOException, SQLException {
         execute("CREATE TABLE t (id int, note text)");
         String relayQuery = "SELECT FROM pg_stat_activity WHERE pid = ";
         try (WireClient relay = openWireClient()) {
@@ -51,7 +52,8 @@ class LostConnectionTest extends ClientTestBase {
         }
         waitUntilEmpty(relayQuery);
 
-        assertThat(query("SELECT id, has_table_privilege('public', 't', 'SELECT') FROM t")).containsExactly("1|f");
+        assertThat(query("SELECT id, has_table_privilege('public', 't', 'SELECT') FROM t"))
+                .containsExactly("1|f");
     }
 
     @Test

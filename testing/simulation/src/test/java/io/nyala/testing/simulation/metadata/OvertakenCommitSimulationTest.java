@@ -1,24 +1,24 @@
 package io.nyala.testing.simulation.metadata;
 
-import io.nyala.metadata.Change;
-import io.nyala.metadata.CommitClient;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import io.nyala.metadata.fence.FenceRule;
-import java.util.List;
-import io.nyala.metadata.protocol.MetadataMessages;
-import io.nyala.metadata.MetadataService;
-import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.common.NyalaException;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.nyala.metadata.access.Role;
-import io.nyala.common.SqlState;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitClient;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.ClientOrder;
+import io.nyala.metadata.protocol.MetadataMessages;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit is delayed on its way to the catalog, while another session commits. */
 class OvertakenCommitSimulationTest {
@@ -36,7 +36,8 @@ class OvertakenCommitSimulationTest {
         CompletableFuture<?> delayedCommit = overtakeCommit(isExclusive, isLaterExclusive, false, restartsLeader);
 
         assertThat(delayedCommit).isCompletedExceptionally();
-        assertThat(cluster.getService("worker-1").getSnapshot().findSchema(MetadataSnapshot.FIRST_OBJECT_ID)).isEmpty();
+        assertThat(cluster.getService("worker-1").getSnapshot().findSchema(MetadataSnapshot.FIRST_OBJECT_ID))
+                .isEmpty();
     }
 
     @ParameterizedTest
@@ -72,10 +73,12 @@ class OvertakenCommitSimulationTest {
         cluster.simulator.runFor(Duration.ofSeconds(2));
         cluster.network.setMessageDelays(
                 (messageType, _) -> messageType == MetadataMessages.COMMIT ? Duration.ofSeconds(3) : Duration.ZERO);
-        CompletableFuture<?> delayedCommit = submitCommit("worker-0", isExclusive, isConnected, cluster.simulator.getNanos());
+        CompletableFuture<?> delayedCommit =
+                submitCommit("worker-0", isExclusive, isConnected, cluster.simulator.getNanos());
         cluster.simulator.runFor(Duration.ofSeconds(1));
         cluster.network.setMessageDelays((_, _) -> Duration.ZERO);
-        CompletableFuture<?> laterCommit = submitCommit("worker-1", isLaterExclusive, true, cluster.simulator.getNanos());
+        CompletableFuture<?> laterCommit =
+                submitCommit("worker-1", isLaterExclusive, true, cluster.simulator.getNanos());
         cluster.simulator.runFor(Duration.ofSeconds(1));
         assertThat(laterCommit).isCompleted();
         if (restartsLeader) {
@@ -85,7 +88,8 @@ class OvertakenCommitSimulationTest {
         return delayedCommit;
     }
 
-    private CompletableFuture<?> submitCommit(String workerName, boolean isExclusive, boolean isConnected, long connectedNanos) {
+    private CompletableFuture<?> submitCommit(
+            String workerName, boolean isExclusive, boolean isConnected, long connectedNanos) {
         int schemaId = nextSchemaId++;
         ClientOrder.Builder order = ClientOrder.newBuilder().setSessionId(schemaId);
         CommitClient client = new CommitClient(
@@ -94,13 +98,17 @@ class OvertakenCommitSimulationTest {
                 () -> probeClient(isConnected),
                 () -> {});
         Change change = new Change.CreateSchema(schemaId, "s" + schemaId, Role.ADMINISTRATOR_ID);
-        return cluster.getService(workerName).submitCommit(List.of(change), List.of(), true, client, MetadataService.TIMEOUT);
+        return cluster.getService(workerName)
+                .submitCommit(List.of(change), List.of(), true, client, MetadataService.TIMEOUT);
     }
 
     private CompletableFuture<?> probeClient(boolean isConnected) {
         probeCount++;
         CompletableFuture<Boolean> probe = new CompletableFuture<>();
         cluster.simulator.schedule(PROBE_DURATION, () -> probe.complete(true));
-        return isConnected ? probe : CompletableFuture.failedFuture(new NyalaException(SqlState.CONNECTION_FAILURE, "the client has disconnected"));
+        return isConnected
+                ? probe
+                : CompletableFuture.failedFuture(
+                        new NyalaException(SqlState.CONNECTION_FAILURE, "the client has disconnected"));
     }
 }

@@ -1,0 +1,96 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.metadata.relation.ViewMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Describes objects by names instead of ids, so that two executions of a transaction create equal ones. */
+final class ObjectDefinitions {
+    private ObjectDefinitions() {}
+
+    /** Returns all that a drop of the role, schema or relation removes, except for rows and passwords. */
+    static List<?> describeObject(MetadataSnapshot snapshot, int objectId) {
+        return Stream.of(
+                        findOwnerName(snapshot, objectId),
+                        findViewQuery(snapshot, objectId),
+                        Optional.of(snapshot.getGrants(objectId).stream()
+                                .map(grant -> grant.privilege().name() + formatName(snapshot, grant.granteeId()))
+                                .sorted()
+                                .toList()),
+                        Optional.of(snapshot.getClusterExtensions().getValue(~objectId)),
+                        snapshot.findRelation(objectId)
+                                .map(relation -> List.of(
+                                        relation.getColumns(),
+                                        relation.getExtensions().getValue(Extension.TABLE_SORT_KEY),
+                                        new TreeMap<>(relation.getExtensions().valuesByTag()).headMap(0))),
+                        snapshot.findTable(objectId).map(TableMetadata::getPartitionKey),
+                        snapshot.findSchema(objectId)
+                                .map(_ -> snapshot.getRelations().stream()
+                                        .filter(relation -> relation.getSchemaId() == objectId)
+                                        .map(Relation::getName)
+                                        .sorted()
+                                        .toList()),
+                        snapshot.findRole(objectId).map(role -> describeRole(snapshot, role)))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    static Optional<String> findOwnerName(MetadataSnapshot snapshot, int objectId) {
+        return snapshot.findRelation(objectId)
+                .map(Relation::getOwnerId)
+                .or(() -> snapshot.findSchema(objectId).map(Schema::ownerId))
+                .map(ownerId -> formatName(snapshot, ownerId));
+    }
+
+    /** Returns the text and the columns of a view, and the current names of the relations and columns that it reads. */
+    static Optional<List<?>> findViewQuery(MetadataSnapshot snapshot, int relationId) {
+        if (!(snapshot.findRelation(relationId).orElse(null) instanceof ViewMetadata view)) {
+            return Optional.empty();
+        }
+        List<String> sourceNames = new ArrayList<>();
+        for (ViewDefinition.Dependency dependency : view.getDefinition().dependencies()) {
+            String sourceName = formatName(snapshot, dependency.relationId());
+            sourceNames.add(sourceName);
+            snapshot.findRelation(dependency.relationId()).stream()
+                    .flatMap(source -> source.getColumns().stream())
+                    .filter(column -> dependency.columnIds().contains(column.id()))
+                    .map(Column::name)
+                    .forEach(columnName -> sourceNames.add(sourceName + columnName));
+        }
+        return Optional.of(List.of(view.getDefinition().sqlText(), view.getColumns(), new TreeSet<>(sourceNames)));
+    }
+
+    private static List<?> describeRole(MetadataSnapshot snapshot, Role role) {
+        return List.of(
+                role.superuser(),
+                role.canLogin(),
+                role.extensions(),
+                role.memberOfIds().stream()
+                        .map(groupId -> formatName(snapshot, groupId))
+                        .sorted()
+                        .toList(),
+                snapshot.getRoles().stream()
+                        .filter(member -> member.memberOfIds().contains(role.id()))
+                        .map(Role::name)
+                        .sorted()
+                        .toList());
+    }
+
+    private static String formatName(MetadataSnapshot snapshot, int objectId) {
+        return ObjectName.findName(snapshot, objectId)
+                .map(ObjectName::formatName)
+                .orElse("");
+    }
+}
