@@ -10,4 +10,6 @@ while the removed worker was the only active one; then it is lost.
 **Tried.** Each change that the old catalog can compare was considered. `SetExtension` covers only removals and repairs, since no commit of files changes a field. `UpdateReplicaSet` compares one existing set, and the
 file may create a new one. Refusing a removal while any write is open would let one temporary table block the removal of a lost worker, and so the end of the upgrade.
 
-**Test.** `RemovalConditionTest.removalFailsBelowFeatureLevel4`, a `@KnownBug`. The same schedule passes at the current level.
+**Fix.** No node of this release commits below feature level 5; see [the oldest supported peer](../oldest-supported-peer.md). Every removal so has `VerifyReplicas`.
+
+**Test.** `RemovalConditionTest` has the schedule, and `MinimumLevelTest` the rise before the first commit.

@@ -4,7 +4,6 @@ import io.netty.buffer.Unpooled;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.protocol.BlobClient;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.MetadataState;
@@ -15,7 +14,6 @@ import io.nyala.rpc.RpcTransport;
 import java.time.Duration;
 import java.util.List;
 import java.util.StringJoiner;
-import java.util.concurrent.CompletableFuture;
 
 /** Reads a consistent copy of a running catalog. */
 public final class CatalogBackup {
@@ -35,20 +33,12 @@ public final class CatalogBackup {
                                 Unpooled.EMPTY_BUFFER,
                                 Payloads::copyBytes,
                                 READ_TIMEOUT)
-                        .thenCompose(
-                                _ -> fetchStableState(new BlobClient(transport, address, Thread::startVirtualThread))));
+                        .thenCompose(_ -> new BlobClient(transport, address, Thread::startVirtualThread)
+                                .fetchState(MetadataMessages.FETCH_STABLE_ROOT, MetadataState.INITIAL, _ -> {})));
             } catch (NyalaException e) {
                 failures.add(address + ": " + e.getMessage());
             }
         }
         throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "no catalog replica is serving (" + failures + ")");
-    }
-
-    /** Below FeatureLevel.VERIFIED_COMMITS the leader may be of a release that does not track stable commits. */
-    private static CompletableFuture<MetadataState> fetchStableState(BlobClient leader) {
-        return leader.fetchState(MetadataState.INITIAL, _ -> {})
-                .thenCompose(state -> state.getFeatureLevel() < FeatureLevel.VERIFIED_COMMITS
-                        ? CompletableFuture.completedFuture(state)
-                        : leader.fetchState(MetadataMessages.FETCH_STABLE_ROOT, state, _ -> {}));
     }
 }

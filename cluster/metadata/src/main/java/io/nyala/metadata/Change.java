@@ -126,24 +126,23 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
     /** A serialization failure if the schema has a table other than tableIds. */
     record VerifyTables(int schemaId, List<Integer> tableIds) implements Request {}
 
-    /** A serialization failure unless key has expectedValue. Needs FeatureLevel.VERIFIED_COMMITS. */
+    /** A serialization failure unless key has expectedValue. */
     record VerifyDefinition(DefinitionKey key, long expectedValue) implements Request {}
 
     /**
      * A serialization failure if the name of the table, or of a column of columnNamesById, denotes another one. It is also
-     * one if such a name denotes none, and Extension.TABLE_MIGRATION_COUNT is no longer migrationCount. Needs
-     * FeatureLevel.VERIFIED_COMMITS.
+     * one if such a name denotes none, and Extension.TABLE_MIGRATION_COUNT is no longer migrationCount.
      */
     record VerifyAppend(
             int tableId, String schemaName, String tableName, Map<Integer, String> columnNamesById, int migrationCount)
             implements Request {}
 
-    /** The condition on the replica sets under which the workers leavingNames may be removed. Needs FeatureLevel.PERMANENT_LABELS. */
+    /** The condition on the replica sets under which the workers leavingNames may be removed. */
     record VerifyReplicas(List<String> leavingNames, long baseVersion, List<String> keeperNames) implements Request {}
 
     /**
      * Creates the replica set with the next id and the same workers, and assigns it those of the files that are still in
-     * replicaSetId. Needs FeatureLevel.PERMANENT_LABELS.
+     * replicaSetId.
      */
     record SplitReplicaSet(int replicaSetId, Map<Integer, List<Long>> fileIdsByTableId) implements Request {}
 
@@ -161,7 +160,7 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
      */
     record LockFiles(long writeId, int tableId, List<Long> fileIds) implements Request {}
 
-    /** Keeps later requests from overtaking request, until its write's next LockFiles. Needs FeatureLevel.VERIFIED_COMMITS. */
+    /** Keeps later requests from overtaking request, until its write's next LockFiles. */
     record QueueLock(LockFiles request) implements Request {}
 
     /**

@@ -11,6 +11,7 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.ChangeReader;
@@ -44,7 +45,11 @@ public final class TestLog {
 
     /** Starts with the table shipments, partitioned by day and region. */
     public TestLog() {
-        commit(MetadataState.createBootstrapChanges("admin", null).toArray(Change[]::new));
+        this(FeatureLevel.SUPPORTED);
+    }
+
+    public TestLog(int featureLevel) {
+        commit(MetadataState.createBootstrapChanges("admin", null, featureLevel).toArray(Change[]::new));
         commit(new Change.CreateTable(
                 TABLE_ID, Schema.PUBLIC_ID, "shipments", Role.ADMINISTRATOR_ID, COLUMNS, List.of(2, 3)));
     }

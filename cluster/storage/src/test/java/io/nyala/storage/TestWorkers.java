@@ -16,6 +16,7 @@ import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.protocol.FileSearch;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.MetadataEditor;
@@ -85,8 +86,12 @@ public final class TestWorkers implements AutoCloseable {
     private long lastIncarnation = Long.MAX_VALUE / 2;
 
     public TestWorkers(Path root, String... workerNames) {
+        this(root, FeatureLevel.SUPPORTED, workerNames);
+    }
+
+    public TestWorkers(Path root, int featureLevel, String... workerNames) {
         this.root = root;
-        commit(MetadataState.createBootstrapChanges("admin", null), List.of());
+        commit(MetadataState.createBootstrapChanges("admin", null, featureLevel), List.of());
         commit(new Operation.StartEpoch(1, false));
         List<Column> columns = List.of(new Column(1, "id", DataType.INTEGER, false));
         commit(new Change.CreateTable(TABLE_ID, Schema.PUBLIC_ID, "t", Role.ADMINISTRATOR_ID, columns, List.of()));

@@ -14,9 +14,9 @@ final class AggregatePlanningTest {
     }
 
     @Test
-    void usesTheDistinctCountOfEveryReleaseUntilTheFeatureLevelRises() {
+    void countsCompositeValuesWithTheMixedHash() {
         assertThat(explainQuery("SELECT approx_count_distinct(ARRAY[weight]) FROM shipments"))
-                .contains("Partial Aggregate [approx_count_distinct(");
+                .contains("Partial Aggregate [$approx_count_distinct(");
     }
 
     @Test

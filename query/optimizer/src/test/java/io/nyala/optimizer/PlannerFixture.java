@@ -17,6 +17,7 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.state.Snapshots;
 import io.nyala.metadata.statistics.ColumnStatistics;
 import io.nyala.metadata.statistics.WriteStatistics;
@@ -48,7 +49,7 @@ final class PlannerFixture {
             new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE);
     private static final int PUBLIC_SCHEMA_ID = 2200;
     private static final int OWNER_ID = 10;
-    private static final MetadataSnapshot SNAPSHOT = createSnapshot();
+    private static final MetadataSnapshot SNAPSHOT = createSnapshot(FeatureLevel.SUPPORTED);
 
     private PlannerFixture() {}
 
@@ -59,7 +60,7 @@ final class PlannerFixture {
     static String explainQueryAtLevel(int featureLevel, String sql) {
         ColumnAllocator allocator = new ColumnAllocator();
         AnalyzedQuery analyzed = analyzeQuery(sql, allocator);
-        MetadataSnapshot snapshot = SNAPSHOT.withUncommitted(List.of(new Operation.RaiseFeatureLevel(featureLevel)));
+        MetadataSnapshot snapshot = createSnapshot(featureLevel);
         PlanningContext context = new PlanningContext(snapshot, CONTEXT, allocator, 4, 2L << 30, Set.of());
         return formatPlan(QueryPlanner.planQuery(analyzed.root(), analyzed.getResultColumns(), context));
     }
@@ -108,7 +109,7 @@ final class PlannerFixture {
         return planned;
     }
 
-    private static MetadataSnapshot createSnapshot() {
+    private static MetadataSnapshot createSnapshot(int featureLevel) {
         List<Change> changes = new ArrayList<>();
         addTable(
                 changes,
@@ -130,7 +131,7 @@ final class PlannerFixture {
                 changes, "order_lines", 4000, index -> new KeyRange(index * 25_000L, index * 25_000L + 49_999));
         addTableWithKeyRanges(changes, "order_views", 4000, _ -> new KeyRange(0, 99_999_999));
         addTableWithKeyRanges(changes, "first_order_lines", 4000, _ -> new KeyRange(0, 99_999));
-        return Snapshots.createEmpty().withUncommitted(changes);
+        return Snapshots.createEmpty(featureLevel).withUncommitted(changes);
     }
 
     /**

@@ -156,6 +156,7 @@ final class CatalogStateMachine extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         ByteString data = entry.getStateMachineLogEntry().getLogData();
         long startNanos = System.nanoTime();
+        int previousLevel = store.getState().getFeatureLevel();
         CommitResponse response;
         try {
             response = store.applyEntry(CatalogEntry.parseFrom(data.asReadOnlyByteBuffer()));
@@ -165,6 +166,9 @@ final class CatalogStateMachine extends BaseStateMachine {
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         long elapsedNanos = System.nanoTime() - startNanos;
         policy.recordEntry(data.size() + spiller.limitHeap(store::forEachBlob), elapsedNanos);
+        if (response.getVersion() > 0 && store.getState().getFeatureLevel() > previousLevel) {
+            policy.recordLevelRise();
+        }
         boolean isRetryDue = snapshotAlert != null && System.nanoTime() - snapshotFailureNanos > SNAPSHOT_RETRY_NANOS;
         if ((policy.isSnapshotDue() || isRetryDue) && runningSnapshot.isDone()) {
             startSnapshot(TermIndex.valueOf(entry));

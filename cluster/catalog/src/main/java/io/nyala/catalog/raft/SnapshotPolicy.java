@@ -31,6 +31,9 @@ final class SnapshotPolicy {
     @GuardedBy("this")
     private long lastSnapshotNanos;
 
+    @GuardedBy("this")
+    private boolean hasLevelRisen;
+
     SnapshotPolicy(int maxEntryCount, Duration maxApplyTime) {
         this.maxApplyNanos = maxApplyTime.toNanos();
         this.maxEntryCount = maxEntryCount;
@@ -42,14 +45,21 @@ final class SnapshotPolicy {
         applyNanos += elapsedNanos;
     }
 
+    /** The snapshot after a commit that raises the feature level spares later starts the replay of the former semantics. */
+    synchronized void recordLevelRise() {
+        hasLevelRisen = true;
+    }
+
     /** A large state is saved less often, so that the work of saving stays proportional to the work of applying. */
     synchronized boolean isSnapshotDue() {
-        return applyNanos >= Math.max(maxApplyNanos, 2 * lastSnapshotNanos)
+        return hasLevelRisen
+                || applyNanos >= Math.max(maxApplyNanos, 2 * lastSnapshotNanos)
                 || ((entryCount >= maxEntryCount || logBytes >= MAX_LOG_BYTES)
                         && logBytes + entryCount * ENTRY_OVERHEAD_BYTES >= lastSnapshotBytes);
     }
 
     synchronized void recordSnapshotStart() {
+        hasLevelRisen = false;
         entryCount = 0;
         logBytes = 0;
         applyNanos = 0;

@@ -128,12 +128,14 @@ public final class VotingBarrier {
                         .reduce(FeatureLevel.SUPPORTED, Math::min);
     }
 
-    /** Names each replica that does not support clusterLevel. Its log has stopped, which its release may not report. */
+    /** Names each replica that lacks FeatureLevel.MINIMUM or clusterLevel. Its log may have stopped, which its release may not report. */
     synchronized List<String> listLevelAlerts(int clusterLevel) {
         return featureLevelsByPeerName.entrySet().stream()
-                .filter(peer -> peer.getValue() < clusterLevel)
-                .map(peer ->
-                        "the catalog replica %s last reported feature level %d, but the cluster has level %d; upgrade it"
+                .filter(peer -> peer.getValue() < Math.max(clusterLevel, FeatureLevel.MINIMUM))
+                .map(peer -> peer.getValue() >= clusterLevel
+                        ? "the catalog replica " + peer.getKey() + " runs an earlier release, and "
+                                + FeatureLevel.FULL_STOP_HINT
+                        : "the catalog replica %s last reported feature level %d, but the cluster has level %d; upgrade it"
                                 .formatted(peer.getKey(), peer.getValue(), clusterLevel))
                 .toList();
     }

@@ -4,7 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.fence.RecoveryState;
-import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.proto.AdmissionRequest;
 import io.nyala.metadata.proto.AdmissionResponse;
 import io.nyala.metadata.proto.CommitRequest;
@@ -80,7 +80,7 @@ public final class CatalogService implements AutoCloseable {
             transport
                     .getClusterIdentity()
                     .setId(runtime.store().getState().getLineage().getClusterId());
-            if (state.getFeatureLevel() > FeatureLevel.MINIMUM) {
+            if (state.hasFeature(Feature.CHECKSUMMED_CLUSTER_ID)) {
                 transport.getClusterIdentity().upgradeFile();
             }
         });

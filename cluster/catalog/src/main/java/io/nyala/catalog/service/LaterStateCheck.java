@@ -1,7 +1,5 @@
 package io.nyala.catalog.service;
 
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.proto.RecoveryStatus;
@@ -110,7 +108,6 @@ record LaterStateCheck(
                 .build();
     }
 
-    /** A worker of a release without FileSearch counts as having the files. */
     private static CompletableFuture<Void> removeStoredFiles(
             WorkerRegistry.Worker worker, Long2IntMap setIdsByMissingId, IntPredicate setIdFilter, Executor executor) {
         List<Long> fileIds = setIdsByMissingId.long2IntEntrySet().stream()
@@ -118,9 +115,6 @@ record LaterStateCheck(
                 .map(Long2IntMap.Entry::getLongKey)
                 .toList();
         return FileSearch.findMissingFiles(worker.connection(), fileIds)
-                .exceptionallyCompose(error -> NyalaException.from(error).getSqlState() == SqlState.CANNOT_CONNECT_NOW
-                        ? CompletableFuture.completedFuture(List.of())
-                        : CompletableFuture.failedFuture(error))
                 .thenAcceptAsync(
                         missingIds -> {
                             LongSet storedIds = new LongOpenHashSet(fileIds);

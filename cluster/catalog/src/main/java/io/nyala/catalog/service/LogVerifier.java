@@ -3,8 +3,10 @@ package io.nyala.catalog.service;
 import io.nyala.catalog.state.Adoption;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.BlobClient;
@@ -134,8 +136,11 @@ final class LogVerifier {
                         // A restore waits for the workers that its backup names. Listed ones may have been retired
                         // since.
                         .filter(_ -> restore.isEmpty());
-        if (listedWorkerWait.isPresent()) {
-            status = listedWorkerWait.get();
+        Optional<RecoveryStatus> wait = FeatureLevelPlanner.findUpgradeWait(
+                        chosen, runtime.log().getCommonFeatureLevel(), reports)
+                .or(() -> listedWorkerWait);
+        if (wait.isPresent()) {
+            status = wait.get();
         } else if (chosen == state) {
             startEpoch(
                     state,
@@ -264,6 +269,10 @@ final class LogVerifier {
         ForkHoldPlanner.planForRecovery(state, workers.getAbandonedNames()).ifPresent(changes::add);
         restore.map(RestoreRecovery::planWitnesses).ifPresent(changes::addAll);
         changes.addAll(fileChanges);
+        if (state.getFeatureLevel() < FeatureLevel.MINIMUM) {
+            LOG.info("Raising the feature level from {} to {}", state.getFeatureLevel(), FeatureLevel.MINIMUM);
+            changes.add(new Operation.RaiseFeatureLevel(FeatureLevel.MINIMUM));
+        }
         runStep(runtime.log()
                 .appendOperations(changes)
                 .thenRunAsync(() -> verified.complete(null), runtime.transport().getControlLoop()));

@@ -81,7 +81,7 @@ public final class CatalogStore implements TopicSource {
                         .mapToInt(
                                 operation -> operation instanceof Operation.RaiseFeatureLevel raise ? raise.level() : 0)
                         // The builds whose highest level is 4 read no later version.
-                        .map(level -> level == FeatureLevel.PERMANENT_LABELS ? Adoption.JOINING_FORMAT_VERSION : level)
+                        .map(level -> level == 4 ? Adoption.JOINING_FORMAT_VERSION : level)
                         .reduce(ENTRY_FORMAT_VERSION, Math::max));
     }
 

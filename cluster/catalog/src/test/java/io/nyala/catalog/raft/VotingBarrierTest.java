@@ -164,7 +164,11 @@ class VotingBarrierTest {
                 UNUSED_TERM);
         barrier.recordStatuses(OLD_ENTRY, Map.of(), false, _ -> false, UNUSED_TERM);
 
-        assertThat(barrier.listLevelAlerts(2)).as("during an upgrade").isEmpty();
+        assertThat(barrier.listLevelAlerts(2))
+                .as("during an upgrade")
+                .singleElement()
+                .asString()
+                .contains("replica b", "stop all nodes");
         assertThat(barrier.listLevelAlerts(5))
                 .containsExactly(
                         "the catalog replica b last reported feature level 2, but the cluster has level 5; upgrade it");

@@ -6,6 +6,8 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.proto.WorkerReport;
+import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.Snapshots;
 import java.util.List;
 import java.util.Map;
@@ -38,5 +40,29 @@ class FeatureLevelPlannerTest {
                 .isZero();
         assertThat(FeatureLevelPlanner.findCommonLevel(removed, 4, Map.of("witness", 4)))
                 .isEqualTo(4);
+    }
+
+    @Test
+    void leaderWaitsOnlyForRunningNodesBelowTheMinimumLevel() {
+        Map<String, WorkerReport> current = Map.of(
+                "a", WorkerReport.newBuilder().setSupportedFeatureLevel(5).build());
+        Map<String, WorkerReport> outdated = Map.of(
+                "a", WorkerReport.newBuilder().setSupportedFeatureLevel(2).build());
+        MetadataState unraised = MetadataState.INITIAL;
+
+        assertThat(FeatureLevelPlanner.findUpgradeWait(unraised, 6, outdated)
+                        .orElseThrow()
+                        .getReason())
+                .contains("the worker a", "stop all nodes");
+        assertThat(FeatureLevelPlanner.findUpgradeWait(unraised, 2, current)
+                        .orElseThrow()
+                        .getReason())
+                .contains("a catalog replica", "stop all nodes");
+        assertThat(FeatureLevelPlanner.findUpgradeWait(unraised, 0, current))
+                .as("with a stopped replica")
+                .isEmpty();
+        assertThat(FeatureLevelPlanner.findUpgradeWait(state, 2, outdated))
+                .as("after the rise")
+                .isEmpty();
     }
 }

@@ -14,6 +14,7 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
@@ -45,7 +46,9 @@ class CatalogStoreTest {
     @BeforeEach
     void createTable() throws IOException {
         commit(createRequest(
-                1, MetadataState.createBootstrapChanges("admin", null).toArray(Change[]::new)));
+                1,
+                MetadataState.createBootstrapChanges("admin", null, FeatureLevel.UNRECORDED)
+                        .toArray(Change[]::new)));
         commit(createRequest(
                 2,
                 new Change.CreateTable(
@@ -133,7 +136,7 @@ class CatalogStoreTest {
         commit(createRequest(0, new Change.SetExtension(TABLE_ID, -1, ByteString.copyFromUtf8("comment"), null)));
         Change rename = new Change.RenameColumn(TABLE_ID, 1, "mass");
         MetadataEditor editor = new MetadataEditor(store.getState());
-        editor.applyChange(new Operation.RaiseFeatureLevel(FeatureLevel.VERIFIED_COMMITS));
+        editor.applyChange(new Operation.RaiseFeatureLevel(Feature.COMPACT_UNDO_DEFINITIONS.getLevel()));
         editor.applyChange(rename);
         MetadataState adoptedState = editor.finish().state();
         commit(createRequest(0, rename));
@@ -155,7 +158,7 @@ class CatalogStoreTest {
     void entryThatRaisesTheFeatureLevelHasThatLevelAsItsFormatVersion() throws IOException {
         CatalogEntry entry = CatalogStore.createEntry(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED)));
         assertThat(entry.getFormatVersion()).isEqualTo(FeatureLevel.SUPPORTED);
-        assertThat(CatalogStore.createEntry(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.PERMANENT_LABELS)))
+        assertThat(CatalogStore.createEntry(List.of(new Operation.RaiseFeatureLevel(4)))
                         .getFormatVersion())
                 .as("the highest version that the builds of level 4 read")
                 .isEqualTo(3);

@@ -23,7 +23,7 @@ public record ImportedFiles(List<Blob> chunks) {
     public static final ImportedFiles EMPTY = new ImportedFiles(List.of());
 
     /**
-     * In place of a table id, from FeatureLevel.VERIFIED_COMMITS on: the entries whose fingerprints are the write ids of the
+     * In place of a table id: the entries whose fingerprints are the write ids of the
      * committed IMPORT FILES ... MOVE statements. They outlast the files and the table, as a stopped worker may.
      */
     public static final int MOVED_WRITES_ID = 0;

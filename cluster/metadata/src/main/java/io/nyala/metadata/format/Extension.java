@@ -22,7 +22,7 @@ public enum Extension implements Tagged {
     CLUSTER_FORK_HOLDS(22),
     /** See RestoredState.isCopyWithSourceId. */
     CLUSTER_RESTORED_WITH_OWN_ID(23),
-    /** See ReplicaVerifier. */
+    /** Written only below feature level 4. */
     CLUSTER_LAST_REMOVAL(24),
 
     /** The number of transactions that read the table's rows and renamed it, or renamed or dropped one of its columns. */

@@ -11,6 +11,10 @@ public enum Feature {
     EXACT_COMMIT_TIMES(3),
     /** The undo log stores one definition per table and commit, without comments. */
     COMPACT_UNDO_DEFINITIONS(3),
+    /** The file cluster-id has a checksum. */
+    CHECKSUMMED_CLUSTER_ID(3),
+    /** An import copies its sources by default, so it creates no replica that is a hard link. */
+    COPIED_IMPORTS(3),
     /** Load labels are in an index that never drops one. */
     PERMANENT_LABELS(4),
     /** A bpchar partition key is compared without its trailing spaces. */

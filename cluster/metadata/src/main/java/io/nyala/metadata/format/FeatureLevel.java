@@ -8,20 +8,18 @@ public final class FeatureLevel {
     /** The semantics of catalog log entries with format version 1. */
     public static final int INITIAL = 1;
 
-    /** Adds extensions, file attributes, exact conflict detection and the content digests of load labels. */
-    public static final int EXTENSIBLE_FORMATS = 2;
+    /** The level of metadata that records none. */
+    public static final int UNRECORDED = 2;
 
-    /** Adds the verification of definitions at commit, and the other changes that docs/formats.md lists for this level. */
-    public static final int VERIFIED_COMMITS = 3;
+    /** The lowest level at which this release takes commits, and that it requires of its peers. */
+    public static final int MINIMUM = 5;
 
-    /** Adds load labels that are never forgotten, and the other changes that docs/formats.md lists for this level. */
-    public static final int PERMANENT_LABELS = 4;
-
-    /** The level of a new cluster, and of one that a release without feature levels has written. */
-    public static final int MINIMUM = EXTENSIBLE_FORMATS;
-
-    /** The highest level that this release can apply. */
+    /** The highest level that this release can apply, and that of a new cluster. */
     public static final int SUPPORTED = 6;
+
+    /** Ends each message about a peer that does not support MINIMUM. */
+    public static final String FULL_STOP_HINT = "a rolling upgrade from below feature level " + MINIMUM
+            + " is not possible: stop all nodes, upgrade them, and start them again";
 
     private FeatureLevel() {}
 }

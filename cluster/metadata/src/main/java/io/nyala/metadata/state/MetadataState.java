@@ -59,7 +59,7 @@ public final class MetadataState implements MetadataSnapshot {
     long chainHash;
     long epoch;
     Lineage lineage = Lineage.EMPTY;
-    int featureLevel = FeatureLevel.MINIMUM;
+    int featureLevel = FeatureLevel.UNRECORDED;
     Extensions clusterExtensions = Extensions.EMPTY;
     int nextObjectId = FIRST_OBJECT_ID;
     long nextWriteId = 1;
@@ -134,7 +134,13 @@ public final class MetadataState implements MetadataSnapshot {
 
     /** Returns the first commit of a cluster. As in PostgreSQL 15, every role may use the schema public but not create in it. */
     public static List<Change> createBootstrapChanges(String administratorName, @Nullable String scramVerifier) {
+        return createBootstrapChanges(administratorName, scramVerifier, FeatureLevel.SUPPORTED);
+    }
+
+    public static List<Change> createBootstrapChanges(
+            String administratorName, @Nullable String scramVerifier, int featureLevel) {
         return List.of(
+                new Operation.RaiseFeatureLevel(featureLevel),
                 new Change.CreateRole(
                         new Role(Role.ADMINISTRATOR_ID, administratorName, true, true, scramVerifier, List.of())),
                 new Change.CreateSchema(Schema.PUBLIC_ID, "public", Role.ADMINISTRATOR_ID),

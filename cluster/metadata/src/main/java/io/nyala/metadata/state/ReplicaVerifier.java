@@ -1,14 +1,11 @@
 package io.nyala.metadata.state;
 
-import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.ReplicaSet;
-import io.nyala.metadata.format.Extension;
-import io.nyala.metadata.format.FeatureLevel;
 import java.util.List;
 
 /**
@@ -24,18 +21,7 @@ public final class ReplicaVerifier {
     /** Throws unless condition holds in snapshot. Returns the changes that make a commit fail unless it still holds. */
     public static List<Change> requireCondition(MetadataSnapshot snapshot, Change.VerifyReplicas condition) {
         verifyReplicas(snapshot, condition);
-        return snapshot.getFeatureLevel() >= FeatureLevel.PERMANENT_LABELS
-                ? List.of(condition)
-                : List.of(requireNoRemoval(snapshot, condition.leavingNames()));
-    }
-
-    /** Earlier feature levels lack VerifyReplicas. There, each removal changes a field that removals and repairs compare. */
-    private static Change requireNoRemoval(MetadataSnapshot snapshot, List<String> leavingNames) {
-        Extension field = Extension.CLUSTER_LAST_REMOVAL;
-        ByteString baseValue = snapshot.getClusterExtensions().getValue(field.getTag());
-        ByteString value =
-                leavingNames.isEmpty() ? baseValue : ByteString.copyFromUtf8(Long.toString(snapshot.getVersion()));
-        return new Change.SetExtension(Change.SetExtension.CLUSTER_ID, field.getTag(), value, baseValue);
+        return List.of(condition);
     }
 
     static void verifyReplicas(MetadataSnapshot snapshot, Change.VerifyReplicas condition) {

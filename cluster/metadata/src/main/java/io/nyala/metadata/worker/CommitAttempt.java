@@ -20,6 +20,7 @@ import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -57,6 +58,7 @@ final class CommitAttempt {
     private final RpcTransport transport;
     private final ControlLoop controlLoop;
     private final CatalogLink link;
+    private final MetadataReplica replica;
     private final List<? extends Change> changes;
     private final @Nullable CommitClient client;
     private final Executor encodingExecutor;
@@ -90,6 +92,7 @@ final class CommitAttempt {
     CommitAttempt(
             RpcTransport transport,
             CatalogLink link,
+            MetadataReplica replica,
             CommitRequest.Builder requestBuilder,
             List<? extends Change> changes,
             @Nullable CommitClient client,
@@ -106,6 +109,7 @@ final class CommitAttempt {
         this.transport = transport;
         this.controlLoop = transport.getControlLoop();
         this.link = link;
+        this.replica = replica;
         this.lastObstacle = link.describeOutage();
         this.timeout = baseTimeout.plusSeconds(request.getChanges().size() / BYTES_PER_EXTRA_SECOND);
         this.startNanos = controlLoop.getNanos();
@@ -150,6 +154,11 @@ final class CommitAttempt {
         if (wasRefused && undecidedCount == 0 && deadlineNanos - controlLoop.getNanos() < LAST_ANSWER_NANOS) {
             return;
         }
+        Optional<String> levelObstacle = replica.findLevelObstacle();
+        if (levelObstacle.isPresent()) {
+            lastObstacle = levelObstacle.get();
+            return;
+        }
         addressedLeader = leader;
         if (request.getChanges().size() > Delta.MAX_INLINE_MANIFEST_BYTES) {
             requestAdmission(leader);
@@ -161,7 +170,6 @@ final class CommitAttempt {
         }
     }
 
-    /** A catalog of an earlier release gives no reading, and enforces no deadline. */
     private void requestAdmission(CatalogLink.Leader leader) {
         long requestNanos = controlLoop.getNanos();
         lastObstacle = "the catalog replica " + leader.address() + " has not answered";
@@ -185,11 +193,7 @@ final class CommitAttempt {
                                     && queuedNanos - recordedQueueNanos > MAX_UNRECORDED_QUEUE_NANOS) {
                                 advanceTime(leader);
                             } else {
-                                sendCommit(
-                                        leader,
-                                        response.hasReading()
-                                                ? link.recordReading(leader, response.getReading())
-                                                : null);
+                                sendCommit(leader, link.recordReading(leader, response.getReading()));
                             }
                         },
                         controlLoop);

@@ -11,6 +11,7 @@ import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.blob.CorruptBlobException;
 import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.state.ForkHolds;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -344,9 +346,21 @@ final class MetadataReplica implements TopicSource {
                 "Cannot store metadata version {}, which is kept in memory: {}", state.getVersion(), error.toString());
     }
 
+    /**
+     * Returns why this worker must send no commit. Below FeatureLevel.MINIMUM a catalog replica may reject a change that the others
+     * apply. A leader of this release raises the level before it serves.
+     */
+    Optional<String> findLevelObstacle() {
+        MetadataState current = state;
+        return current.getVersion() == 0 || current.getFeatureLevel() >= FeatureLevel.MINIMUM
+                ? Optional.empty()
+                : Optional.of("the cluster has feature level " + current.getFeatureLevel() + ", and "
+                        + FeatureLevel.FULL_STOP_HINT);
+    }
+
     private void publishState(MetadataState newState) {
         clusterIdentity.setId(newState.getLineage().getClusterId());
-        if (newState.getFeatureLevel() > FeatureLevel.MINIMUM) {
+        if (newState.hasFeature(Feature.CHECKSUMMED_CLUSTER_ID)) {
             clusterIdentity.upgradeFile();
         }
         state = newState;

@@ -9,6 +9,7 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.fence.FenceEnvironment;
 import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.fence.StablePositions;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.proto.ConfirmationRequest;
 import io.nyala.metadata.proto.ConfirmationResponse;
 import io.nyala.metadata.proto.LogPosition;
@@ -112,9 +113,10 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
                         WitnessReply.parser())
                 .thenApplyAsync(
                         reply -> {
-                            // The queries of a witness of an earlier release read all that it has applied.
-                            status.stablePositions.recordPosition(
-                                    reply.hasStable() ? reply.getStable() : reply.getPosition());
+                            if (!reply.hasStable()) {
+                                throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, FeatureLevel.FULL_STOP_HINT);
+                            }
+                            status.stablePositions.recordPosition(reply.getStable());
                             return reply;
                         },
                         transport.getControlLoop());

@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -247,7 +248,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                 .setSync(sync)
                 .addAllWriteIds(writeIds);
         CompletableFuture<CommitResponse> response =
-                new CommitAttempt(transport, link, request, changes, client, timeout, runtime).start();
+                new CommitAttempt(transport, link, replica, request, changes, client, timeout, runtime).start();
         // An abort is harmless after an unknown outcome too: whichever of the two the catalog applies first wins.
         return response.whenComplete((_, error) -> {
                     if (error != null) {
@@ -300,6 +301,10 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     /** Returns the nodes for which reads or writes wait, and why. The reason is empty if nothing waits. */
     public RecoveryStatus getRecoveryStatus() {
+        Optional<String> levelObstacle = replica.findLevelObstacle().filter(_ -> isCatalogReachable());
+        if (levelObstacle.isPresent()) {
+            return RecoveryStatus.newBuilder().setReason(levelObstacle.get()).build();
+        }
         List<String> awaitedNames = fence.getAwaitedNames();
         if (isCatalogReachable() || !link.getRecoveryStatus().getReason().isEmpty() || awaitedNames.isEmpty()) {
             return link.getRecoveryStatus();
@@ -423,7 +428,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     private CompletableFuture<CommitResponse> sendOperations(
             List<Operation> operations, CommitRequest.Builder request, Duration timeout) {
-        return new CommitAttempt(transport, link, request, operations, null, timeout, runtime).start();
+        return new CommitAttempt(transport, link, replica, request, operations, null, timeout, runtime).start();
     }
 
     private CompletableFuture<Void> waitForVersion(long version) {

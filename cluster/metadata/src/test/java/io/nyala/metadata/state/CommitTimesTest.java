@@ -7,6 +7,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.TestLog;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.format.FeatureLevel;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -15,8 +16,8 @@ import org.junit.jupiter.api.Test;
 class CommitTimesTest {
     private static final long NOW = 1000;
 
-    private final TestLog log = new TestLog();
-    private final long baseVersion = log.commit(new Operation.RaiseFeatureLevel(FeatureLevel.VERIFIED_COMMITS))
+    private final TestLog log = new TestLog(FeatureLevel.UNRECORDED);
+    private final long baseVersion = log.commit(new Operation.RaiseFeatureLevel(Feature.EXACT_COMMIT_TIMES.getLevel()))
             .state()
             .getVersion();
 
@@ -74,7 +75,7 @@ class CommitTimesTest {
 
     @Test
     void earlierFeatureLevelKeepsTheMaximumTime() {
-        TestLog earlierLog = new TestLog();
+        TestLog earlierLog = new TestLog(FeatureLevel.UNRECORDED);
         earlierLog.commit(new Change.RecordTime(20));
         earlierLog.commit(new Change.RecordTime(10));
 

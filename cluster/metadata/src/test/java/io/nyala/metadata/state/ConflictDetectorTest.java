@@ -37,12 +37,12 @@ class ConflictDetectorTest {
     private static final int DAY_COLUMN_ID = 2;
     private static final int DAY_COUNT = 3;
 
-    private final TestLog log = new TestLog();
+    private final TestLog log = new TestLog(FeatureLevel.UNRECORDED);
     private final Map<Long, Set<Long>> rowIdsByFileId = new HashMap<>();
     private final List<Long> openWriteIds = new ArrayList<>();
 
     @ParameterizedTest
-    @ValueSource(ints = {FeatureLevel.VERIFIED_COMMITS, FeatureLevel.PERMANENT_LABELS})
+    @ValueSource(ints = {3, 4})
     void unchangedRowsOfAPaddedKeyAreNoConflictAtAnyFeatureLevel(int featureLevel) {
         int tableId = TABLE_ID + 1;
         List<Column> columns = new ArrayList<>(TestLog.COLUMNS);
@@ -61,7 +61,7 @@ class ConflictDetectorTest {
         Change.VerifyRows verification =
                 Change.VerifyRows.of(state, tableId, new PartitionSelection.Listed(List.of(List.of(1L, "NO"))));
 
-        assertThat(verification.baseRowCount()).isEqualTo(featureLevel == FeatureLevel.PERMANENT_LABELS ? 20 : 10);
+        assertThat(verification.baseRowCount()).isEqualTo(featureLevel == 4 ? 20 : 10);
         log.commit(verification);
     }
 

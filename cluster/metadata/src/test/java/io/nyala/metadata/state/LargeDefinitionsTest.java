@@ -11,6 +11,7 @@ import io.nyala.metadata.Operation;
 import io.nyala.metadata.TestLog;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.ViewDefinition;
 import java.util.List;
@@ -24,9 +25,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class LargeDefinitionsTest {
     private static final int VIEW_COUNT = 30_000;
     private static final int COMMENT_BYTES = 60_000;
-    private static final Change UPGRADE = new Operation.RaiseFeatureLevel(FeatureLevel.VERIFIED_COMMITS);
+    private static final Change UPGRADE = new Operation.RaiseFeatureLevel(Feature.COMPACT_UNDO_DEFINITIONS.getLevel());
 
-    private final TestLog log = new TestLog();
+    private final TestLog log = new TestLog(FeatureLevel.UNRECORDED);
 
     static Stream<Change> listCascadingDrops() {
         return Stream.of(

@@ -7,6 +7,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.TestLog;
 import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.format.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,11 +16,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LoadLabelsTest {
-    private static final Change UPGRADE = new Operation.RaiseFeatureLevel(FeatureLevel.PERMANENT_LABELS);
+    private static final Change UPGRADE = new Operation.RaiseFeatureLevel(Feature.PERMANENT_LABELS.getLevel());
 
     @Test
     void markerMakesNoCommitARepetition() {
-        TestLog log = new TestLog();
+        TestLog log = new TestLog(FeatureLevel.UNRECORDED);
         Change.RecordLabel marker = LoadLabels.createMarker(TestLog.TABLE_ID, "monday");
         MetadataState state = log.commit(marker).state();
 
@@ -50,7 +51,7 @@ class LoadLabelsTest {
 
     @Test
     void everyLabelKeepsItsDigestThroughBucketSplitsAndACheckpoint() {
-        TestLog log = new TestLog();
+        TestLog log = new TestLog(FeatureLevel.UNRECORDED);
         log.commit(UPGRADE);
         List<Change.RecordLabel> labels = IntStream.rangeClosed(1, 20_000)
                 .mapToObj(index -> new Change.RecordLabel(TestLog.TABLE_ID + index % 3, "batch-" + index, index))

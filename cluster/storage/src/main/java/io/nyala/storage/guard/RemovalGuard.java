@@ -158,7 +158,7 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
                 .toList();
     }
 
-    /** Only its coordinator knows the files of a temporary table. A dead one, or one of an earlier release, is not awaited. */
+    /** Only its coordinator knows the files of a temporary table. A dead one is not awaited, and a starting one has none. */
     private TemporaryReports checkTemporaryFiles(List<String> removedNames, Runnable cancellationCheck) {
         List<String> runningNames = listRunningWorkers();
         TemporaryFilesRequest request = TemporaryFilesRequest.newBuilder()

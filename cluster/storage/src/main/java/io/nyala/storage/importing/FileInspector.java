@@ -7,7 +7,6 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.format.Feature;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.statistics.StatisticsCollector;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.parquet.ParquetInput;
@@ -113,15 +112,6 @@ final class FileInspector {
             throw new NyalaException(
                             SqlState.DATATYPE_MISMATCH,
                             "column \"" + source.name() + "\" is marked as jsonb, but another program has rewritten it")
-                    .withHint(REWRITE_HINT);
-        }
-        if (featureLevel < FeatureLevel.PERMANENT_LABELS
-                && column.type().containsKind(kind -> kind == TypeKind.INTERVAL)
-                && source.listLeaves().stream().anyMatch(leaf -> leaf.scalar().durationUnit() != null)) {
-            throw new NyalaException(
-                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "the durations of column \"" + source.name()
-                                    + "\" cannot be imported until every node is upgraded")
                     .withHint(REWRITE_HINT);
         }
         WriterZone zone = findWriterZone(column, source);

@@ -411,7 +411,7 @@ public final class MovedSources {
         return ((MetadataState) snapshot).getLineage();
     }
 
-    /** A write below FeatureLevel.VERIFIED_COMMITS is not recorded, and is known only by its files. */
+    /** A write below feature level 3 is not recorded, and is known only by its files. */
     private static LongSet findCommittedWrites(MetadataSnapshot snapshot, LongSet writeIds) {
         LongSet committedIds = new LongOpenHashSet();
         snapshot.getImportedFiles(ImportedFiles.MOVED_WRITES_ID)

@@ -11,7 +11,6 @@ import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ImportedFiles;
 import io.nyala.metadata.file.NewFile;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.storage.disk.StorageErrors;
@@ -133,10 +132,8 @@ public final class TableImport {
         List<Change.RecordImport> records = new ArrayList<>();
         if (options.isMove() && !files.isEmpty()) {
             takeSources(path, listing.responsesByWorker(), options.keepsHardLinks());
-            if (services.metadata().getSnapshot().getFeatureLevel() >= FeatureLevel.VERIFIED_COMMITS) {
-                ByteString entry = ImportedFiles.encodeEntries(List.of(new ImportedFiles.Entry(0, writeId)));
-                records.add(new Change.RecordImport(ImportedFiles.MOVED_WRITES_ID, entry, false));
-            }
+            ByteString entry = ImportedFiles.encodeEntries(List.of(new ImportedFiles.Entry(0, writeId)));
+            records.add(new Change.RecordImport(ImportedFiles.MOVED_WRITES_ID, entry, false));
         }
         ImportedFiles skippedFiles = options.skippedFiles();
         // No later listing finds a source that was taken from every worker.

@@ -6,7 +6,7 @@ import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.ReplicaSet;
-import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.metadata.format.Feature;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.LocalReplicas;
@@ -63,7 +63,7 @@ public final class LinkedReplicaCopier {
 
     /** Writes the marker once the feature level rules out a rollback, after which the earlier release could make new links. */
     public void recordCompletion() {
-        if (isMarkerPending && services.metadata().getSnapshot().getFeatureLevel() > FeatureLevel.EXTENSIBLE_FORMATS) {
+        if (isMarkerPending && services.metadata().getSnapshot().hasFeature(Feature.COPIED_IMPORTS)) {
             // After an error, the next call of copyLinkedReplicas starts over.
             isMarkerPending = false;
             try {

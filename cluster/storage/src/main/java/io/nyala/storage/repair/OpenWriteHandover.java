@@ -64,8 +64,7 @@ public record OpenWriteHandover(
                 .exceptionally(error -> {
                     NyalaException cause = NyalaException.from(error);
                     boolean isStopped = !isDraining && cause.getSqlState() == SqlState.CONNECTION_FAILURE;
-                    // A worker of an earlier release has no handler, and answers CANNOT_CONNECT_NOW.
-                    if (!isStopped && cause.getSqlState() != SqlState.CANNOT_CONNECT_NOW) {
+                    if (!isStopped) {
                         throw createWaitError(leavingName, cause.getMessage());
                     }
                     return HandoverResponse.getDefaultInstance();

@@ -3,7 +3,6 @@ package io.nyala.storage.repair;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.Manifest;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.storage.references.FileReferences;
 import java.util.ArrayList;
@@ -27,9 +26,6 @@ final class SplitPlanner {
 
     /** Takes at most byteFraction of the set, evenly from its manifests. Returns empty if too few files are small enough. */
     static Optional<Change.SplitReplicaSet> planSplit(MetadataSnapshot snapshot, int setId, double byteFraction) {
-        if (snapshot.getFeatureLevel() < FeatureLevel.PERMANENT_LABELS) {
-            return Optional.empty();
-        }
         Map<Integer, List<Long>> fileIdsByTableId = new TreeMap<>();
         double requestedBytes = 0;
         // Includes the files beyond the limits of one change, which later splits take.

@@ -14,7 +14,6 @@ import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.proto.ClientOrder;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.rpc.config.TransportConfig;
@@ -216,9 +215,7 @@ class CommitGuardTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRemovalFailsIfTheVerifyingHolderOfATemporaryFileIsRemovedFirst(boolean isLevelRaised) {
-        if (isLevelRaised) {
-            workers.commit(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED));
-        }
+        if (isLevelRaised) {}
         registerCoordinator();
         createTemporaryFile("a", "b");
         workers.addCopyHook(() -> removeWorkers("b"));
@@ -349,8 +346,7 @@ class CommitGuardTest {
     }
 
     @Test
-    void concurrentRemovalsConflictBelowFeatureLevel4() {
-        assertThat(workers.getState().getFeatureLevel()).isLessThan(FeatureLevel.PERMANENT_LABELS);
+    void concurrentRemovalsConflict() {
         workers.addFile("a", "b");
         workers.addCommitHook(() -> removeWorkers("b"));
 
@@ -361,7 +357,6 @@ class CommitGuardTest {
 
     @Test
     void aRemovalFailsIfTheVerifyingMemberIsRemovedBeforeItsCommit() {
-        workers.commit(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED));
         workers.addFile("a", "b");
         workers.addCommitHook(() -> workers.commit(new Change.SetWorkerLifecycle("b", WorkerLifecycle.REMOVED)));
 
@@ -371,7 +366,6 @@ class CommitGuardTest {
 
     @Test
     void aRemovalFailsIfAFileThatItHasNotVerifiedKeepsFewerThanTwoHolders() {
-        workers.commit(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED));
         workers.addCommitHook(() -> workers.addFile("a", "b", "c"));
         removeWorkers("a");
         workers.addCommitHook(() -> workers.addFile("b", "d"));
@@ -408,7 +402,6 @@ class CommitGuardTest {
     @Test
     void commitHasTheTimeAtWhichItsChecksHaveEnded() {
         long startMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
-        workers.commit(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED));
         workers.commit(new Change.RecordTime(startMicros - 2));
         long expectedVersion = workers.getState().getVersion();
 

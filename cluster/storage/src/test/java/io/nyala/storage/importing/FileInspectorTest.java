@@ -16,13 +16,11 @@ import org.junit.jupiter.api.Test;
 
 class FileInspectorTest {
     @Test
-    void importsDurationsOnlyOnceEveryWorkerCanReadThem() throws IOException {
+    void importsDurations() throws IOException {
         WriteLayout layout =
                 new WriteLayout(List.of(new Column(1, "age", DataType.INTERVAL, false)), List.of(), List.of());
         try (ChannelInput input = new ChannelInput(Path.of("src/test/resources/pyarrow-duration.parquet"))) {
-            assertThatThrownBy(() -> FileInspector.inspectFile(input, layout, List.of(), FeatureLevel.MINIMUM))
-                    .hasMessageContaining("until every node is upgraded");
-            assertThat(FileInspector.inspectFile(input, layout, List.of(), FeatureLevel.PERMANENT_LABELS)
+            assertThat(FileInspector.inspectFile(input, layout, List.of(), FeatureLevel.MINIMUM)
                             .rowCount())
                     .isOne();
         }

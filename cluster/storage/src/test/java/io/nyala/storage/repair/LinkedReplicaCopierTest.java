@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LinkedReplicaCopierTest {
     @Test
     void copiesALinkedReplicaThatOnlyAnEarlierVersionUses(@TempDir Path root) throws IOException {
-        try (TestWorkers workers = new TestWorkers(root, "a", "b", "c")) {
+        try (TestWorkers workers = new TestWorkers(root, FeatureLevel.UNRECORDED, "a", "b", "c")) {
             long fileId = workers.addFile("a", "b", "c");
             TestWorkers.Worker worker = workers.getWorker("c");
             Path source = Files.createLink(

@@ -7,13 +7,11 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.file.ReplicaSet;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.metadata.state.Snapshots;
 import io.nyala.metadata.statistics.WriteStatistics;
@@ -123,7 +121,6 @@ class RepairPlannerTest {
     @ParameterizedTest
     @ValueSource(ints = {4, 5, 10})
     void balancingSplitsTheOnlySetOfThreeWorkers(int workerCount) {
-        snapshot = snapshot.withUncommitted(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED)));
         placeFiles(createView(3), 20_000);
 
         assertThat(balanceWorkers(createView(workerCount))).isLessThan(100);
@@ -132,7 +129,6 @@ class RepairPlannerTest {
 
     @Test
     void balancingLeavesASingleFileAlone() {
-        snapshot = snapshot.withUncommitted(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED)));
         placeFiles(createView(3), 1);
 
         assertThat(balanceWorkers(createView(4))).isZero();
@@ -140,7 +136,6 @@ class RepairPlannerTest {
 
     @Test
     void smallFilesBesideALargeOneDoNotCreateASetPerRound() {
-        snapshot = snapshot.withUncommitted(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED)));
         placeFiles(createView(3), 1);
         for (int round = 1; round <= 20; round++) {
             NewFile file = new NewFile(
@@ -165,7 +160,6 @@ class RepairPlannerTest {
 
     @Test
     void aSetThatCannotBeSplitDoesNotKeepAnotherFromIt() {
-        snapshot = snapshot.withUncommitted(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED)));
         placeFiles(createView(3), 100);
         NewFile file = new NewFile(
                 100, 120_000, 1, 0, List.of("w3", "w4", "w5"), new ColumnMapping(Map.of(1, "id")), List.of());

@@ -15,7 +15,6 @@ import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
 import io.nyala.function.registry.FunctionRegistry;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.plan.PlanNode;
@@ -70,10 +69,7 @@ public final class LimitPlanner {
         if (Expressions.getColumns(count).isEmpty()) {
             return new Literal(scope.evaluateConstant(checkedCount, syntax.position(), clauseName), DataType.BIGINT);
         }
-        // Workers of earlier releases lack the function.
-        return scope.state().getContext().snapshot().getFeatureLevel() >= FeatureLevel.PERMANENT_LABELS
-                ? checkedCount
-                : count;
+        return checkedCount;
     }
 
     /** Selects rows by their number, for the counts that a Limit node cannot express. tieKeys is empty without WITH TIES. */

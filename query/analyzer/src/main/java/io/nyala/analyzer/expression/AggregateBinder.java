@@ -76,7 +76,7 @@ final class AggregateBinder {
         } else {
             call = FunctionRegistry.resolveAggregate(syntax.name(), arguments);
         }
-        call = CallBinder.selectImplementation(scope, CallBinder.inferParameterTypes(scope, call));
+        call = CallBinder.selectImplementation(CallBinder.inferParameterTypes(scope, call));
         if (options.isDistinct()) {
             orderBy = matchDistinctOrder(scope, arguments, call, orderBy);
             call = removeDistinctPadding(call);

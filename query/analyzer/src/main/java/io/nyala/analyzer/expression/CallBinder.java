@@ -21,7 +21,6 @@ import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.library.aggregate.ApproximateAggregates;
 import io.nyala.function.library.aggregate.WideSums;
 import io.nyala.function.registry.FunctionRegistry;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.parser.ast.SortItem;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.SqlExpression.CallOptions;
@@ -210,12 +209,9 @@ public final class CallBinder {
         return key;
     }
 
-    /** Returns the implementation of an aggregate or window call that every worker of the cluster has. */
-    static Call selectImplementation(Scope scope, Call resolvedCall) {
-        Call call = WideSums.widenArgument(resolvedCall);
-        return scope.state().getContext().snapshot().getFeatureLevel() >= FeatureLevel.VERIFIED_COMMITS
-                ? ApproximateAggregates.selectMixedHash(call)
-                : call;
+    /** Returns the implementation of an aggregate or window call that suits its argument types. */
+    static Call selectImplementation(Call call) {
+        return ApproximateAggregates.selectMixedHash(WideSums.widenArgument(call));
     }
 
     static Call inferParameterTypes(Scope scope, Call call) {

@@ -73,10 +73,8 @@ public final class WindowBinder {
                     SqlState.FEATURE_NOT_SUPPORTED, "FILTER is not implemented for non-aggregate window functions");
         }
         ExpressionBinder.rejectSetFunctions(scope, arguments, "window function calls");
-        Call call = CallBinder.selectImplementation(
-                scope,
-                CallBinder.inferParameterTypes(
-                        scope, FunctionRegistry.resolveWindowFunction(syntax.name(), arguments)));
+        Call call = CallBinder.selectImplementation(CallBinder.inferParameterTypes(
+                scope, FunctionRegistry.resolveWindowFunction(syntax.name(), arguments)));
 
         WindowDefinition definition = resolveBase(scope, over);
         Scope definitionScope = scope.withClause(Clause.WINDOW_DEFINITION);

@@ -46,7 +46,7 @@ final class ContentDigest {
         return hashFields(statementDigest, digestsByTable) | Long.MIN_VALUE;
     }
 
-    /** Returns the digest that releases before FeatureLevel.VERIFIED_COMMITS stored: that of the added rows alone. */
+    /** Returns the digest that releases before feature level 3 stored: that of the added rows alone. */
     static long computeRowDigest(List<Change> changes) {
         long digest = 0;
         for (Change change : changes) {

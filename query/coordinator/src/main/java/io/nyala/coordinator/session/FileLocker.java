@@ -6,7 +6,6 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.FileIds;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.runtime.setting.Setting;
 import java.time.Duration;
@@ -136,7 +135,7 @@ public final class FileLocker {
                 }
                 nextRequestNanos = System.nanoTime() + REQUEST_INTERVAL.toNanos();
             }
-            if (!hasAnnouncedWait && snapshot.getFeatureLevel() >= FeatureLevel.VERIFIED_COMMITS) {
+            if (!hasAnnouncedWait) {
                 hasAnnouncedWait = true;
                 commitChange(new Change.QueueLock(lock));
             } else if (blocker.isPresent()) {

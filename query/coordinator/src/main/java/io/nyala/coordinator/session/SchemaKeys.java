@@ -29,10 +29,8 @@ record SchemaKeys(List<WriteStatement> statements, List<String> clusterLabels, l
     /**
      * Returns the schemas of each statement for a digest, by the schemas for its key. Of two executions, one may skip a
      * relation that the other finds: in the first schema, beside the changed relations, or in any other.
-     *
-     * @param hasMarkers whether addMarkers follows, which unlike a key tells a repetition from a run on another schema
      */
-    Map<Set<String>, Function<WriteStatement, Set<String>>> findSchemaGetters(boolean hasMarkers) {
+    Map<Set<String>, Function<WriteStatement, Set<String>>> findSchemaGetters() {
         Function<WriteStatement, Set<String>> targets = statement -> statement.targetSchemaNames;
         Function<WriteStatement, Set<String>> changed = statement -> statement.changedSchemaNames;
         Function<WriteStatement, Set<String>> searched = statement -> statement.searchedSchemaNames;
@@ -45,8 +43,6 @@ record SchemaKeys(List<WriteStatement> statements, List<String> clusterLabels, l
         }
         if (certainNames.isEmpty()) {
             gettersByNames.putIfAbsent(collectSchemaNames(searched), searched);
-        } else if (!hasMarkers) {
-            gettersByNames.putIfAbsent(certainNames, targets);
         }
         return gettersByNames;
     }

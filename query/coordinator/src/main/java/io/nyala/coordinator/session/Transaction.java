@@ -15,7 +15,6 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.bounds.BulkCommits;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.DefinitionVerifier;
 import io.nyala.metadata.state.TemporaryRelations;
@@ -409,7 +408,7 @@ public final class Transaction {
                 releaseColumnIds();
             }
             reversal.rebaseChanges(changes);
-            request.addAll(listCatalogVerifications());
+            streamVerifications(isSingleStatement() && !writeLog.hasRowWrite()).forEach(request::add);
             request.addAll(removalChecks.listMigrationRecords());
             request.addAll(BulkCommits.limitBounds(changes));
             request.add(new Change.RecordTime(Session.getNowMicros()));
@@ -450,21 +449,6 @@ public final class Transaction {
 
     private Stream<Change> streamVerifications(boolean isSingleRemoval) {
         return Stream.concat(definitionChecks.stream(), removalChecks.listVerifications(isSingleRemoval).stream());
-    }
-
-    /** While a catalog replica may lack the verifications of definitions, decides those on this worker's snapshot. */
-    private List<Change> listCatalogVerifications() {
-        List<Change> verifications = streamVerifications(isSingleStatement() && !writeLog.hasRowWrite())
-                .toList();
-        MetadataSnapshot snapshot = metadata.getSnapshot();
-        if (snapshot.getFeatureLevel() >= FeatureLevel.VERIFIED_COMMITS) {
-            return verifications;
-        }
-        Map<Boolean, List<Change>> verificationsByIsNew = verifications.stream()
-                .collect(Collectors.partitioningBy(
-                        change -> change instanceof Change.VerifyDefinition || change instanceof Change.VerifyAppend));
-        snapshot.withUncommitted(requireNonNull(verificationsByIsNew.get(true)));
-        return requireNonNull(verificationsByIsNew.get(false));
     }
 
     /** Lets the catalog number new columns that no other change can refer to, so that concurrent additions succeed. */

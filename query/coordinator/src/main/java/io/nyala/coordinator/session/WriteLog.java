@@ -4,7 +4,6 @@ import io.nyala.coordinator.session.WriteStatement.Kind;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
@@ -235,8 +234,7 @@ final class WriteLog {
                 comparedChanges,
                 tableId -> isTemporary(tableId) ? formatName(tableId) : Integer.toString(tableId));
         Set<Change.RecordLabel> labels = new LinkedHashSet<>();
-        boolean hasEarlierNodes = snapshot.getFeatureLevel() < FeatureLevel.VERIFIED_COMMITS;
-        SchemaKeys schemaKeys = addClusterLabels(labels, rewrittenIds, comparedChanges, !hasEarlierNodes);
+        SchemaKeys schemaKeys = addClusterLabels(labels, rewrittenIds, comparedChanges);
         List<Change> permanentChanges = changes.stream()
                 .filter(change -> !isTemporary(ChangeTargets.getObjectId(change)))
                 .toList();
@@ -244,8 +242,6 @@ final class WriteLog {
         long insertionDigest = computeInsertionDigest(permanentChanges);
         boolean isEmptyLoad = permanentChanges.isEmpty()
                 && statements.stream().allMatch(statement -> statement.kind == Kind.LOAD || statement.isTemporary());
-        // A worker of an earlier release may coordinate the repetition, and computes only the digest of the rows.
-        long newDigest = !hasEarlierNodes ? digest : hasPermanentTable(rewrittenIds) ? 0 : rowDigest;
         streamRowLabels().forEach(entry -> {
             // A load of the rows that the table lacks finds none when it is repeated. So does such a MERGE, whose text
             // an earlier release did not store.
@@ -257,16 +253,12 @@ final class WriteLog {
                     .map(earlierDigest -> new Change.RecordLabel(entry.tableId(), entry.label(), earlierDigest))
                     .filter(earlierForm -> LoadLabels.hasDigest(snapshot, earlierForm))
                     .findFirst()
-                    .orElse(new Change.RecordLabel(entry.tableId(), entry.label(), matchesAny ? 0 : newDigest)));
+                    .orElse(new Change.RecordLabel(entry.tableId(), entry.label(), matchesAny ? 0 : digest)));
         });
-        List<Change.RecordLabel> sourceChecks = snapshot.getFeatureLevel() < FeatureLevel.PERMANENT_LABELS
-                ? List.of()
-                : SourceChecks.createChecks(
-                        statements, statement -> needsSourceDigests(statement, rewrittenIds), labels, snapshot);
-        if (!hasEarlierNodes) {
-            schemaKeys.addMarkers(labels, snapshot);
-            addMarkers(labels, snapshot);
-        }
+        List<Change.RecordLabel> sourceChecks = SourceChecks.createChecks(
+                statements, statement -> needsSourceDigests(statement, rewrittenIds), labels, snapshot);
+        schemaKeys.addMarkers(labels, snapshot);
+        addMarkers(labels, snapshot);
         return Stream.concat(sourceChecks.stream(), labels.stream()).toList();
     }
 
@@ -278,10 +270,7 @@ final class WriteLog {
      * ones have the schemas of the targets instead of the search path, which another session may spell differently.
      */
     private SchemaKeys addClusterLabels(
-            Set<Change.RecordLabel> labels,
-            Set<Integer> rewrittenIds,
-            List<Change> comparedChanges,
-            boolean hasMarkers) {
+            Set<Change.RecordLabel> labels, Set<Integer> rewrittenIds, List<Change> comparedChanges) {
         // A repetition skips CREATE TABLE IF NOT EXISTS with its import.
         List<WriteStatement> rowWrites = statements.stream()
                 .filter(write -> isLabelled(write) && write.rowTableId != 0 && write.kind != Kind.TABLE_CREATION)
@@ -317,7 +306,7 @@ final class WriteLog {
                 .toList();
         SchemaKeys schemaKeys =
                 new SchemaKeys(statements, clusterLabels, ContentDigest.hashFields(tableNames, tokenDigests));
-        schemaKeys.findSchemaGetters(hasMarkers).forEach((schemaNames, schemaGetter) -> {
+        schemaKeys.findSchemaGetters().forEach((schemaNames, schemaGetter) -> {
             long key = ContentDigest.hashFields(tableNames, tokenDigests, schemaNames);
             long digest = ContentDigest.computeDigest(
                     computeStatementDigest(

@@ -201,19 +201,6 @@ class SessionVisibilityTest {
         assertThat(runScript("DROP TABLE IF EXISTS pg_temp.u; DESCRIBE t")).containsExactly("a");
     }
 
-    @Test
-    void verifiesDefinitionsItselfBelowTheirFeatureLevel() {
-        localSnapshot = createSnapshot(2, CREATE_TABLE);
-        fenceResult = CompletableFuture.completedFuture(localSnapshot);
-        runScript("DROP TABLE t");
-        assertThat((List<?>) commits.getFirst()).noneMatch(Change.VerifyDefinition.class::isInstance);
-
-        runScript("BEGIN; DROP TABLE t");
-        localSnapshot = createSnapshot(10, CREATE_TABLE, new Change.RenameRelation(TABLE_ID, Schema.PUBLIC_ID, "u"));
-        assertThatThrownBy(() -> runScript("COMMIT"))
-                .hasFieldOrPropertyWithValue("sqlState", SqlState.SERIALIZATION_FAILURE);
-    }
-
     /** Returns the first column of all results. */
     private List<Object> runScript(String sql) {
         requestNanos = System.nanoTime();

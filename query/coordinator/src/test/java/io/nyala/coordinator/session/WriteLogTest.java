@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.Operation;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.Snapshots;
 import io.nyala.metadata.statistics.WriteStatistics;
@@ -20,21 +18,19 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** The labels of a load during and after a rolling upgrade. */
+/** The labels of a load after an upgrade. */
 class WriteLogTest {
     private static final int TABLE_ID = 20_000;
     private static final Change EARLIER_LABEL = new Change.RecordLabel(TABLE_ID, "monday", 5 | Long.MIN_VALUE);
-    private static final Change UPGRADE = new Operation.RaiseFeatureLevel(FeatureLevel.VERIFIED_COMMITS);
 
     @Test
-    void labelHasTheEarlierDigestUntilEveryNodeIsUpgraded() {
-        assertThat(createLabels()).containsExactly(EARLIER_LABEL);
-        assertThat(createLabels(UPGRADE)).hasSize(1).doesNotContain(EARLIER_LABEL);
+    void newLabelLacksTheEarlierDigest() {
+        assertThat(createLabels()).hasSize(1).doesNotContain(EARLIER_LABEL);
     }
 
     @Test
     void repetitionOfALabelFromBeforeTheUpgradeHasItsDigest() {
-        assertThat(createLabels(EARLIER_LABEL, UPGRADE)).containsExactly(EARLIER_LABEL);
+        assertThat(createLabels(EARLIER_LABEL)).containsExactly(EARLIER_LABEL);
     }
 
     private static List<Change> createLabels(Change... committedChanges) {

@@ -6,10 +6,8 @@ import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.session.SnapshotScope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.function.text.TextFormat;
-import io.nyala.function.type.Padding;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.column.Column;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.TableMetadata;
@@ -48,13 +46,6 @@ final class PartitionDrops {
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "column \"%s\" is not in the partition key of table \"%s\""
                             .formatted(column.name(), table.getName()));
-        }
-        if (Padding.holdsPadding(column.type())
-                && scope.getSnapshot().getFeatureLevel() < FeatureLevel.PERMANENT_LABELS) {
-            throw new NyalaException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "cannot drop partitions by the bpchar column \"%s\" until every node has been upgraded"
-                            .formatted(column.name()));
         }
         SqlExpression expression = filter.value();
         if (expression == null) {

@@ -63,7 +63,7 @@ public final class ApproximateAggregates {
 
     private ApproximateAggregates() {}
 
-    /** Returns call, with the better hash if it counts composite values. Workers of release 6b86ebf cannot run the result. */
+    /** Returns call, with the better hash if it counts composite values. */
     public static Call selectMixedHash(Call call) {
         return call.name().equals("approx_count_distinct")
                         && isComposite(call.arguments().getFirst().type())

@@ -9,6 +9,7 @@ import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
@@ -29,7 +30,8 @@ class LargeAdoptionReplayTest {
     @KnownBug(id = "commit-60", failure = "is missing")
     void adoptedStateMayReturnToADefinitionWithinALargeCommit() throws IOException {
         CatalogStore store = new CatalogStore();
-        store.applyEntry(CatalogStore.createEntry(MetadataState.createBootstrapChanges("admin", null)));
+        store.applyEntry(
+                CatalogStore.createEntry(MetadataState.createBootstrapChanges("admin", null, FeatureLevel.UNRECORDED)));
         store.applyEntry(CatalogStore.createEntry(List.of(
                 new Change.CreateTable(
                         TABLE_ID,

@@ -13,14 +13,12 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.ReplicaVerifier;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.rpc.NodeIdentity;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,19 +40,7 @@ class RemovalConditionTest {
     }
 
     @Test
-    void removalFailsAtTheCurrentFeatureLevel() {
-        commitChanges(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED)));
-        assertRemovalFails();
-    }
-
-    @Test
-    @KnownBug(id = "operations-67", failure = "the error of the removal")
-    void removalFailsBelowFeatureLevel4() {
-        assertThat(state.getFeatureLevel()).isLessThan(FeatureLevel.PERMANENT_LABELS);
-        assertRemovalFails();
-    }
-
-    private void assertRemovalFails() {
+    void removalFails() {
         long fileId = FileIds.createFileId(state.getNextWriteId(), 0);
         commitChanges(List.of(new Operation.BeginWrite(new NodeIdentity("b", 1))));
         List<Change> removal = new ArrayList<>(ReplicaVerifier.requireCondition(

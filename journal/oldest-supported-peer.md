@@ -1,0 +1,30 @@
+# The oldest supported peer
+
+**Problem.** A new cluster started at feature level 2, and a rolling upgrade could keep it there. Eleven producers of commits and
+plans so had a branch for old levels, and four callers had a fallback for peers without a handler. The branches ran for a second
+in each new cluster, were hardly tested, and one of them could lose a file ([operations-67](bugs/operations-67-file-committed-during-removal-below-level-4.md)).
+
+**Constraint.** `6b86ebf` (level 2) and `6e1d1183` (level 5) send the same handshake, with protocol version 3. Only the second must
+work beside this release.
+
+| Option | Result |
+|---|---|
+| Raise the minimum protocol version | Refuses `6e1d1183` too |
+| Accept version 3 only while the node's own metadata has level 5 | An empty catalog replica replays the log from level 2, and would disconnect from the leader that feeds it |
+| The leader raises the level at once | One upgraded replica that wins an election would stop every other node, with no way back |
+| Decide by the levels that nodes report, and by the level in the metadata | Chosen |
+
+**Rules.**
+
+1. A leader adds the rise to level 5 to the entry that starts its epoch, so it takes no commit below that level.
+2. It waits instead while a running worker or replica reports a lower level. Stopped nodes are not awaited: they refuse the metadata when they return.
+3. A worker sends no commit while its metadata is below level 5. Under an old leader, an upgraded follower would apply a
+   `VerifyDefinition` that the leader rejects, and the catalog would fork.
+4. A worker's fence does not count a witness that reports no stable position.
+5. A new cluster starts at the highest level.
+
+A node that waits names the full stop in its log, in `/health` and in the error of a write. A replica also writes a snapshot after a
+commit that raises the level, so it replays the former semantics only until then.
+
+**What stays.** `approx_count_distinct` keeps its former hash under its plain name, since a coordinator of `6e1d1183` below level 3
+plans it, and two hashes in one query would count a value twice. `RemovalGuard` still accepts 57P03, which a starting worker answers too.
