@@ -1,5 +1,9 @@
 package io.nyala.function.cast;
 
+import io.nyala.function.text.JsonbNormalizer;
+import io.nyala.function.text.JsonValidator;
+import io.nyala.function.column.TextColumnWriter;
+import io.nyala.function.EvaluationBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.column.Vectors;
@@ -80,6 +84,12 @@ public final class CastKernels {
         if (source.kind().isCharacter() && target.kind() == TypeKind.DOUBLE) {
             return (arguments, rowCount) -> PlainTextParser.parseDoubles((BytesVector) arguments[0], rowCount);
         }
+        if ((source.kind() == TypeKind.TEXT || source.kind() == TypeKind.VARCHAR || source.kind().isJson()) && target.kind().isJson()) {
+            return (arguments, rowCount) -> convertToJson((BytesVector) arguments[0], source.kind(), target.kind(), rowCount);
+        }
+        if (source.kind().isJson() && target.equals(DataType.TEXT)) {
+            return (arguments, _) -> arguments[0];
+        }
         if (source.kind().isFloatingPoint() && target.kind().isInteger()) {
             return PrimitiveKernels.mapDoublesToLongs(value -> Integers.roundDouble(value, target.kind()));
         }
@@ -147,6 +157,26 @@ public final class CastKernels {
             FlatVector result = partialKernel.apply(arguments, rowCount);
             return result != null ? result : boxedKernel.evaluateRows(arguments, rowCount);
         };
+    }
+
+    private static BytesVector convertToJson(BytesVector input, TypeKind source, TypeKind target, int rowCount) {
+        for (int row = 0; row < rowCount && !source.isJson(); row++) {
+            if (!input.isNull(row)) {
+                EvaluationBudget.checkCancellation(input.lengths()[row]);
+                JsonValidator.validateJson(input.data(), input.starts()[row], input.starts()[row] + input.lengths()[row]);
+            }
+        }
+        if (target == TypeKind.JSON) {
+            return input;
+        }
+        TextColumnWriter output = new TextColumnWriter(rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            if (!input.isNull(row)) {
+                JsonbNormalizer.appendJsonb(input.data(), input.starts()[row], input.starts()[row] + input.lengths()[row], output);
+            }
+            output.finishRow();
+        }
+        return output.buildVector(input.nulls());
     }
 
     private static DoubleVector convertToReals(FlatVector input, int rowCount) {

@@ -1,5 +1,7 @@
 package io.nyala.function.column;
 
+import io.nyala.function.EvaluationBudget;
+import java.util.Arrays;
 import io.nyala.function.ValueLimits;
 import io.nyala.vector.BytesVector;
 import org.jspecify.annotations.Nullable;
@@ -7,18 +9,31 @@ import org.jspecify.annotations.Nullable;
 /** Builds a BytesVector whose values are written in pieces, within ValueLimits. */
 public final class TextColumnWriter {
     private static final int INITIAL_BYTES_PER_ROW = 16;
+    private static final long SCRATCH_COPY_COUNT = 4;
 
     private final int[] starts;
     private final int[] lengths;
+    private final boolean isScratch;
     private byte[] data;
     private int end;
     private int rowStart;
     private int rowCount;
 
     public TextColumnWriter(int capacity) {
+        this(capacity, capacity * INITIAL_BYTES_PER_ROW, false);
+    }
+
+    private TextColumnWriter(int capacity, int byteCapacity, boolean isScratch) {
+        this.isScratch = isScratch;
         starts = new int[capacity];
         lengths = new int[capacity];
-        data = new byte[capacity * INITIAL_BYTES_PER_ROW];
+        data = new byte[byteCapacity];
+    }
+
+    /** Returns a writer of one value of about expectedLength bytes, which becomes garbage with the current row. */
+    public static TextColumnWriter createScratch(int expectedLength) {
+        EvaluationBudget.reserveScratchBytes(SCRATCH_COPY_COUNT * expectedLength);
+        return new TextColumnWriter(1, expectedLength + expectedLength / 4, true);
     }
 
     public void appendBytes(byte[] source, int start, int length) {
@@ -73,7 +88,7 @@ public final class TextColumnWriter {
     private void reserveBytes(int length) {
         if (length > data.length - end) {
             ValueLimits.checkByteLength(end - rowStart);
-            data = ValueLimits.growColumnData(data, (long) end + length);
+            data = isScratch ? Arrays.copyOf(data, 2 * ValueLimits.checkTextLength((long) end + length)) : ValueLimits.growColumnData(data, (long) end + length);
         }
     }
 }

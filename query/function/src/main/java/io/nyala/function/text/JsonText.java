@@ -1,5 +1,8 @@
 package io.nyala.function.text;
 
+import tools.jackson.core.util.JsonRecyclerPools;
+import tools.jackson.core.StreamReadConstraints;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
 import static io.nyala.common.SqlState.INVALID_TEXT_REPRESENTATION;
 import static io.nyala.common.SqlState.UNTRANSLATABLE_CHARACTER;
@@ -24,8 +27,12 @@ import tools.jackson.core.json.JsonFactory;
 
 /** Reads and builds values of type json, which are held as their original text. */
 public final class JsonText {
-    private static final JsonFactory FACTORY = new JsonFactory();
-    private static final Pattern INDEX = Pattern.compile("\\s*+[+-]?\\d{1,18}");
+    /** It reads only what JsonValidator has accepted. The default pool of buffers is one queue, on which threads would contend. */
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+            .streamReadConstraints(StreamReadConstraints.builder().maxNameLength(Integer.MAX_VALUE).maxNumberLength(Integer.MAX_VALUE).maxStringLength(Integer.MAX_VALUE).build())
+            .build();
 
     private JsonText() {}
 
@@ -46,39 +53,13 @@ public final class JsonText {
 
     /** Returns the members of an object or an array, and none for any other value. */
     public static List<Member> listMembers(String json) {
+        byte[] data = json.getBytes(UTF_8);
+        int start = JsonCursor.skipWhitespace(data, 0, data.length);
         List<Member> members = new ArrayList<>();
-        try (JsonParser parser = createParser(json)) {
-            boolean isContainer = parser.nextToken().isStructStart();
-            while (isContainer && !parser.nextValue().isStructEnd()) {
-                String key = Objects.requireNonNullElse(parser.currentName(), Integer.toString(members.size()));
-                members.add(new Member(key, readValue(parser, json)));
-                ValueLimits.checkArrayLength(members.size());
-            }
-        }
-        return members;
-    }
-
-    /** Returns every member with key, in order, or the element whose index is key, from the end if negative. */
-    public static List<String> findMembers(String json, String key) {
-        if (json.startsWith("[")) {
-            List<Member> elements = listMembers(json);
-            long index = INDEX.matcher(key).matches() ? Long.parseLong(key.strip()) : Long.MAX_VALUE;
-            return index >= -elements.size() && index < elements.size()
-                    ? List.of(
-                            elements.get(Math.floorMod(index, elements.size())).json())
-                    : List.of();
-        }
-        List<String> members = new ArrayList<>(1);
-        try (JsonParser parser = createParser(json)) {
-            boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
-            while (isObject && !parser.nextValue().isStructEnd()) {
-                if (key.equals(parser.currentName())) {
-                    members.add(readValue(parser, json));
-                    ValueLimits.checkArrayLength(members.size());
-                } else {
-                    parser.skipChildren();
-                }
-            }
+        JsonCursor cursor = new JsonCursor(data, start, data.length);
+        while (JsonCursor.isContainer(data[start]) && cursor.moveToNext()) {
+            members.add(new Member(data[start] == '{' ? cursor.getKey() : Integer.toString(members.size()), cursor.getValue()));
+            ValueLimits.checkArrayLength(members.size());
         }
         return members;
     }
@@ -103,15 +84,21 @@ public final class JsonText {
 
     /** Returns the content of a string, null for the JSON null, and json itself for any other value. */
     public static @Nullable String convertToText(String json) {
-        if (json.startsWith("\"") && json.endsWith("\"") && json.indexOf('\\') < 0) {
+        String value = json.strip();
+        return switch (value.charAt(0)) {
+            case '"' -> checkCharacters(decodeString(value));
+            case 'n' -> null;
+            default -> value;
+        };
+    }
+
+    /** Returns the content of a JSON string, which has no white space around it. */
+    static String decodeString(String json) {
+        if (json.indexOf('\\') < 0) {
             return json.substring(1, json.length() - 1);
         }
         try (JsonParser parser = createParser(json)) {
-            return switch (parser.nextToken()) {
-                case VALUE_STRING -> checkCharacters(parser.getString());
-                case VALUE_NULL -> null;
-                default -> json.strip();
-            };
+            return parser.nextStringValue();
         }
     }
 
@@ -173,15 +160,9 @@ public final class JsonText {
 
     /** Returns text if it is exactly one JSON value. */
     static String validateJson(String text) {
-        try (JsonParser parser = createParser(text)) {
-            if (parser.nextToken() != null && parser.skipChildren().nextToken() == null) {
-                return text;
-            }
-        } catch (JacksonException e) {
-            throw new NyalaException(
-                    INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json: " + e.getOriginalMessage(), e);
-        }
-        throw ValueText.createSyntaxError(TypeKind.JSON, text);
+        byte[] data = text.getBytes(UTF_8);
+        JsonValidator.validateJson(data, 0, data.length);
+        return text;
     }
 
     /** Returns the original text of the value at which parser stands, and moves to its last token. */

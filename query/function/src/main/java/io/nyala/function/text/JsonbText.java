@@ -1,5 +1,6 @@
 package io.nyala.function.text;
 
+import io.nyala.function.column.TextColumnWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.nyala.function.EvaluationBudget;
@@ -14,30 +15,22 @@ import java.util.TreeMap;
 
 /** Builds and compares values of type jsonb, which are held as the text that PostgreSQL prints for them. */
 public final class JsonbText {
-    private static final Comparator<String> KEY_ORDER =
-            Comparator.<String>comparingInt(key -> key.getBytes(UTF_8).length).thenComparing(Values::compareValues);
-
     private JsonbText() {}
 
-    /** Converts valid JSON: it sorts keys, keeps the last of repeated ones, and reformats numbers and strings. */
+    /** Converts valid JSON. */
     public static String normalizeJson(String json) {
-        EvaluationBudget.checkCancellation(json.length());
-        return switch (JsonText.getTypeName(json)) {
-            case "object" -> formatObject(listNormalizedMembers(json));
-            case "array" -> formatArray(listNormalizedMembers(json));
-            case "string" -> JsonText.quoteString(String.valueOf(JsonText.convertToText(json.strip())));
-            case "number" -> NumberText.parseNumeric(json).toPlainString();
-            default -> json.strip();
-        };
+        byte[] data = json.getBytes(UTF_8);
+        TextColumnWriter output = TextColumnWriter.createScratch(data.length);
+        JsonbNormalizer.appendJsonb(data, 0, data.length, output);
+        output.finishRow();
+        return output.buildVector(null).getString(0);
     }
 
-    /** The values of members are jsonb. A later member replaces an earlier one with the same key. */
+    /** A later member replaces an earlier one with the same key. */
     public static String formatObject(List<Member> members) {
-        Map<String, String> valuesByKey = new TreeMap<>(KEY_ORDER);
-        members.forEach(member -> valuesByKey.put(JsonText.checkCharacters(member.key()), member.json()));
         StringJoiner text = new StringJoiner(", ", "{", "}");
-        valuesByKey.forEach((key, value) -> appendPart(text, JsonText.quoteString(key) + ": " + value));
-        return text.toString();
+        members.forEach(member -> appendPart(text, JsonText.quoteString(member.key()) + ": " + member.json()));
+        return normalizeJson(text.toString());
     }
 
     /** The values of elements are jsonb. Their keys are ignored. */
@@ -74,19 +67,6 @@ public final class JsonbText {
                             (typeName.equals("array") || candidate.key().equals(member.key()))
                                     && matchesValue(candidate.json(), member.json()));
         });
-    }
-
-    private static List<Member> listNormalizedMembers(String json) {
-        List<Member> members = JsonText.listMembers(json);
-        long length = 0;
-        for (int index = 0; index < members.size(); index++) {
-            Member member = members.get(index);
-            members.set(index, new Member(member.key(), normalizeJson(member.json())));
-            // An exponent makes a short number long.
-            length += members.get(index).json().length();
-            ValueLimits.checkTextLength(length);
-        }
-        return members;
     }
 
     private static void appendPart(StringJoiner text, String part) {

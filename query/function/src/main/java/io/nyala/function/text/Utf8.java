@@ -176,6 +176,24 @@ public final class Utf8 {
         return (value & 0xC0) == 0x80;
     }
 
+    /** Returns the index of the first quote, backslash or control character, or end. */
+    static int findJsonStringBreak(byte[] data, int start, int end) {
+        int index = start;
+        for (; index < end && index <= data.length - Long.BYTES; index += Long.BYTES) {
+            long word = readWord(data, index);
+            // A subtraction borrows in a byte that is below the subtrahend. Only the lowest such byte is reliable.
+            long borrows = ((word ^ ('"' * LOW_BITS)) - LOW_BITS) | ((word ^ ('\\' * LOW_BITS)) - LOW_BITS) | (word - ' ' * LOW_BITS);
+            long matches = borrows & ~word & HIGH_BITS;
+            if (matches != 0) {
+                return Math.min(end, index + Long.numberOfTrailingZeros(matches) / Byte.SIZE);
+            }
+        }
+        while (index < end && data[index] != '"' && data[index] != '\\' && (data[index] & 0xFF) >= ' ') {
+            index++;
+        }
+        return Math.min(end, index);
+    }
+
     private static long mixBits(long value) {
         return (value * HASH_MULTIPLIER) ^ Math.multiplyHigh(value, HASH_MULTIPLIER);
     }

@@ -1,5 +1,7 @@
 package io.nyala.function.library.nested;
 
+import io.nyala.function.text.JsonPath.Step;
+import io.nyala.function.kernel.CallSite;
 import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
 
 import io.nyala.common.NyalaException;
@@ -68,7 +70,7 @@ public final class JsonFunctions {
                         "value",
                         _ -> DataType.TEXT,
                         row -> listMembers(row, "array").stream()
-                                .map(member -> convertToText(member.json()))
+                                .map(member -> JsonText.convertToText(member.json()))
                                 .iterator()));
         declareFunction(kind, "json_object_keys(json) text", "One row per key.")
                 .bindSetFunction(BoxedSetFunction.createFactory(
@@ -139,26 +141,21 @@ public final class JsonFunctions {
                         kind,
                         "->(json, N) json for text int4",
                         "The member with a key, or the element at an index from 0.")
-                .evaluateRows(JsonFunctions::findMember);
+                .bindKernel(JsonFunctions::bindMember);
         declareFunction(kind, "->>(json, N) text for text int4", "As ->, as text.")
-                .evaluateRows(row -> convertToText(findMember(row)));
+                .bindKernel(JsonFunctions::bindMember);
         declareFunction(kind, "#>(json, text[]) json", "The value at a path of keys and indexes.")
-                .evaluateRows(row -> followPath(row, row.getList(1)));
+                .bindKernel(JsonFunctions::bindArrayPath);
         declareFunction(kind, "#>>(json, text[]) text", "As #>, as text.")
-                .evaluateRows(row -> convertToText(followPath(row, row.getList(1))));
+                .bindKernel(JsonFunctions::bindArrayPath);
         declareFunction(kind, "json_extract_path(json, text...) json", "The value at a path of keys and indexes.")
-                .evaluateRows(row -> followPath(row, row.getValues().subList(1, row.getCount())));
+                .bindKernel(JsonFunctions::bindVariadicPath);
         declareFunction(kind, "json_extract_path_text(json, text...) text", "As json_extract_path, as text.")
-                .evaluateRows(row ->
-                        convertToText(followPath(row, row.getValues().subList(1, row.getCount()))));
+                .bindKernel(JsonFunctions::bindVariadicPath);
     }
 
     private static String formatArgument(Row row, int index) {
         return JsonText.formatValue(row.getType(index), row.findValue(index), row.getContext());
-    }
-
-    private static @Nullable String convertToText(@Nullable String json) {
-        return json == null ? null : JsonText.convertToText(json);
     }
 
     private static List<Member> listMembers(Row row, String expectedType) {
@@ -170,36 +167,20 @@ public final class JsonFunctions {
         return JsonText.listMembers(row.getString(0));
     }
 
-    private static @Nullable String findMember(Row row) {
-        String expectedType = row.getType(1).kind() == TypeKind.TEXT ? "object" : "array";
-        if (row.getType(0).kind() == TypeKind.JSONB
-                && expectedType.equals("array")
-                && JsonbText.isScalar(row.getString(0))) {
-            // PostgreSQL stores a scalar as an array of one element.
-            return followPath("[" + row.getString(0) + "]", List.of(row.formatValue(1)));
-        }
-        return JsonText.getTypeName(row.getString(0)).equals(expectedType)
-                ? followPath(row, List.of(row.formatValue(1)))
-                : null;
+    private static JsonPathKernel bindMember(CallSite site) {
+        boolean hasKey = site.getType(1).kind() == TypeKind.TEXT;
+        return new JsonPathKernel(site, row -> new Step[] {hasKey ? Step.ofKey(row.getString(1)) : Step.ofIndex(row.getLong(1))});
     }
 
-    private static @Nullable String followPath(Row row, List<?> path) {
-        return followPath(row.getString(0).strip(), path);
+    private static JsonPathKernel bindArrayPath(CallSite site) {
+        return new JsonPathKernel(site, row -> convertSteps(row.getList(1)));
     }
 
-    /** Returns the last value at path. An object of type json can repeat a key, so a path can lead to several. */
-    private static @Nullable String followPath(String json, List<?> path) {
-        if (path.isEmpty()) {
-            return json;
-        }
-        EvaluationBudget.checkCancellation(json.length());
-        List<String> members = path.getFirst() instanceof String key ? JsonText.findMembers(json, key) : List.of();
-        for (String member : members.reversed()) {
-            String value = followPath(member, path.subList(1, path.size()));
-            if (value != null) {
-                return value;
-            }
-        }
-        return null;
+    private static JsonPathKernel bindVariadicPath(CallSite site) {
+        return new JsonPathKernel(site, row -> convertSteps(row.getValues().subList(1, row.getCount())));
+    }
+
+    private static Step[] convertSteps(List<?> keys) {
+        return keys.stream().map(key -> key instanceof String text ? Step.ofKeyOrIndex(text) : Step.NOTHING).toArray(Step[]::new);
     }
 }
