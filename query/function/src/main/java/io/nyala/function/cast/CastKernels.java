@@ -1,11 +1,9 @@
 package io.nyala.function.cast;
 
-import io.nyala.function.text.JsonbNormalizer;
-import io.nyala.function.text.JsonValidator;
-import io.nyala.function.column.TextColumnWriter;
-import io.nyala.function.EvaluationBudget;
 import io.nyala.common.NyalaException;
+import io.nyala.function.EvaluationBudget;
 import io.nyala.function.EvaluationContext;
+import io.nyala.function.column.TextColumnWriter;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.datetime.TimeZone;
 import io.nyala.function.expression.Expression;
@@ -18,6 +16,8 @@ import io.nyala.function.kernel.ScalarKernel;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
 import io.nyala.function.text.ColumnText;
+import io.nyala.function.text.JsonValidator;
+import io.nyala.function.text.JsonbNormalizer;
 import io.nyala.function.text.PlainTextParser;
 import io.nyala.function.type.CastRules;
 import io.nyala.function.type.Padding;
@@ -84,8 +84,12 @@ public final class CastKernels {
         if (source.kind().isCharacter() && target.kind() == TypeKind.DOUBLE) {
             return (arguments, rowCount) -> PlainTextParser.parseDoubles((BytesVector) arguments[0], rowCount);
         }
-        if ((source.kind() == TypeKind.TEXT || source.kind() == TypeKind.VARCHAR || source.kind().isJson()) && target.kind().isJson()) {
-            return (arguments, rowCount) -> convertToJson((BytesVector) arguments[0], source.kind(), target.kind(), rowCount);
+        if ((source.kind() == TypeKind.TEXT
+                        || source.kind() == TypeKind.VARCHAR
+                        || source.kind().isJson())
+                && target.kind().isJson()) {
+            return (arguments, rowCount) ->
+                    convertToJson((BytesVector) arguments[0], source.kind(), target.kind(), rowCount);
         }
         if (source.kind().isJson() && target.equals(DataType.TEXT)) {
             return (arguments, _) -> arguments[0];
@@ -163,7 +167,8 @@ public final class CastKernels {
         for (int row = 0; row < rowCount && !source.isJson(); row++) {
             if (!input.isNull(row)) {
                 EvaluationBudget.checkCancellation(input.lengths()[row]);
-                JsonValidator.validateJson(input.data(), input.starts()[row], input.starts()[row] + input.lengths()[row]);
+                JsonValidator.validateJson(
+                        input.data(), input.starts()[row], input.starts()[row] + input.lengths()[row]);
             }
         }
         if (target == TypeKind.JSON) {
@@ -172,7 +177,8 @@ public final class CastKernels {
         TextColumnWriter output = new TextColumnWriter(rowCount);
         for (int row = 0; row < rowCount; row++) {
             if (!input.isNull(row)) {
-                JsonbNormalizer.appendJsonb(input.data(), input.starts()[row], input.starts()[row] + input.lengths()[row], output);
+                JsonbNormalizer.appendJsonb(
+                        input.data(), input.starts()[row], input.starts()[row] + input.lengths()[row], output);
             }
             output.finishRow();
         }

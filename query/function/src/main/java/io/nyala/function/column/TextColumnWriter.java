@@ -1,9 +1,9 @@
 package io.nyala.function.column;
 
 import io.nyala.function.EvaluationBudget;
-import java.util.Arrays;
 import io.nyala.function.ValueLimits;
 import io.nyala.vector.BytesVector;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a BytesVector whose values are written in pieces, within ValueLimits. */
@@ -88,7 +88,9 @@ public final class TextColumnWriter {
     private void reserveBytes(int length) {
         if (length > data.length - end) {
             ValueLimits.checkByteLength(end - rowStart);
-            data = isScratch ? Arrays.copyOf(data, 2 * ValueLimits.checkTextLength((long) end + length)) : ValueLimits.growColumnData(data, (long) end + length);
+            data = isScratch
+                    ? Arrays.copyOf(data, 2 * ValueLimits.checkTextLength((long) end + length))
+                    : ValueLimits.growColumnData(data, (long) end + length);
         }
     }
 }

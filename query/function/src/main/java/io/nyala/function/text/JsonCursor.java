@@ -1,8 +1,9 @@
 package io.nyala.function.text;
 
-import io.nyala.common.SqlState;
-import io.nyala.common.NyalaException;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 
 /** Iterates over the members of an object or the elements of an array in valid UTF-8 JSON, as ranges of its bytes. */
 final class JsonCursor {

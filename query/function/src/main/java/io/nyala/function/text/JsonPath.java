@@ -30,7 +30,8 @@ public final class JsonPath {
         }
 
         public static Step ofKeyOrIndex(String key) {
-            return new Step(key, key.getBytes(UTF_8), INDEX.matcher(key).matches() ? Long.parseLong(key.strip()) : NO_INDEX);
+            return new Step(
+                    key, key.getBytes(UTF_8), INDEX.matcher(key).matches() ? Long.parseLong(key.strip()) : NO_INDEX);
         }
     }
 
@@ -62,7 +63,9 @@ public final class JsonPath {
         }
         int length = JsonCursor.skipValue(data, valueStart, end) - valueStart;
         if (isUnquoted) {
-            byte[] content = JsonText.checkCharacters(JsonText.decodeString(new String(data, valueStart, length, UTF_8))).getBytes(UTF_8);
+            byte[] content = JsonText.checkCharacters(
+                            JsonText.decodeString(new String(data, valueStart, length, UTF_8)))
+                    .getBytes(UTF_8);
             output.appendBytes(content, 0, content.length);
         } else {
             output.appendBytes(data, valueStart, length);
@@ -94,7 +97,8 @@ public final class JsonPath {
         while (members.moveToNext()) {
             if (members.isKeyEscaped
                     ? members.getKey().equals(step.key)
-                    : members.keyEnd - members.keyStart == key.length && Utf8.areEqual(data, members.keyStart, key, 0, key.length)) {
+                    : members.keyEnd - members.keyStart == key.length
+                            && Utf8.areEqual(data, members.keyStart, key, 0, key.length)) {
                 result = Math.max(result, findValue(data, members.valueStart, members.valueEnd, stepIndex + 1));
                 if (isJsonb) {
                     break;

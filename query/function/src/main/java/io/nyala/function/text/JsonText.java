@@ -1,11 +1,9 @@
 package io.nyala.function.text;
 
-import tools.jackson.core.util.JsonRecyclerPools;
-import tools.jackson.core.StreamReadConstraints;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
 import static io.nyala.common.SqlState.INVALID_TEXT_REPRESENTATION;
 import static io.nyala.common.SqlState.UNTRANSLATABLE_CHARACTER;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.nyala.common.NyalaException;
 import io.nyala.function.EvaluationContext;
@@ -15,15 +13,14 @@ import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.StringJoiner;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /** Reads and builds values of type json, which are held as their original text. */
 public final class JsonText {
@@ -31,7 +28,11 @@ public final class JsonText {
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
-            .streamReadConstraints(StreamReadConstraints.builder().maxNameLength(Integer.MAX_VALUE).maxNumberLength(Integer.MAX_VALUE).maxStringLength(Integer.MAX_VALUE).build())
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNameLength(Integer.MAX_VALUE)
+                    .maxNumberLength(Integer.MAX_VALUE)
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .build())
             .build();
 
     private JsonText() {}
@@ -58,7 +59,8 @@ public final class JsonText {
         List<Member> members = new ArrayList<>();
         JsonCursor cursor = new JsonCursor(data, start, data.length);
         while (JsonCursor.isContainer(data[start]) && cursor.moveToNext()) {
-            members.add(new Member(data[start] == '{' ? cursor.getKey() : Integer.toString(members.size()), cursor.getValue()));
+            members.add(new Member(
+                    data[start] == '{' ? cursor.getKey() : Integer.toString(members.size()), cursor.getValue()));
             ValueLimits.checkArrayLength(members.size());
         }
         return members;
@@ -129,10 +131,21 @@ public final class JsonText {
         return switch (type.kind()) {
             case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE ->
                 value instanceof Double number && !Double.isFinite(number) ? quoteString(text) : text;
-            case TIMESTAMP, TIMESTAMPTZ ->
-                quoteString(text.replaceFirst(" ", "T").replaceFirst("(T.*[+-]\\d\\d)( BC)?$", "$1:00$2"));
+            case TIMESTAMP, TIMESTAMPTZ -> quoteString(convertToIso(text, type.kind() == TypeKind.TIMESTAMPTZ));
             default -> quoteString(text);
         };
+    }
+
+    /** Puts a T before the time of a timestamp's text, and gives its offset minutes. */
+    private static String convertToIso(String timestamp, boolean hasOffset) {
+        int separatorIndex = timestamp.indexOf(' ');
+        if (separatorIndex < 0) {
+            return timestamp;
+        }
+        StringBuilder iso = new StringBuilder(timestamp);
+        iso.setCharAt(separatorIndex, 'T');
+        int offsetEnd = timestamp.length() - (timestamp.endsWith(" BC") ? 3 : 0);
+        return (hasOffset && iso.charAt(offsetEnd - 3) != ':' ? iso.insert(offsetEnd, ":00") : iso).toString();
     }
 
     /** Converts the element, entry or field at index of a value of containerType. */
@@ -188,8 +201,14 @@ public final class JsonText {
     }
 
     static String quoteString(String text) {
-        StringBuilder output = new StringBuilder("\"");
-        for (int index = 0; index < text.length(); index++) {
+        int plainLength = 0;
+        while (plainLength < text.length() && !needsEscape(text.charAt(plainLength))) {
+            plainLength++;
+        }
+        StringBuilder output = new StringBuilder(ValueLimits.checkTextLength(text.length() + 2L))
+                .append('"')
+                .append(text, 0, plainLength);
+        for (int index = plainLength; index < text.length(); index++) {
             char character = text.charAt(index);
             int escapeIndex = "\"\\\b\f\n\r\t".indexOf(character);
             if (escapeIndex >= 0) {
@@ -202,6 +221,10 @@ public final class JsonText {
             ValueLimits.checkTextLength(output.length());
         }
         return output.append('"').toString();
+    }
+
+    private static boolean needsEscape(char character) {
+        return character < ' ' || character == '"' || character == '\\';
     }
 
     static JsonParser createParser(String text) {

@@ -74,7 +74,8 @@ public final class JsonValidator {
             index = Utf8.findJsonStringBreak(data, checkEscape(index + 1), end);
         }
         if (getByte(index) != '"') {
-            throw createError(index, index < end ? "an escape sequence in place of a control character" : "a closing quote");
+            throw createError(
+                    index, index < end ? "an escape sequence in place of a control character" : "a closing quote");
         }
         return index + 1;
     }
@@ -140,6 +141,7 @@ public final class JsonValidator {
     private NyalaException createError(int index, String expected) {
         return new NyalaException(
                 INVALID_TEXT_REPRESENTATION,
-                "invalid input syntax for type json: expected %s at character %d".formatted(expected, Utf8.countCharacters(data, start, Math.min(index, end)) + 1));
+                "invalid input syntax for type json: expected %s at character %d"
+                        .formatted(expected, Utf8.countCharacters(data, start, Math.min(index, end)) + 1));
     }
 }

@@ -18,7 +18,9 @@ public final class JsonbNormalizer {
         /** PostgreSQL orders keys by their length first. */
         int compareKeys(Member other) {
             int lengthOrder = Integer.compare(keyEnd - keyStart, other.keyEnd - other.keyStart);
-            return lengthOrder != 0 ? lengthOrder : Arrays.compareUnsigned(keyData, keyStart, keyEnd, other.keyData, other.keyStart, other.keyEnd);
+            return lengthOrder != 0
+                    ? lengthOrder
+                    : Arrays.compareUnsigned(keyData, keyStart, keyEnd, other.keyData, other.keyStart, other.keyEnd);
         }
     }
 
@@ -32,7 +34,10 @@ public final class JsonbNormalizer {
 
     public static void appendJsonb(byte[] data, int start, int end, TextColumnWriter output) {
         int valueStart = JsonCursor.skipWhitespace(data, start, end);
-        new JsonbNormalizer(data, output).appendValue(valueStart, JsonCursor.isContainer(data[valueStart]) ? end : JsonCursor.skipValue(data, valueStart, end));
+        new JsonbNormalizer(data, output)
+                .appendValue(
+                        valueStart,
+                        JsonCursor.isContainer(data[valueStart]) ? end : JsonCursor.skipValue(data, valueStart, end));
     }
 
     private void appendValue(int start, int end) {
@@ -45,7 +50,10 @@ public final class JsonbNormalizer {
             output.appendBytes(data, start, end - start);
         } else {
             String json = new String(data, start, end - start, UTF_8);
-            appendText(data[start] == '"' ? JsonText.quoteString(JsonText.checkCharacters(JsonText.decodeString(json))) : NumberText.parseNumeric(json).toPlainString());
+            appendText(
+                    data[start] == '"'
+                            ? JsonText.quoteString(JsonText.checkCharacters(JsonText.decodeString(json)))
+                            : NumberText.parseNumeric(json).toPlainString());
         }
     }
 
@@ -96,7 +104,8 @@ public final class JsonbNormalizer {
             Member member = members.get(index);
             if (index + 1 < members.size() && member.compareKeys(members.get(index + 1)) == 0) {
                 // A replaced value must be convertible too.
-                new JsonbNormalizer(data, TextColumnWriter.createScratch(0)).appendValue(member.valueStart, member.valueEnd);
+                new JsonbNormalizer(data, TextColumnWriter.createScratch(0))
+                        .appendValue(member.valueStart, member.valueEnd);
                 continue;
             }
             appendSeparator(',', needsComma);

@@ -182,7 +182,9 @@ public final class Utf8 {
         for (; index < end && index <= data.length - Long.BYTES; index += Long.BYTES) {
             long word = readWord(data, index);
             // A subtraction borrows in a byte that is below the subtrahend. Only the lowest such byte is reliable.
-            long borrows = ((word ^ ('"' * LOW_BITS)) - LOW_BITS) | ((word ^ ('\\' * LOW_BITS)) - LOW_BITS) | (word - ' ' * LOW_BITS);
+            long borrows = ((word ^ ('"' * LOW_BITS)) - LOW_BITS)
+                    | ((word ^ ('\\' * LOW_BITS)) - LOW_BITS)
+                    | (word - ' ' * LOW_BITS);
             long matches = borrows & ~word & HIGH_BITS;
             if (matches != 0) {
                 return Math.min(end, index + Long.numberOfTrailingZeros(matches) / Byte.SIZE);

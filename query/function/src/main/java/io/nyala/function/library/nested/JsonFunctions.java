@@ -1,16 +1,15 @@
 package io.nyala.function.library.nested;
 
-import io.nyala.function.text.JsonPath.Step;
-import io.nyala.function.kernel.CallSite;
 import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
 
 import io.nyala.common.NyalaException;
-import io.nyala.function.EvaluationBudget;
 import io.nyala.function.kernel.BoxedSetFunction;
+import io.nyala.function.kernel.CallSite;
 import io.nyala.function.kernel.Row;
 import io.nyala.function.library.text.TextFunctions;
 import io.nyala.function.registry.Declaration;
 import io.nyala.function.registry.Declarations;
+import io.nyala.function.text.JsonPath.Step;
 import io.nyala.function.text.JsonText;
 import io.nyala.function.text.JsonText.Member;
 import io.nyala.function.text.JsonbText;
@@ -146,8 +145,7 @@ public final class JsonFunctions {
                 .bindKernel(JsonFunctions::bindMember);
         declareFunction(kind, "#>(json, text[]) json", "The value at a path of keys and indexes.")
                 .bindKernel(JsonFunctions::bindArrayPath);
-        declareFunction(kind, "#>>(json, text[]) text", "As #>, as text.")
-                .bindKernel(JsonFunctions::bindArrayPath);
+        declareFunction(kind, "#>>(json, text[]) text", "As #>, as text.").bindKernel(JsonFunctions::bindArrayPath);
         declareFunction(kind, "json_extract_path(json, text...) json", "The value at a path of keys and indexes.")
                 .bindKernel(JsonFunctions::bindVariadicPath);
         declareFunction(kind, "json_extract_path_text(json, text...) text", "As json_extract_path, as text.")
@@ -169,7 +167,8 @@ public final class JsonFunctions {
 
     private static JsonPathKernel bindMember(CallSite site) {
         boolean hasKey = site.getType(1).kind() == TypeKind.TEXT;
-        return new JsonPathKernel(site, row -> new Step[] {hasKey ? Step.ofKey(row.getString(1)) : Step.ofIndex(row.getLong(1))});
+        return new JsonPathKernel(
+                site, row -> new Step[] {hasKey ? Step.ofKey(row.getString(1)) : Step.ofIndex(row.getLong(1))});
     }
 
     private static JsonPathKernel bindArrayPath(CallSite site) {
@@ -181,6 +180,8 @@ public final class JsonFunctions {
     }
 
     private static Step[] convertSteps(List<?> keys) {
-        return keys.stream().map(key -> key instanceof String text ? Step.ofKeyOrIndex(text) : Step.NOTHING).toArray(Step[]::new);
+        return keys.stream()
+                .map(key -> key instanceof String text ? Step.ofKeyOrIndex(text) : Step.NOTHING)
+                .toArray(Step[]::new);
     }
 }

@@ -46,7 +46,8 @@ final class JsonPathKernel implements ScalarKernel {
                     path = new JsonPath(stepReader.apply(row), isJsonb);
                 }
                 int start = input.starts()[index];
-                nulls[index] = !path.appendValue(input.data(), start, start + input.lengths()[index], returnsText, output);
+                nulls[index] =
+                        !path.appendValue(input.data(), start, start + input.lengths()[index], returnsText, output);
             }
             output.finishRow();
         }

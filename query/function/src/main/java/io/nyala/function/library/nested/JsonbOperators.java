@@ -3,17 +3,20 @@ package io.nyala.function.library.nested;
 import static io.nyala.common.SqlState.INVALID_PARAMETER_VALUE;
 
 import io.nyala.common.NyalaException;
+import io.nyala.function.EvaluationBudget;
 import io.nyala.function.kernel.Row;
 import io.nyala.function.registry.Declarations;
 import io.nyala.function.text.JsonText;
 import io.nyala.function.text.JsonText.Member;
 import io.nyala.function.text.JsonbText;
+import io.nyala.function.text.JsonbValue;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operators that jsonb has and json lacks. */
@@ -23,19 +26,19 @@ public final class JsonbOperators {
     static {
         FUNCTIONS
                 .declareStable("@>(jsonb, jsonb) bool", "Whether the first value contains the second.")
-                .evaluateRows(row -> JsonbText.containsValue(row.getString(0), row.getString(1)));
+                .evaluateRows(row -> getValue(row, 0).containsValue(getValue(row, 1)));
         FUNCTIONS
                 .declareStable("<@(jsonb, jsonb) bool", "Whether the second value contains the first.")
-                .evaluateRows(row -> JsonbText.containsValue(row.getString(1), row.getString(0)));
+                .evaluateRows(row -> getValue(row, 1).containsValue(getValue(row, 0)));
         FUNCTIONS
                 .declareStable("?(jsonb, text) bool", "Whether the text is a key or a string element.")
-                .evaluateRows(row -> listNames(row.getString(0)).containsAll(getNameArguments(row)));
+                .evaluateRows(row -> containsName(row, row.getString(1)));
         FUNCTIONS
                 .declareStable("?&(jsonb, text[]) bool", "As ?, for all of the texts.")
-                .evaluateRows(row -> listNames(row.getString(0)).containsAll(getNameArguments(row)));
+                .evaluateRows(row -> getNameArguments(row).allMatch(name -> containsName(row, name)));
         FUNCTIONS
                 .declareStable("?|(jsonb, text[]) bool", "As ?, for any of the texts.")
-                .evaluateRows(row -> listNames(row.getString(0)).stream().anyMatch(getNameArguments(row)::contains));
+                .evaluateRows(row -> getNameArguments(row).anyMatch(name -> containsName(row, name)));
         FUNCTIONS
                 .declareStable("||(jsonb, jsonb) jsonb", "Merges two objects, or concatenates other values as arrays.")
                 .evaluateRows(row -> concatenateValues(row.getString(0), row.getString(1)));
@@ -48,20 +51,19 @@ public final class JsonbOperators {
 
     private JsonbOperators() {}
 
-    private static Set<Object> getNameArguments(Row row) {
-        Set<Object> names =
-                new HashSet<>(row.getType(1).kind() == TypeKind.ARRAY ? row.getList(1) : List.of(row.getString(1)));
-        names.removeIf(Objects::isNull);
-        return names;
+    private static JsonbValue getValue(Row row, int argumentIndex) {
+        return new JsonbValue(row.getData(argumentIndex), row.getStart(argumentIndex), row.getEnd(argumentIndex));
     }
 
-    private static Set<Object> listNames(String jsonb) {
-        boolean isObject = jsonb.startsWith("{");
-        Set<Object> names = new HashSet<>();
-        for (Member member : isObject ? JsonText.listMembers(jsonb) : listElements(jsonb)) {
-            names.add(findName(member, isObject));
-        }
-        return names;
+    private static Stream<String> getNameArguments(Row row) {
+        return row.getType(1).kind() == TypeKind.ARRAY
+                ? row.getList(1).stream().filter(Objects::nonNull).map(String.class::cast)
+                : Stream.of(row.getString(1));
+    }
+
+    private static boolean containsName(Row row, String name) {
+        EvaluationBudget.checkCancellation(row.getLength(0));
+        return getValue(row, 0).containsName(name);
     }
 
     /** Returns the key of a member of an object, or the text of a string element. */
@@ -100,7 +102,7 @@ public final class JsonbOperators {
             String key = Long.toString(row.getLong(1) + (row.getLong(1) < 0 ? members.size() : 0));
             members.removeIf(member -> member.key().equals(key));
         } else {
-            Set<Object> names = getNameArguments(row);
+            Set<String> names = new HashSet<>(getNameArguments(row).toList());
             members.removeIf(member -> names.contains(findName(member, isObject)));
         }
         return isObject ? JsonbText.formatObject(members) : JsonbText.formatArray(members);

@@ -10,8 +10,13 @@ import io.nyala.function.ValueLimits;
 import io.nyala.function.kernel.Row;
 import io.nyala.function.registry.Declarations;
 import io.nyala.function.text.BinaryText;
+import io.nyala.vector.FlatVector;
+import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.type.DataType;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -49,10 +54,23 @@ public final class BinaryFunctions {
 
         FUNCTIONS
                 .declare("gen_random_uuid() uuid", "A random version 4 UUID.")
-                .evaluateRows(_ -> UUID.randomUUID().toString());
+                .bindKernel(site -> (_, rowCount) -> generateUuids(site.resultType(), rowCount));
     }
 
     private BinaryFunctions() {}
+
+    /** Draws a whole batch at once, since all threads share the lock of the system's generator. */
+    private static FlatVector generateUuids(DataType type, int rowCount) {
+        ByteBuffer bits = ByteBuffer.allocate(2 * Long.BYTES * rowCount);
+        new SecureRandom().nextBytes(bits.array());
+        VectorBuilder output = VectorBuilder.create(type, rowCount);
+        while (bits.hasRemaining()) {
+            // Sets the version to 4 and the variant to 2.
+            output.appendValue(new UUID((bits.getLong() & ~0xF000L) | 0x4000L, (bits.getLong() >>> 2) | Long.MIN_VALUE)
+                    .toString());
+        }
+        return output.build();
+    }
 
     private static byte[] computeDigest(Row row, String algorithm) {
         return row.compileCached(algorithm, BinaryFunctions::createDigest).digest(row.getBytes(0));

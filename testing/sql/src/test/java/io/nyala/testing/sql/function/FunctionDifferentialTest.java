@@ -120,13 +120,30 @@ class FunctionDifferentialTest {
         JsonGenerator generator = new JsonGenerator(random);
         for (int count = 0; count < 10 * SAMPLE_COUNT; count++) {
             String type = count % 2 == 0 ? "json" : "jsonb";
-            List<List<String>> rows = Stream.generate(() -> List.of(SampleValues.formatLiteral(generator.generateDocument(), "text"), SampleValues.formatLiteral(generator.generateKey(), "text"))).limit(20).toList();
+            List<List<String>> rows = Stream.generate(() -> List.of(
+                            SampleValues.formatLiteral(generator.generateDocument(), "text"),
+                            SampleValues.formatLiteral(generator.generateKey(), "text")))
+                    .limit(20)
+                    .toList();
             // For an empty path, PostgreSQL keeps the white space before a number or boolean.
-            comparer.compareQuery("""
+            comparer.compareQuery(
+                    """
                     SELECT j::text, j -> c1, j ->> '%1$s', j -> %3$d, j ->> -1, j -> 'a' ->> c1, j #> ARRAY['%1$s', '%2$s'], j #>> ARRAY[c1, '0'], btrim(j #>> '{}', ' ' || chr(9))
-                    FROM (SELECT c0::%4$s AS j, c1 FROM %5$s) documents""".formatted(generator.generateKey(), generator.generateKey(), random.nextInt(3), type, formatTable(rows)), false);
+                    FROM (SELECT c0::%4$s AS j, c1 FROM %5$s) documents""".formatted(
+                                    generator.generateKey(),
+                                    generator.generateKey(),
+                                    random.nextInt(3),
+                                    type,
+                                    formatTable(rows)),
+                    false);
+            comparer.compareQuery(
+                    """
+                    SELECT j ? c1, j ?| ARRAY['"', c1], j ?& ARRAY['a', c1], j @> (j - c1), j @> (j -> 0), j <@ (j || other), j @> other, j || other
+                    FROM (SELECT CASE WHEN c0 ~ '^\\s*[{[]' THEN c0 ELSE '[' || c0 || ']' END::jsonb AS j, c1, %s AS other FROM %s) documents""".formatted(SampleValues.formatLiteral(generator.generateDocument(), "jsonb"), formatTable(rows)),
+                    false);
             for (int corruptCount = 0; corruptCount < 10; corruptCount++) {
-                comparer.compareQuery("SELECT " + SampleValues.formatLiteral(generator.generateCorruptDocument(), type), false);
+                comparer.compareQuery(
+                        "SELECT " + SampleValues.formatLiteral(generator.generateCorruptDocument(), type), false);
             }
         }
         comparer.assertNoDifference();

@@ -18,7 +18,11 @@ final class JsonGenerator {
     String generateCorruptDocument() {
         StringBuilder document = new StringBuilder(generateDocument());
         int index = random.nextInt(document.length());
-        return document.replace(index, index + random.nextInt(2), chooseText("", "\"", ",", ":", "]", "}", "\\", "0", "-", ".", "e", "\n", "x")).toString();
+        return document.replace(
+                        index,
+                        index + random.nextInt(2),
+                        chooseText("", "\"", ",", ":", "]", "}", "\\", "0", "-", ".", "e", "\n", "x"))
+                .toString();
     }
 
     String generateKey() {
@@ -28,7 +32,23 @@ final class JsonGenerator {
     private String generateValue(int maxDepth) {
         int kind = random.nextInt(maxDepth == 0 ? 1 : 5);
         if (kind == 0) {
-            return addWhitespace(chooseText("null", "true", "false", "0", "-0", "-0.00", "-12", "1.50", "1e2", "-1.5E-3", "\"\"", "\"null\"", "\"x],}\"", "\"a \\\"quoted\\\" text \\\\\"", "\"\\u00e9\\/\\n\\ud83d\\ude00\"", "\"süd is longer than a word\""));
+            return addWhitespace(chooseText(
+                    "null",
+                    "true",
+                    "false",
+                    "0",
+                    "-0",
+                    "-0.00",
+                    "-12",
+                    "1.50",
+                    "1e2",
+                    "-1.5E-3",
+                    "\"\"",
+                    "\"null\"",
+                    "\"x],}\"",
+                    "\"a \\\"quoted\\\" text \\\\\"",
+                    "\"\\u00e9\\/\\n\\ud83d\\ude00\"",
+                    "\"süd is longer than a word\""));
         }
         boolean isObject = kind > 1;
         StringJoiner members = isObject ? new StringJoiner(",", "{", "}") : new StringJoiner(",", "[", "]");
