@@ -12,7 +12,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fixed pool that runs tasks in short time slices, in the order of a RunQueue.
+ * A fixed pool that runs tasks in short time slices, in the order of a FairQueue.
  */
 public final class TaskScheduler implements AutoCloseable {
     private static final long TIME_SLICE_NANOS = 2_000_000;
@@ -26,7 +26,7 @@ public final class TaskScheduler implements AutoCloseable {
     private final ReentrantLock lock = new ReentrantLock();
 
     @GuardedBy("lock")
-    private final RunQueue<QueryQueue> runnableQueries = new RunQueue<>();
+    private final FairQueue<QueryQueue> runnableQueries = new FairQueue<>(System.nanoTime());
 
     /** A stack, so that the thread with the warmest cache is woken first. */
     @GuardedBy("lock")
@@ -215,7 +215,7 @@ public final class TaskScheduler implements AutoCloseable {
                     addTask(previousQueue, previousTask);
                 }
             }
-            QueryQueue queue = runnableQueries.pollQuery();
+            QueryQueue queue = runnableQueries.pollQuery(System.nanoTime());
             hasBacklog = runnableQueries.getForegroundQueryCount() > threadCount;
             if (queue == null) {
                 if (!isClosed) {
