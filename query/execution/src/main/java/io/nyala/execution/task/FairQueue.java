@@ -86,7 +86,8 @@ final class FairQueue<T> {
         if (firstThrottled != null && firstThrottled.usedNanos <= maxUsedNanos) {
             firstThrottled.throttledCount--;
             firstThrottled.waitingCount--;
-            return Objects.requireNonNull(firstThrottled.throttledQueue.pollQuery()).query();
+            return Objects.requireNonNull(firstThrottled.throttledQueue.pollQuery())
+                    .query();
         }
         // The role with the least use has its queries in commonQueue, so this ends.
         while (true) {

@@ -13,7 +13,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 class FairQueueTest {
     private static final long SLICE_NANOS = 2_000_000;
 
-    enum Lane { SHORT, BATCH, LONG }
+    enum Lane {
+        SHORT,
+        BATCH,
+        LONG
+    }
 
     private record Query(int roleId, Lane lane) {}
 
@@ -39,7 +43,9 @@ class FairQueueTest {
 
         List<Query> slices = runSlices(6000);
 
-        assertThat(queries).allSatisfy(query -> assertThat(Collections.frequency(slices, query)).isBetween(1900, 2100));
+        assertThat(queries)
+                .allSatisfy(query ->
+                        assertThat(Collections.frequency(slices, query)).isBetween(1900, 2100));
     }
 
     @Test
@@ -88,7 +94,8 @@ class FairQueueTest {
     }
 
     private void addQueries(int queryCount, Query query) {
-        RunQueue.Priority priority = new RunQueue.Priority(query.roleId(), query.lane() == Lane.LONG, query.lane() == Lane.BATCH ? SLICE_NANOS : 0, nowNanos);
+        RunQueue.Priority priority = new RunQueue.Priority(
+                query.roleId(), query.lane() == Lane.LONG, query.lane() == Lane.BATCH ? SLICE_NANOS : 0, nowNanos);
         for (int index = 0; index < queryCount; index++) {
             queue.addQuery(query, priority, 0, nowNanos);
         }

@@ -5,9 +5,11 @@ import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -75,9 +77,7 @@ public final class AdmissionController {
 
     /** @param roleLimit the most queries of roleId that may run at a time */
     public synchronized Slot requestSlot(int roleId, long roleLimit, boolean isShort) {
-        if (isShort
-                && waiters.size() >= MAX_QUEUED_QUERY_COUNT
-                && waiters.stream().filter(this::isWithinRoleLimit).count() >= MAX_QUEUED_QUERY_COUNT) {
+        if (isShort && waiters.size() >= MAX_QUEUED_QUERY_COUNT && isQueueFull(roleId)) {
             throw createOverloadError("%d queries are already queued on this worker".formatted(waiters.size()));
         }
         Slot slot = new Slot(roleId, roleLimit, isShort);
@@ -122,14 +122,15 @@ public final class AdmissionController {
         if (waiters.isEmpty()) {
             return null;
         }
-        boolean hasCapacity = laneSlots.size() < SATURATED_QUERIES_PER_PROCESSOR * processorCount
-                || (laneSlots.size() < QUERIES_PER_PROCESSOR * processorCount && !isClusterSaturated.getAsBoolean());
+        boolean hasCapacity = hasCapacity(laneSlots.size());
+        // A role without a running query does not wait for the queries of a few others.
+        boolean admitsIdleRole = hasCapacity || hasCapacity(runningCountsByRoleId.size());
         Slot next = null;
         for (Iterator<Slot> iterator = waiters.iterator(); iterator.hasNext(); ) {
             Slot slot = iterator.next();
             if (!isWithinRoleLimit(slot)) {
                 slot.startNanos = nowNanos;
-            } else if (hasCapacity || !slot.isShort) {
+            } else if (hasCapacity || !slot.isShort || (admitsIdleRole && getRunningCount(slot) == 0)) {
                 next = next == null || (slot.roleId != next.roleId && getRunningCount(slot) < getRunningCount(next))
                         ? slot
                         : next;
@@ -140,6 +141,24 @@ public final class AdmissionController {
             }
         }
         return next;
+    }
+
+    private boolean hasCapacity(int queryCount) {
+        return queryCount < SATURATED_QUERIES_PER_PROCESSOR * processorCount
+                || (queryCount < QUERIES_PER_PROCESSOR * processorCount && !isClusterSaturated.getAsBoolean());
+    }
+
+    /** Beyond its bound, the queue still takes the queries of a role that has less than an equal part of it, up to twice the bound. */
+    private boolean isQueueFull(int roleId) {
+        List<Integer> roleIds = waiters.stream()
+                .filter(this::isWithinRoleLimit)
+                .map(slot -> slot.roleId)
+                .toList();
+        return roleIds.size() >= 2 * MAX_QUEUED_QUERY_COUNT
+                || (roleIds.size() >= MAX_QUEUED_QUERY_COUNT
+                        && Collections.frequency(roleIds, roleId)
+                                        * Set.copyOf(roleIds).size()
+                                >= MAX_QUEUED_QUERY_COUNT);
     }
 
     private boolean isWithinRoleLimit(Slot slot) {

@@ -77,6 +77,17 @@ class AdmissionControllerTest {
         assertThat(slots.getLast().getGrantFuture()).isCompletedExceptionally();
     }
 
+    @Test
+    void aFloodOfOneRoleNeitherDelaysNorRefusesAnother() {
+        requestSlots(4 + AdmissionController.MAX_QUEUED_QUERY_COUNT, 1, UNLIMITED, true);
+
+        assertThat(requestSlots(3, 2, UNLIMITED, true))
+                .extracting(AdmissionControllerTest::isGranted)
+                .containsExactly(true, false, false);
+        assertThatThrownBy(() -> controller.requestSlot(1, UNLIMITED, true))
+                .hasMessageContaining("the cluster is overloaded");
+    }
+
     private List<Slot> requestSlots(int slotCount, int roleId, long roleLimit, boolean isShort) {
         return Stream.generate(() -> controller.requestSlot(roleId, roleLimit, isShort))
                 .limit(slotCount)
