@@ -112,6 +112,11 @@ public enum SqlState {
         this.code = code;
     }
 
+    /** Whether a value of a row has caused the error. */
+    public boolean isDataException() {
+        return getCode().startsWith("22");
+    }
+
     public String getCode() {
         return code;
     }

@@ -1,11 +1,11 @@
 package io.nyala.coordinator;
 
+import io.nyala.coordinator.session.ProtocolSession;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.SessionProvider;
-import io.nyala.coordinator.session.Session;
 import io.nyala.coordinator.session.SessionServices;
 import io.nyala.coordinator.statement.Commands;
 import io.nyala.coordinator.system.CatalogView;
@@ -103,6 +103,6 @@ public final class Coordinator implements SessionProvider {
         }
         clientSettings.keySet().forEach(settings::remove);
         settings.putAll(clientSettings);
-        return new Session(services, Commands::createCommand, role, settings, channel);
+        return new ProtocolSession(services, Commands::createCommand, role, settings, channel);
     }
 }

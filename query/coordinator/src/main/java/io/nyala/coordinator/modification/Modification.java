@@ -4,8 +4,8 @@ import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.FileLocker;
-import io.nyala.coordinator.session.SnapshotScope;
-import io.nyala.coordinator.session.SourceQuery;
+import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.session.TableWriteRunner;
@@ -90,9 +90,9 @@ public final class Modification implements AutoCloseable {
         searchPlan = switch (spooling) {
             case NEVER -> planCounts();
             case IF_SMALL ->
-                context.createPlan(
+                context.getRunner().createPlan(
                         scope, new PlanNode.Limit(rows.root(), 0, MAX_SPOOLED_ROW_COUNT + 1), rows.listColumns());
-            case ALWAYS -> context.createPlan(scope, rows.root(), rows.listColumns());
+            case ALWAYS -> context.getRunner().createPlan(scope, rows.root(), rows.listColumns());
         };
     }
 
@@ -107,7 +107,7 @@ public final class Modification implements AutoCloseable {
 
     /** Adds the changes to the transaction. Returns false, and adds none, if a file with a changed row has left the table. */
     public boolean tryApply(boolean isProfiled) {
-        context.getTransaction().checkUsedColumns(scope.committedSnapshot(), rows);
+        context.getTransaction().getPendingChanges().checkUsedColumns(scope.committedSnapshot(), rows);
         FileChanges changes = findChanges(isProfiled);
         List<Long> fileIds = changes.listFileIds();
         if (changes.hasDuplicates() && statement.isMerge()) {
@@ -139,9 +139,9 @@ public final class Modification implements AutoCloseable {
         WriteResult insertion =
                 changes.insertedRowCount() > 0 ? runWrite(planner.createInsertion(), changes.insertedRowCount()) : null;
         context.getTransaction().labelWrite(table);
-        context.getTransaction().recordSource(source);
+        context.getTransaction().getLabels().recordSource(source);
         if (statement.actions().stream().anyMatch(action -> action.kind() == RowAction.Kind.INSERT)) {
-            context.getTransaction().recordMerge(scope.committedSnapshot(), this::writeEmptyTableInsertion);
+            context.getTransaction().getLabels().recordMerge(scope.committedSnapshot(), this::writeEmptyTableInsertion);
         }
         context.addChanges(fileChanges);
         // Apart from the rewritten rows, so that the transaction checks it like an INSERT.
@@ -191,7 +191,7 @@ public final class Modification implements AutoCloseable {
     }
 
     private FileChanges findChanges(boolean isProfiled) {
-        searchResult = context.runPlan(searchPlan, context.getRunOptions(true, isProfiled));
+        searchResult = context.getRunner().runPlan(searchPlan, context.getRunner().getRunOptions(true, isProfiled));
         ResultSpool spool = searchResult.rows();
         if (spooling == Spooling.NEVER) {
             return FileChanges.decodeBatches(spool::readBatches);
@@ -201,7 +201,7 @@ public final class Modification implements AutoCloseable {
         } else {
             spool.close();
         }
-        try (QueryResult counts = context.runPlan(planCounts(), context.getRunOptions(true, false))) {
+        try (QueryResult counts = context.getRunner().runPlan(planCounts(), context.getRunner().getRunOptions(true, false))) {
             return FileChanges.decodeBatches(counts.rows()::readBatches);
         }
     }
@@ -217,7 +217,7 @@ public final class Modification implements AutoCloseable {
         try {
             Plan plan = createPlan(new RewritePlanner(scope, writer, analyzedRows.withRoot(root)).createInsertion());
             WriteResult result =
-                    writer.runWrite(plan, context.getRunOptions(true, false)).files();
+                    writer.runWrite(plan, context.getRunner().getRunOptions(true, false)).files();
             return Optional.of(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
         } catch (NyalaException e) {
             if (e.getSqlState().getCode().matches(INVALID_ROW_STATES)) {
@@ -245,6 +245,6 @@ public final class Modification implements AutoCloseable {
     }
 
     private Plan createPlan(PlanNode root) {
-        return context.createPlan(scope, root, root.getOutputColumns());
+        return context.getRunner().createPlan(scope, root, root.getOutputColumns());
     }
 }

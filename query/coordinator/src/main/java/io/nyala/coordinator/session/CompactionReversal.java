@@ -1,5 +1,9 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.system.SnapshotScope;
+
+import io.nyala.coordinator.transaction.Transaction;
+
 import io.nyala.analyzer.query.TableScans;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.metadata.Change;
@@ -58,7 +62,7 @@ final class CompactionReversal {
     /** Returns the files of the Change.DeleteFiles of transaction, by table id. */
     private static Map<Integer, Set<Long>> groupDeletedFileIds(Transaction transaction) {
         Map<Integer, Set<Long>> fileIdsByTableId = new LinkedHashMap<>();
-        transaction.getChanges().forEach(change -> {
+        transaction.getPendingChanges().getChanges().forEach(change -> {
             if (change instanceof Change.DeleteFiles delete) {
                 fileIdsByTableId
                         .computeIfAbsent(delete.tableId(), _ -> new HashSet<>())
@@ -87,7 +91,7 @@ final class CompactionReversal {
                         < mergedIds.size()) {
             return;
         }
-        SnapshotScope scope = context.createCommittedScope(current.withUncommitted(
+        SnapshotScope scope = context.getScopes().createCommittedScope(current.withUncommitted(
                 List.of(new Operation.AppendManifests(tableId, false, trace.sourceManifests()))));
         TableMetadata table = scope.getSnapshot().findTable(tableId).orElseThrow();
         PlanNode.TableScan scan = TableScans.createScanWithRowIds(table, scope.columnAllocator());

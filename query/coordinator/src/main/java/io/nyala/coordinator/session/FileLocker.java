@@ -91,7 +91,7 @@ public final class FileLocker {
     private boolean lockFiles(int tableId, List<Long> fileIds) {
         Change.LockFiles lock = new Change.LockFiles(
                 context.getTransaction()
-                        .getLockWriteId(session.getCatalogCalls()::beginWrite, session.getCancellation()),
+                        .getOpenWrites().getLockWriteId(session.getCatalogCalls()::beginWrite, session.getCancellation()::getIdleNanos, session.getSettings().getMillis(Setting.IDLE_LOCK_TIMEOUT)),
                 tableId,
                 fileIds);
         awaitedWriteId = 0;

@@ -1,5 +1,7 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.transaction.Transaction;
+
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;

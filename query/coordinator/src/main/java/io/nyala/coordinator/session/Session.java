@@ -1,41 +1,37 @@
 package io.nyala.coordinator.session;
 
+import java.util.Optional;
+import io.nyala.coordinator.transaction.CommitClients;
+
+import io.nyala.coordinator.transaction.CatalogCalls;
+
+import io.nyala.coordinator.transaction.TemporarySchema;
+
+import io.nyala.coordinator.transaction.Committer;
+
+import io.nyala.coordinator.transaction.Transaction;
+
 import io.nyala.analyzer.context.Parameters;
-import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
-import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.Notice;
-import io.nyala.coordinator.client.Portal;
-import io.nyala.coordinator.client.StatementDescription;
-import io.nyala.coordinator.format.PgValueFormat;
-import io.nyala.coordinator.format.ResultFormats;
 import io.nyala.coordinator.system.CatalogView;
-import io.nyala.function.EvaluationContext;
-import io.nyala.function.SessionFunctions;
-import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
-import io.nyala.metadata.state.TemporaryRelations;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
-import io.nyala.rpc.Registration;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
-import io.nyala.vector.type.DataType;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one client, and the boundaries of its transactions. */
-public final class Session implements ClientSession {
+public final class Session {
     private final SessionServices services;
     private final Function<Statement, Command> commandFactory;
     private final int roleId;
@@ -43,10 +39,8 @@ public final class Session implements ClientSession {
     private final SessionSettings settings;
     private final SessionFence fence;
     private final CatalogCalls catalogCalls;
-    private final CommitClients commitClients;
+    private final Committer committer;
     private final SessionMemory memory;
-    private final SessionActivity activity;
-    private final Registration activityRegistration;
     private final TemporarySchema temporarySchema;
     private final Cancellation cancellation = new Cancellation();
     private final StatementRegistry statements = new StatementRegistry();
@@ -57,9 +51,9 @@ public final class Session implements ClientSession {
     private boolean isCommitUnreported;
 
     /** When the last message that names a statement arrived: the value of statement_timestamp, and of now in a new transaction. */
-    private long statementMicros = getNowMicros();
+    private long statementMicros = Transaction.getNowMicros();
 
-    public Session(
+    Session(
             SessionServices services,
             Function<Statement, Command> commandFactory,
             Role role,
@@ -78,177 +72,7 @@ public final class Session implements ClientSession {
                 () -> settings.isEnabled(Setting.SYNC_MODE),
                 cancellation::checkNotCancelled,
                 System::nanoTime);
-        commitClients = new CommitClients(channel, cancellation::checkNotCancelled);
-        activity = new SessionActivity(role, channel);
-        activityRegistration = services.history().addSession(channel.getProcessId(), activity);
-    }
-
-    @Override
-    public List<Portal> openScript(String sql) {
-        statements.removeStatement("");
-        portals.closePortal("");
-        statementMicros = getNowMicros();
-        List<StatementPortal> scriptPortals = parseStatements(sql).stream()
-                .map(parsed -> new StatementPortal(
-                        this, new PreparedStatement(parsed, List.of()), Parameters.NONE, ResultFormats.TEXT))
-                .toList();
-        portals.setScriptPortals(scriptPortals);
-        getTransaction().addStatements(scriptPortals.size());
-        return List.copyOf(scriptPortals);
-    }
-
-    @Override
-    public void prepareStatement(String statementName, String sql, List<DataType> declaredTypes) {
-        statementMicros = getNowMicros();
-        if (statementName.isEmpty()) {
-            statements.removeStatement("");
-        }
-        List<ParsedStatement> parsed = parseStatements(sql);
-        if (parsed.size() > 1) {
-            throw new NyalaException(
-                    SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
-        }
-        PreparedStatement statement = new PreparedStatement(parsed.isEmpty() ? null : parsed.getFirst(), declaredTypes);
-        if (!parsed.isEmpty()) {
-            statement.retainOnlyText(sql);
-        }
-        checkTransactionUsable(statement);
-        if (!statementName.isEmpty()) {
-            statement.getDescription(this);
-        }
-        addStatement(statementName, statement);
-    }
-
-    @Override
-    public List<DataType> getParameterTypes(String statementName) {
-        statementMicros = getNowMicros();
-        return statements.getStatement(statementName).getParameterTypes(this);
-    }
-
-    @Override
-    public StatementDescription describeStatement(String statementName) {
-        statementMicros = getNowMicros();
-        PreparedStatement statement = statements.getStatement(statementName);
-        StatementDescription description = statement.getDescription(this);
-        if (description.columns() != null) {
-            checkTransactionUsable(statement);
-        }
-        return description;
-    }
-
-    @Override
-    public void closeStatement(String statementName) {
-        statements.removeStatement(statementName);
-    }
-
-    @Override
-    public void bindPortal(String portalName, String statementName, List<Object> values, ResultFormats formats) {
-        PreparedStatement statement = statements.getStatement(statementName);
-        List<DataType> types = statement.getParameterTypes(this);
-        List<Literal> literals = IntStream.range(0, types.size())
-                .mapToObj(index -> new Literal(values.get(index), types.get(index)))
-                .toList();
-        getTransaction().addStatements(1);
-        checkTransactionUsable(statement);
-        StatementPortal portal = new StatementPortal(this, statement, new Parameters.Bound(literals), formats);
-        portals.addPortal(portalName, portal, false);
-        if (portal.isQuery()) {
-            portal.describeColumns();
-        }
-    }
-
-    @Override
-    public Portal getPortal(String portalName) {
-        return portals.getPortal(portalName);
-    }
-
-    @Override
-    public void closePortal(String portalName) {
-        portals.closePortal(portalName);
-    }
-
-    @Override
-    public void commitImplicitTransaction() {
-        if (transaction != null && !transaction.isBlock()) {
-            StatementRetry.commitWithRetries(this);
-        }
-        finishRequest();
-    }
-
-    @Override
-    public void recordFlush() {
-        portals.expireDescriptions();
-        if (transaction != null && transaction.hasChanges()) {
-            transaction.addStatements(1);
-        }
-    }
-
-    @Override
-    public void failTransaction() {
-        if (transaction != null && transaction.isBlock()) {
-            transaction.markFailed();
-        } else {
-            rollbackTransaction();
-        }
-        finishRequest();
-    }
-
-    @Override
-    public NyalaException qualifyError(NyalaException error) {
-        return isCommitUnreported ? CatalogCalls.qualifyLocalFailure(error) : error;
-    }
-
-    @Override
-    public long getIdleTimeoutMillis() {
-        return transaction != null && transaction.isBlock()
-                ? settings.getMillis(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT)
-                : 0;
-    }
-
-    @Override
-    public TransactionStatus getTransactionStatus() {
-        if (transaction == null || !transaction.isBlock()) {
-            return TransactionStatus.IDLE;
-        }
-        return transaction.isFailed() ? TransactionStatus.FAILED : TransactionStatus.IN_TRANSACTION;
-    }
-
-    @Override
-    public Map<String, String> drainChangedSettings() {
-        return settings.drainChangedValues();
-    }
-
-    @Override
-    public PgValueFormat getValueFormat() {
-        SessionFunctions functions =
-                (name, arguments) -> createCatalogView(awaitSnapshot()).invokeFunction(name, arguments);
-        return new PgValueFormat(new EvaluationContext(
-                settings.getZone(), getTransaction().getStartMicros(), statementMicros, functions));
-    }
-
-    @Override
-    public long getStatementTimeoutMillis() {
-        return settings.getMillis(Setting.STATEMENT_TIMEOUT);
-    }
-
-    @Override
-    public void cancelStatement() {
-        cancellation.cancelStatement("user request");
-    }
-
-    @Override
-    public void cancelSession(NyalaException reason) {
-        cancellation.cancelSession(reason);
-    }
-
-    @Override
-    public void close() {
-        activityRegistration.close();
-        rollbackTransaction();
-        portals.closeAll();
-        temporarySchema.replaceRelations(TemporaryRelations.EMPTY);
-        finishRequest();
-        memory.close();
+        committer = new Committer(services.metadata(), catalogCalls, new CommitClients(channel, cancellation::checkNotCancelled), settings, temporarySchema);
     }
 
     public int getRoleId() {
@@ -277,7 +101,7 @@ public final class Session implements ClientSession {
                     SqlState.OUT_OF_MEMORY,
                     "out of memory: the temporary relations and prepared statements of this worker's sessions exceed their quota");
         }
-        getTransaction().createTemporarySchema();
+        getTransaction().getPendingChanges().createTemporarySchema();
     }
 
     public void checkSavepointQuota() {
@@ -320,7 +144,7 @@ public final class Session implements ClientSession {
     public Transaction getTransaction() {
         if (transaction == null) {
             transaction = new Transaction(
-                    services.metadata(), commitClients, settings, portals, temporarySchema, statementMicros);
+                    services.metadata(), settings, temporarySchema, statementMicros);
         }
         return transaction;
     }
@@ -337,7 +161,9 @@ public final class Session implements ClientSession {
             }
             CompactionReversal reversal = CompactionReversal.writeCopies(context);
             isCommitUnreported = !current.getWriteQueryIds().isEmpty();
-            current.commit(catalogCalls, reversal).ifPresent(this::recordCommit);
+            Optional<CommitResult> result = committer.commitTransaction(current, reversal::rebaseChanges);
+            settings.clearLocalValues();
+            result.ifPresent(this::recordCommit);
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
             NyalaException error = qualifyError(NyalaException.from(e));
             context.finishStatement(error);
@@ -356,6 +182,14 @@ public final class Session implements ClientSession {
             transaction = null;
         }
         portals.finishTransaction(false);
+    }
+
+    public void addSavepoint(String name) {
+        getTransaction().addSavepoint(name, portals.getNextSequence());
+    }
+
+    public void rollbackToSavepoint(String name) {
+        portals.closePortalsFrom(getTransaction().rollbackToSavepoint(name));
     }
 
     public void sendNotice(Notice notice) {
@@ -381,18 +215,20 @@ public final class Session implements ClientSession {
     void finishStatement(@Nullable StatementPortal portal) {
         portals.expireDescriptions();
         if (transaction != null) {
-            transaction.finishStatement(portal);
+            transaction.finishStatement(portal == null ? null : portal::executeAgain);
         }
     }
 
-    /** Throws if pinnedSnapshot grants this session anything that has been revoked in currentSnapshot. */
-    void checkPrivilegesUnchanged(MetadataSnapshot pinnedSnapshot, MetadataSnapshot currentSnapshot) {
-        if (pinnedSnapshot.getVersion() < currentSnapshot.getVersion()
-                && Revocations.hasLostPrivilege(roleId, pinnedSnapshot, currentSnapshot)) {
-            throw new NyalaException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access due to a concurrent change of privileges");
-        }
+    @Nullable Transaction findTransaction() {
+        return transaction;
+    }
+
+    void recordStatementTime() {
+        statementMicros = Transaction.getNowMicros();
+    }
+
+    NyalaException qualifyError(NyalaException error) {
+        return isCommitUnreported ? CatalogCalls.qualifyLocalFailure(error) : error;
     }
 
     SessionMemory getMemory() {
@@ -408,20 +244,8 @@ public final class Session implements ClientSession {
         return fence;
     }
 
-    /** Returns the snapshot that a statement of the current request would read. */
-    private MetadataSnapshot awaitSnapshot() {
-        MetadataSnapshot snapshot = getTransaction().getPinnedSnapshot();
-        if (snapshot == null) {
-            snapshot = Futures.awaitResult(
-                    getFence().requestSnapshot(getChannel().getRequestNanos()), cancellation::checkNotCancelled);
-            getFence().recordVersion(snapshot.getVersion());
-            getTransaction().recordSnapshot(snapshot, statementMicros);
-        }
-        return snapshot;
-    }
-
     CatalogView createCatalogView(MetadataSnapshot committedSnapshot) {
-        return createCommittedView(getTransaction().applyChanges(committedSnapshot));
+        return createCommittedView(getTransaction().getPendingChanges().applyChanges(committedSnapshot));
     }
 
     void checkRoleExists() {
@@ -451,17 +275,6 @@ public final class Session implements ClientSession {
         return statementMicros;
     }
 
-    static long getNowMicros() {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-    }
-
-    private void checkTransactionUsable(PreparedStatement statement) {
-        ParsedStatement parsed = statement.getParsedStatement();
-        if (parsed != null) {
-            PreparedStatement.checkRunnable(parsed.statement(), getTransaction());
-        }
-    }
-
     private void recordCommit(CommitResult result) {
         fence.recordVersion(result.version());
         if (result.duplicateLabel()) {
@@ -470,7 +283,7 @@ public final class Session implements ClientSession {
     }
 
     /** The memory of the syntax tree stays reserved until the request ends or the next text is parsed. */
-    private List<ParsedStatement> parseStatements(String sql) {
+    List<ParsedStatement> parseStatements(String sql) {
         isCommitUnreported = false;
         memory.reserveStatement(sql, grant -> {
             cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT));
@@ -479,18 +292,9 @@ public final class Session implements ClientSession {
         return SqlParser.parseStatements(sql);
     }
 
-    private void updateRetainedBytes() {
+    void updateRetainedBytes() {
         memory.setRetainedBytes(
                 statements.getRetainedBytes() + portals.getRetainedBytes() + temporarySchema.getRetainedBytes(),
                 transaction);
-    }
-
-    private void finishRequest() {
-        activity.setStatus(getTransactionStatus());
-        memory.releaseStatement();
-        updateRetainedBytes();
-        portals.setScriptPortals(List.of());
-        portals.expireDescriptions();
-        cancellation.finishRequest();
     }
 }

@@ -1,5 +1,11 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.change.ChangeSizes;
+
+import io.nyala.coordinator.transaction.InsertBuffer;
+
+import io.nyala.coordinator.transaction.Transaction;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -113,7 +119,7 @@ final class SessionMemory {
     void setRetainedBytes(long sessionBytes, @Nullable Transaction transaction) {
         long byteCount = sessionBytes;
         if (transaction != null) {
-            for (InsertBuffer buffer : transaction.getInsertBuffers().values()) {
+            for (InsertBuffer buffer : transaction.getPendingChanges().getInsertBuffers().values()) {
                 byteCount += buffer.getByteCount();
             }
         }
@@ -164,9 +170,9 @@ final class SessionMemory {
     }
 
     private void chargeTransaction(@Nullable Transaction transaction) {
-        long byteCount = changeSizes.estimateTotalBytes(transaction == null ? List.of() : transaction.getChanges());
+        long byteCount = changeSizes.estimateTotalBytes(transaction == null ? List.of() : transaction.getPendingChanges().getChanges());
         if (transaction != null) {
-            byteCount += transaction.getSkippedBytes()
+            byteCount += transaction.getLabels().getSkippedBytes()
                     + (long) BYTES_PER_SAVEPOINT * transaction.getSavepoints().getCount();
         }
         if (byteCount != changeBytes) {

@@ -1,5 +1,7 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.transaction.Transaction;
+
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.Parameters;
@@ -171,7 +173,9 @@ public final class StatementPortal implements Portal {
         Transaction transaction = session.getTransaction();
         CommandResult commandResult = current.command().execute(current.context());
         try {
-            transaction.hashSources(current.context());
+            if (!transaction.isFailed()) {
+                transaction.getLabels().hashSources(current.context().getRunner());
+            }
             return commandResult;
         } catch (RuntimeException | Error e) {
             commandResult.rows().close();

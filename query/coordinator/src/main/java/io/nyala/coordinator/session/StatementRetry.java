@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import java.util.function.BooleanSupplier;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.state.DefinitionVerifier;
@@ -37,12 +38,12 @@ final class StatementRetry {
 
     static void commitWithRetries(Session session) {
         for (int attemptCount = 1; ; attemptCount++) {
-            StatementPortal portal = session.getTransaction().findRepeatablePortal();
+            BooleanSupplier repeater = session.getTransaction().findStatementRepeater();
             try {
                 session.commitTransaction();
                 return;
             } catch (NyalaException e) {
-                if (portal == null
+                if (repeater == null
                         || attemptCount == MAX_ATTEMPT_COUNT
                         || !(DefinitionVerifier.isConflict(e) || EXISTENCE_ERRORS.contains(e.getSqlState()))) {
                     throw e;
@@ -50,7 +51,7 @@ final class StatementRetry {
                 awaitCatalogVersion(session, e);
                 session.getTransaction().addStatements(1);
                 // The client may already have the command tag of the first execution.
-                if (!portal.executeAgain()) {
+                if (!repeater.getAsBoolean()) {
                     throw e;
                 }
             }

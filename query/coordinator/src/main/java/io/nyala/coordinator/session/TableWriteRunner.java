@@ -1,5 +1,9 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.system.SnapshotScope;
+
+import io.nyala.coordinator.transaction.TemporarySchema;
+
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.StatementContext.Plan;
@@ -35,7 +39,7 @@ public final class TableWriteRunner {
     /** @param inputColumns one output of input for each column of the table, with exactly its type */
     public Plan planWrite(SnapshotScope scope, PlanNode input, List<Expression.Column> inputColumns) {
         PlanNode write = createWrite(scope, input, inputColumns);
-        return context.createPlan(scope, write, write.getOutputColumns());
+        return context.getRunner().createPlan(scope, write, write.getOutputColumns());
     }
 
     /** Returns the node that planWrite plans. */
@@ -53,15 +57,15 @@ public final class TableWriteRunner {
     /** Writes batches, which have all of the table's columns in order. A failed attempt is retried. */
     public WriteResult writeBatches(SnapshotScope scope, List<Batch> batches) {
         long rowCount = batches.stream().mapToLong(Batch::rowCount).sum();
-        return runWrite(planWrite(scope, batches, (double) rowCount), context.getRunOptions(true, false))
+        return runWrite(planWrite(scope, batches, (double) rowCount), context.getRunner().getRunOptions(true, false))
                 .files();
     }
 
     /** Writes the files. They are deleted unless the transaction commits a change that names them. */
     public Outcome runWrite(Plan plan, RunOptions options) {
-        try (QueryResult result = context.runPlan(plan, options)) {
+        try (QueryResult result = context.getRunner().runPlan(plan, options)) {
             if (result.writeId() != 0) {
-                context.getTransaction().addWrite(result.writeId());
+                context.getTransaction().getOpenWrites().addWrite(result.writeId());
             }
             return new Outcome(WriteResult.decodeBatches(result.rows()::readBatches), result.profile());
         }
@@ -69,7 +73,7 @@ public final class TableWriteRunner {
 
     /** Like runWrite, for a rewrite of existing rows, whose number is known. */
     public WriteResult writeExactRowCount(Plan plan, long expectedRowCount) {
-        WriteResult result = runWrite(plan, context.getRunOptions(true, false)).files();
+        WriteResult result = runWrite(plan, context.getRunner().getRunOptions(true, false)).files();
         if (result.getRowCount() != expectedRowCount) {
             throw new IllegalStateException("the rewrite of table %s wrote %d rows instead of %d"
                     .formatted(table.getName(), result.getRowCount(), expectedRowCount));

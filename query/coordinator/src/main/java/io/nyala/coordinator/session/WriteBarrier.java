@@ -1,5 +1,9 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.transaction.CatalogCalls;
+
+import io.nyala.coordinator.transaction.Transaction;
+
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.system.CatalogView;

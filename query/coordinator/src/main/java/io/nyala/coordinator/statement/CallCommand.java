@@ -6,7 +6,7 @@ import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.Session;
-import io.nyala.coordinator.session.SnapshotScope;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.WorkerLifecycle;

@@ -10,7 +10,7 @@ import io.nyala.coordinator.client.StatementDescription;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.PreparedStatement;
-import io.nyala.coordinator.session.SnapshotScope;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.query.Explainable;
 import io.nyala.function.expression.Expression.Literal;
@@ -48,7 +48,7 @@ final class ExecuteCommand implements Explainable {
                     "prepared statement \"" + execute.name() + "\" cannot be run by EXECUTE");
         }
         List<Literal> values =
-                context.planWithoutFlush(scope -> evaluateArguments(scope, description.parameterTypes()));
+                context.getScopes().planFenced(scope -> evaluateArguments(scope, description.parameterTypes()));
         bound = new Bound(
                 Commands.createCommand(parsed.statement()),
                 context.withStatement(prepared, new Parameters.Bound(values)));

@@ -61,7 +61,7 @@ final class ExplainCommand implements Command {
         List<String> lines = new ArrayList<>();
         if (SecurityBarriers.countBarriers(plan.analyzedRoot()) > 0) {
             lines.addAll(
-                    QueryPlanner.explainWithoutData(plan.analyzedRoot(), context.createPlanningContext(plan.scope())));
+                    QueryPlanner.explainWithoutData(plan.analyzedRoot(), context.getRunner().createPlanningContext(plan.scope())));
             lines.add("Fragments, estimates and measurements are not shown: they depend on rows that a view excludes");
             if (isJson) {
                 return createResult(List.of(JsonPlan.formatRestrictedPlan(lines)));

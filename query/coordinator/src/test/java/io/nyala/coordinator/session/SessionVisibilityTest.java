@@ -61,7 +61,7 @@ class SessionVisibilityTest {
     private Supplier<CommitResult> commitOutcome = () -> new CommitResult(9, false);
     private long requestNanos;
     private long overdueVersion;
-    private final Session session = createSession();
+    private final ProtocolSession session = createSession();
 
     @AfterEach
     void closeTransport() {
@@ -142,7 +142,7 @@ class SessionVisibilityTest {
                     : new NyalaException(SqlState.CANNOT_CONNECT_NOW, "unreachable");
         };
 
-        FileLocker locker = new FileLocker(new StatementContext(session, "", new Parameters.Declared(List.of())));
+        FileLocker locker = new FileLocker(new StatementContext(session.getSession(), "", new Parameters.Declared(List.of())));
 
         assertThatThrownBy(() -> locker.lockTable(TABLE_ID)).hasMessage("unreachable");
 
@@ -231,7 +231,7 @@ class SessionVisibilityTest {
         };
     }
 
-    private Session createSession() {
+    private ProtocolSession createSession() {
         MetadataService metadata =
                 createFake(MetadataService.class, (_, method, arguments) -> switch (method.getName()) {
                     case "getSnapshot" -> localSnapshot;
@@ -263,7 +263,7 @@ class SessionVisibilityTest {
                 new QueryHistory(transport, null),
                 WorkerMemory.createQuotas(new MemoryPool(1 << 20)),
                 0);
-        return new Session(services, Commands::createCommand, ADMINISTRATOR, Map.of(), channel);
+        return new ProtocolSession(services, Commands::createCommand, ADMINISTRATOR, Map.of(), channel);
     }
 
     private static MetadataSnapshot createSnapshot(long version, Change... changes) {

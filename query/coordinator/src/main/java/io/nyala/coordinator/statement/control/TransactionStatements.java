@@ -6,7 +6,7 @@ import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.Session;
 import io.nyala.coordinator.session.StatementContext;
-import io.nyala.coordinator.session.Transaction;
+import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.setting.Setting;
 import org.slf4j.Logger;
@@ -58,7 +58,7 @@ public final class TransactionStatements {
     }
 
     public static CommandResult addSavepoint(String name, StatementContext context) {
-        Transaction transaction = getBlock(context, "SAVEPOINT");
+        getBlock(context, "SAVEPOINT");
         context.getSession().checkSavepointQuota();
         try {
             context.flushRows();
@@ -67,7 +67,7 @@ public final class TransactionStatements {
             // succeeded.
             LOG.debug("The rows stay buffered until the next statement that writes them, or the commit", e);
         }
-        transaction.addSavepoint(name);
+        context.getSession().addSavepoint(name);
         return CommandResult.ofTag("SAVEPOINT");
     }
 
@@ -77,7 +77,8 @@ public final class TransactionStatements {
     }
 
     public static CommandResult rollbackToSavepoint(String name, StatementContext context) {
-        getBlock(context, "ROLLBACK TO SAVEPOINT").rollbackToSavepoint(name);
+        getBlock(context, "ROLLBACK TO SAVEPOINT");
+context.getSession().rollbackToSavepoint(name);
         return CommandResult.ofTag("ROLLBACK");
     }
 

@@ -3,8 +3,8 @@ package io.nyala.coordinator.statement.definition;
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import io.nyala.coordinator.session.SnapshotScope;
-import io.nyala.coordinator.session.SourceQuery;
+import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.execution.write.WriteResult;
@@ -46,10 +46,10 @@ public record CreateTableAsCommand(Statement.CreateTableAs create) implements Co
         TableWriteRunner writer = new TableWriteRunner(context, table);
         WriteResult result = writer.runWrite(
                         writer.planWrite(scope, source.root(), source.getResultColumns()),
-                        context.getRunOptions(true, false))
+                        context.getRunner().getRunOptions(true, false))
                 .files();
         writer.appendFiles(result);
-        context.getTransaction().recordSource(SourceQuery.of(scope, source));
+        context.getTransaction().getLabels().recordSource(SourceQuery.of(scope, source));
         return CommandResult.ofTag("SELECT " + result.getRowCount());
     }
 }

@@ -8,7 +8,7 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import io.nyala.coordinator.session.SnapshotScope;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.coordinator.system.Comments;

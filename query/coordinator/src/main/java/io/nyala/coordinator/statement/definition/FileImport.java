@@ -89,7 +89,7 @@ final class FileImport {
         ImportOptions options = createOptions(
                 action.isNewOnly() ? context.getScope().getSnapshot().getImportedFiles(table.getId()) : null);
         long writeId = context.getSession().getCatalogCalls().beginWrite();
-        context.getTransaction().addWrite(writeId);
+        context.getTransaction().getOpenWrites().addWrite(writeId);
         ImportResult result =
                 context.awaitResult(getFileStore().importFiles(table, options, writeId, ExactText::parseValue));
         warnings.sendWarnings(context.getSession());

@@ -3,7 +3,7 @@ package io.nyala.coordinator.statement.definition;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Notice;
-import io.nyala.coordinator.session.SnapshotScope;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.function.text.TextFormat;
 import io.nyala.metadata.Change;

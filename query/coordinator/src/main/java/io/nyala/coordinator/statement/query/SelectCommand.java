@@ -6,7 +6,7 @@ import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.RowSource;
-import io.nyala.coordinator.session.SnapshotScope;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.function.expression.Expression;
@@ -52,7 +52,7 @@ public final class SelectCommand implements Explainable {
                 && expressions.stream().allMatch(Literal.class::isInstance)) {
             return returnLiterals(context, expressions);
         }
-        QueryResult result = context.runPlan(getPlan(context), context.getRunOptions(true, false));
+        QueryResult result = context.getRunner().runPlan(getPlan(context), context.getRunner().getRunOptions(true, false));
         return new CommandResult(
                 "SELECT",
                 true,
@@ -67,7 +67,7 @@ public final class SelectCommand implements Explainable {
 
     @Override
     public AttemptProfile runProfiled(StatementContext context) {
-        try (QueryResult result = context.runPlan(getPlan(context), context.getRunOptions(true, true))) {
+        try (QueryResult result = context.getRunner().runPlan(getPlan(context), context.getRunner().getRunOptions(true, true))) {
             return result.profile();
         }
     }
@@ -88,7 +88,7 @@ public final class SelectCommand implements Explainable {
             Function<SnapshotScope, Planned> planner = scope -> planQuery(context, scope);
             boolean needsFence = !isListOfConstants()
                     || context.getSession().getSettings().getInteger(Setting.MIN_METADATA_VERSION) > 0;
-            planned = needsFence ? context.planFenced(planner) : context.planUnfenced(planner);
+            planned = needsFence ? context.planFenced(planner) : context.getScopes().planUnfenced(planner);
         }
         return planned;
     }
@@ -99,7 +99,7 @@ public final class SelectCommand implements Explainable {
                 describeResult(analyzed.columns()),
                 context.isDescribing()
                         ? null
-                        : context.createPlan(scope, analyzed.root(), analyzed.getResultColumns()));
+                        : context.getRunner().createPlan(scope, analyzed.root(), analyzed.getResultColumns()));
     }
 
     public static List<ResultColumn> describeResult(List<AnalyzedQuery.ResultColumn> columns) {

@@ -12,7 +12,7 @@ import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.Session;
 import io.nyala.coordinator.session.SessionServices;
-import io.nyala.coordinator.session.SnapshotScope;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.coordinator.statement.definition.Definitions;

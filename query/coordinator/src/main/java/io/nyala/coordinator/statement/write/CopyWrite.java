@@ -89,7 +89,7 @@ final class CopyWrite implements AutoCloseable {
     private WriteResult runWrite(Iterable<Batch> batches, double estimatedRowCount, boolean isRetryable) {
         return writer.runWrite(
                         writer.planWrite(context.getScope(), batches, estimatedRowCount),
-                        context.getRunOptions(isRetryable, false))
+                        context.getRunner().getRunOptions(isRetryable, false))
                 .files();
     }
 

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.coordinator.session.CommandResult;
-import io.nyala.coordinator.session.SnapshotScope;
-import io.nyala.coordinator.session.SourceQuery;
+import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.session.TableWriteRunner;
@@ -52,7 +52,7 @@ public final class InsertCommand implements Explainable {
     public CommandResult execute(StatementContext context) {
         context.checkWritable("INSERT");
         if (!insert.isOverwrite() && isListOfValues()) {
-            Analyzed analyzed = context.planWithoutFlush(this::analyzeInsert);
+            Analyzed analyzed = context.getScopes().planFenced(this::analyzeInsert);
             if (analyzed.source().root() instanceof PlanNode.Values values) {
                 TemporaryCompaction.compactIfNeeded(context, analyzed.table());
                 return createResult(context, bufferRows(context, analyzed.table(), values));
@@ -105,9 +105,9 @@ public final class InsertCommand implements Explainable {
     private TableWriteRunner.Outcome runWrite(StatementContext context, boolean isProfiled) {
         TableMetadata table = getPlanned(context).table();
         TableWriteRunner writer = new TableWriteRunner(context, table);
-        TableWriteRunner.Outcome outcome = writer.runWrite(getPlan(context), context.getRunOptions(true, isProfiled));
+        TableWriteRunner.Outcome outcome = writer.runWrite(getPlan(context), context.getRunner().getRunOptions(true, isProfiled));
         context.getTransaction().labelWrite(table);
-        context.getTransaction().recordSource(getPlanned(context).source());
+        context.getTransaction().getLabels().recordSource(getPlanned(context).source());
         if (insert.isOverwrite() && outcome.files().files().isEmpty() && namesOnePartition(table)) {
             context.addChange(
                     new Change.DropPartitions(table.getId(), evaluatePartitionValues(context.getScope(), table)));

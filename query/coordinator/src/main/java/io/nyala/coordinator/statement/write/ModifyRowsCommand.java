@@ -8,7 +8,7 @@ import io.nyala.coordinator.modification.Modification;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.FileLocker;
 import io.nyala.coordinator.session.RowSource;
-import io.nyala.coordinator.session.SnapshotScope;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.query.Explainable;
 import io.nyala.coordinator.statement.query.SelectCommand;
@@ -80,7 +80,7 @@ public final class ModifyRowsCommand implements Explainable {
         try {
             for (int restartCount = 0; !modification.tryApply(isProfiled); restartCount++) {
                 modification.close();
-                context.discardScope();
+                context.getScopes().discardScope();
                 if (restartCount == MAX_UNLOCKED_RESTART_COUNT) {
                     new FileLocker(context).lockTable(modification.getTableId());
                 }

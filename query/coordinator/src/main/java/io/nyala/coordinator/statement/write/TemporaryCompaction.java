@@ -1,7 +1,7 @@
 package io.nyala.coordinator.statement.write;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
-import io.nyala.coordinator.session.SnapshotScope;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.execution.write.WriteResult;
@@ -38,7 +38,7 @@ final class TemporaryCompaction {
         TableWriteRunner writer = new TableWriteRunner(context, table);
         WriteResult result = writer.runWrite(
                         writer.planWrite(scope, source.root(), source.getResultColumns()),
-                        context.getRunOptions(true, false))
+                        context.getRunner().getRunOptions(true, false))
                 .files();
         context.addChange(new Change.OverwritePartitions(table.getId(), result.files(), result.statistics()));
     }

@@ -1,4 +1,4 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.transaction;
 
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.MetadataSnapshot;
@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Rows that INSERT ... VALUES statements have added to one table, and that are not yet in a file. */
-final class InsertBuffer {
+public final class InsertBuffer {
     private final TableMetadata table;
     private final MetadataSnapshot committedSnapshot;
     private final List<DataType> types;
@@ -19,7 +19,7 @@ final class InsertBuffer {
     private long byteCount;
 
     /** @param committedSnapshot the snapshot on which the first of the statements was analyzed */
-    InsertBuffer(TableMetadata table, MetadataSnapshot committedSnapshot) {
+    public InsertBuffer(TableMetadata table, MetadataSnapshot committedSnapshot) {
         this.committedSnapshot = committedSnapshot;
         this.table = table;
         types = table.getColumns().stream().map(Column::type).toList();
@@ -34,7 +34,7 @@ final class InsertBuffer {
         return copy;
     }
 
-    TableMetadata getTable() {
+    public TableMetadata getTable() {
         return table;
     }
 
@@ -42,11 +42,11 @@ final class InsertBuffer {
         return committedSnapshot;
     }
 
-    long getByteCount() {
+    public long getByteCount() {
         return byteCount;
     }
 
-    void addRow(List<Object> row) {
+    public void addRow(List<Object> row) {
         openRows.add(row);
         for (Object value : row) {
             byteCount += switch (value) {
@@ -61,7 +61,7 @@ final class InsertBuffer {
         }
     }
 
-    List<Batch> getBatches() {
+    public List<Batch> getBatches() {
         closeBatch();
         return batches;
     }

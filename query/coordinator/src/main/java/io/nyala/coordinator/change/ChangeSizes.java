@@ -1,4 +1,4 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.change;
 
 import io.nyala.function.ValueLimits;
 import io.nyala.metadata.Change;
@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.Set;
 
 /** Estimates the heap that the changes of a session's transaction retain. Confined to the session's thread. */
-final class ChangeSizes {
+public final class ChangeSizes {
     /** A change also has an entry in the transaction's write log, and checks for its commit. */
-    static final int BYTES_PER_CHANGE = 500;
+    public static final int BYTES_PER_CHANGE = 500;
 
     private static final int BYTES_PER_FILE = 300;
     private static final int BYTES_PER_COLUMN_NAME = 60;
@@ -30,7 +30,7 @@ final class ChangeSizes {
 
     /** Takes time only for the changes that were removed from the end of changes, or added, since the last call. */
     @SuppressWarnings("ReferenceEquality")
-    long estimateTotalBytes(List<Change> changes) {
+    public long estimateTotalBytes(List<Change> changes) {
         while (entries.size() > changes.size()
                 || (!entries.isEmpty() && entries.getLast().change != changes.get(entries.size() - 1))) {
             entries.removeLast();
@@ -43,7 +43,7 @@ final class ChangeSizes {
         return totalBytes;
     }
 
-    static long estimateBytes(Change change) {
+    public static long estimateBytes(Change change) {
         long contentBytes = switch (change) {
             case Change.AddFiles add -> estimateFileBytes(add.files()) + estimateSketchBytes(add.statistics());
             case Change.OverwritePartitions overwrite ->

@@ -1,6 +1,7 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.label;
 
-import io.nyala.coordinator.session.WriteStatement.Kind;
+import io.nyala.coordinator.change.ChangeTargets;
+import io.nyala.coordinator.label.WriteStatement.Kind;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.state.LoadLabels;

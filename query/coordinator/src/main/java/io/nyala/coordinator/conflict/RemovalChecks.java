@@ -1,5 +1,6 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.conflict;
 
+import io.nyala.coordinator.change.ChangeTargets;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.ChangedRows;
@@ -34,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * table, or, if it never did, when the removing statement ran. A migration, which reads a table and removes its name or
  * that of a column, has the same condition, since it may replace them with a copy.
  */
-final class RemovalChecks {
-    private record TableRead(StatementContext statement, MetadataSnapshot snapshot) {}
+public final class RemovalChecks {
+    private record TableRead(Object statement, MetadataSnapshot snapshot) {}
 
     /**
      * @param changeIndex the index of the removal among the transaction's changes, skipped ones included
@@ -51,14 +52,14 @@ final class RemovalChecks {
     private final Map<Integer, Integer> nameRemovalIndexesByTableId = new TreeMap<>();
 
     /** The first statement that has read each table after one of its columns was replaced. */
-    private final Map<Integer, StatementContext> rereadersByTableId = new HashMap<>();
+    private final Map<Integer, Object> rereadersByTableId = new HashMap<>();
 
     private final WriteBackChecks writeBackChecks = new WriteBackChecks();
     private int changeCount;
     private @Nullable TableRead lastRead;
 
     /** Returns the ids of the tables that the unoptimized plan root reads. */
-    static Set<Integer> findReadTableIds(PlanNode root) {
+    public static Set<Integer> findReadTableIds(PlanNode root) {
         Set<Integer> tableIds = new HashSet<>();
         Set<PlanNode> visitedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
         Deque<PlanNode> pendingNodes = new ArrayDeque<>(List.of(root));
@@ -78,10 +79,7 @@ final class RemovalChecks {
      *
      * @param readsRows false if statement reads only the definition of the table or view
      */
-    void recordRead(StatementContext statement, MetadataSnapshot committedSnapshot, int relationId, boolean readsRows) {
-        if (statement.isDescribing()) {
-            return;
-        }
+    public void recordRead(Object statement, MetadataSnapshot committedSnapshot, int relationId, boolean readsRows) {
         TableRead read = new TableRead(statement, committedSnapshot);
         if (lastRead != null && lastRead.statement() == statement && lastRead.snapshot() != committedSnapshot) {
             firstReadsByTableId.values().removeIf(earlier -> earlier.statement() == statement);
@@ -104,7 +102,7 @@ final class RemovalChecks {
      *
      * @param changedSnapshot committedSnapshot with the earlier changes of the transaction
      */
-    void addChecks(
+    public void addChecks(
             List<? extends Change> changes, MetadataSnapshot committedSnapshot, MetadataSnapshot changedSnapshot) {
         boolean isRewrite = changes.stream().anyMatch(Change.DeleteFiles.class::isInstance);
         for (Change change : changes) {
@@ -124,13 +122,13 @@ final class RemovalChecks {
      * Throws if rows may depend on a column that has taken the name of another since the first read of its table. Which columns
      * a view or an earlier statement has used is unknown.
      */
-    void checkUsedColumns(MetadataSnapshot committedSnapshot, MetadataSnapshot changedSnapshot, ChangedRows rows) {
+    public void checkUsedColumns(MetadataSnapshot committedSnapshot, MetadataSnapshot changedSnapshot, ChangedRows rows) {
         int tableId = rows.table().getId();
         Set<Integer> columnIds = new HashSet<>(rows.valuesByColumnId().keySet());
         rows.dependencies().stream()
                 .filter(dependency -> dependency.relationId() == tableId)
                 .forEach(dependency -> columnIds.addAll(dependency.columnIds()));
-        StatementContext rereader = rereadersByTableId.get(tableId);
+        Object rereader = rereadersByTableId.get(tableId);
         if (rereader != null && rereader != requireNonNull(lastRead).statement()) {
             throw createRereadConflict(rows.table());
         }
@@ -195,12 +193,12 @@ final class RemovalChecks {
         }
     }
 
-    int getChangeCount() {
+    public int getChangeCount() {
         return changeCount;
     }
 
     /** Discards the checks of the changes from changeIndex on. Reads stay, since the client has seen their results. */
-    void discardChecks(int changeIndex) {
+    public void discardChecks(int changeIndex) {
         checks.removeIf(check -> check.changeIndex() >= changeIndex);
         nameRemovalIndexesByTableId.values().removeIf(index -> index >= changeIndex);
         writeBackChecks.discardChanges(changeIndex);
@@ -212,7 +210,7 @@ final class RemovalChecks {
      * @param isSingleStatement whether the client learns nothing before the commit, so that a removal that depends on no
      *     row can take effect at the commit
      */
-    List<Change> listVerifications(boolean isSingleStatement) {
+    public List<Change> listVerifications(boolean isSingleStatement) {
         List<Change> verifications = new ArrayList<>();
         checks.stream()
                 .filter(check -> check.dependsOnRows() || !isSingleStatement)
@@ -226,7 +224,7 @@ final class RemovalChecks {
     }
 
     /** Returns the changes that make an append fail if it began before one of the transaction's migrations. */
-    List<Change> listMigrationRecords() {
+    public List<Change> listMigrationRecords() {
         return nameRemovalIndexesByTableId.keySet().stream()
                 .flatMap(tableId ->
                         findBase(firstReadsByTableId, tableId).flatMap(base -> base.findTable(tableId)).stream())

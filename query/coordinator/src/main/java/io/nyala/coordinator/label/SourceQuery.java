@@ -1,8 +1,10 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.label;
 
+import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.PlanningContext;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.common.NyalaException;
-import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
@@ -38,6 +40,14 @@ import java.util.stream.Stream;
  * @param dependencies the relations that the statement names
  */
 public record SourceQuery(SnapshotScope scope, PlanNode root, List<Dependency> dependencies) {
+    /** Runs the queries of the digests as part of the session's current statement. */
+    public interface Runner {
+        PlanningContext createPlanningContext(SnapshotScope scope);
+
+        /** The caller closes the result. */
+        QueryResult runQuery(SnapshotScope scope, PlannedQuery query, PlanNode analyzedRoot);
+    }
+
     public static SourceQuery of(SnapshotScope scope, AnalyzedQuery query) {
         return new SourceQuery(
                 scope, Plans.selectColumns(query.root(), query.getResultColumns()), query.dependencies());
@@ -47,11 +57,11 @@ public record SourceQuery(SnapshotScope scope, PlanNode root, List<Dependency> d
     record Digest(int relationId, long value) {}
 
     /** Runs one query for each scan of a table other than targetTableId. */
-    List<Digest> computeDigests(StatementContext context, int targetTableId) {
+    List<Digest> computeDigests(Runner runner, int targetTableId) {
         List<Digest> digests = hashViews();
-        for (TableScan scan : QueryPlanner.listScansWithoutData(root, context.createPlanningContext(scope))) {
+        for (TableScan scan : QueryPlanner.listScansWithoutData(root, runner.createPlanningContext(scope))) {
             if ((int) scan.tableId() != targetTableId) {
-                digests.add(new Digest((int) scan.tableId(), hashScan(context, scan)));
+                digests.add(new Digest((int) scan.tableId(), hashScan(runner, scan)));
             }
         }
         return digests;
@@ -75,20 +85,20 @@ public record SourceQuery(SnapshotScope scope, PlanNode root, List<Dependency> d
         return digests;
     }
 
-    private long hashScan(StatementContext context, TableScan scan) {
+    private long hashScan(Runner runner, TableScan scan) {
         try {
-            return hashRows(context, scan, _ -> true);
+            return hashRows(runner, scan, _ -> true);
         } catch (NyalaException e) {
-            if (!StatementContext.isDataException(e)) {
+            if (!e.getSqlState().isDataException()) {
                 throw e;
             }
             // The statement has succeeded, so a join or a limit has kept the failing row from the filter.
-            return hashRows(context, scan, conjunct -> !FunctionRegistry.canFail(conjunct));
+            return hashRows(runner, scan, conjunct -> !FunctionRegistry.canFail(conjunct));
         }
     }
 
     /** Applies the uncorrelated conjuncts of the scan's filter that isApplied accepts, and hashes the columns of the others. */
-    private long hashRows(StatementContext context, TableScan scan, Predicate<Expression> isApplied) {
+    private long hashRows(Runner runner, TableScan scan, Predicate<Expression> isApplied) {
         List<Column> scanColumns = Plans.mapList(scan.columns(), ScanColumn::column);
         List<Expression> conjuncts = new ArrayList<>();
         List<Expression> omittedConjuncts = new ArrayList<>();
@@ -115,9 +125,8 @@ public record SourceQuery(SnapshotScope scope, PlanNode root, List<Dependency> d
                 List.of(),
                 List.of(Plans.createAggregateCall("sum", List.of(rowHash), null, sum)),
                 PlanNode.AggregateStep.SINGLE);
-        Plan plan = new Plan(
-                scope, QueryPlanner.planQuery(aggregate, List.of(sum), context.createPlanningContext(scope)), root);
-        try (QueryResult result = context.runPlan(plan, context.getRunOptions(true, false))) {
+        PlannedQuery query = QueryPlanner.planQuery(aggregate, List.of(sum), runner.createPlanningContext(scope));
+        try (QueryResult result = runner.runQuery(scope, query, root)) {
             return ContentDigest.hashFields(
                     result.rows().readBatch(0).getRow(List.of(sum.type()), 0).toString());
         }

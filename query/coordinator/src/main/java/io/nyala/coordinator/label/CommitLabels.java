@@ -1,4 +1,6 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.label;
+
+
 
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
@@ -14,7 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The load labels of one commit, and the effects that must stand if they make the catalog skip it. See journal/load-label-effects.md. */
-final class CommitLabels {
+public final class CommitLabels {
     private final List<Change.RecordLabel> labels;
     private final MetadataSnapshot result;
     private final Map<String, Effect> effectsByDescription = new TreeMap<>();
@@ -47,7 +49,7 @@ final class CommitLabels {
     }
 
     /** Returns the labels, and the markers that record the generated values which the transaction assigns. */
-    List<Change> listChanges() {
+    public List<Change> listChanges() {
         List<Change.RecordLabel> skippingLabels = streamSkippingLabels().toList();
         List<Long> valueDigests = Stream.concat(
                         effectsByDescription.values().stream().filter(Effect::isGenerated),
@@ -70,7 +72,7 @@ final class CommitLabels {
      *
      * @param current includes the first execution
      */
-    void checkEffectsStand(MetadataSnapshot current) {
+    public void checkEffectsStand(MetadataSnapshot current) {
         List<Change.RecordLabel> recordedLabels = streamSkippingLabels()
                 .filter(label -> current.hasLabel(label.tableId(), label.label()))
                 .toList();

@@ -1,4 +1,5 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.label;
+
 
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;

@@ -1,4 +1,5 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.label;
+
 
 import com.google.protobuf.ByteString;
 import io.nyala.analyzer.context.Parameters;
@@ -24,7 +25,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What one executed statement that writes means for load labels. Confined to the session's thread. */
-final class WriteStatement {
+public final class WriteStatement {
     enum Kind {
         /** INSERT, COPY and IMPORT FILES, which the rows that they add identify. */
         LOAD,
@@ -83,7 +84,7 @@ final class WriteStatement {
     /** Whether the table rowTableId had rows before the statement. */
     boolean targetHadRows;
 
-    /** Empty until WriteLog.hashSources needs them. */
+    /** Empty until TransactionLabels.hashSources needs them. */
     List<SourceQuery.Digest> sourceDigests = List.of();
 
     /** For a MERGE under a label of an earlier release: what it would add to an empty table. Never committed. */
@@ -103,7 +104,7 @@ final class WriteStatement {
 
     private @Nullable Runnable digestComputation;
 
-    WriteStatement(ParsedStatement parsed, Parameters parameters, SessionSettings settings, Set<Integer> readTableIds) {
+    public WriteStatement(ParsedStatement parsed, Parameters parameters, SessionSettings settings, Set<Integer> readTableIds) {
         Statement statement = parsed.statement();
         label = settings.getValue(Setting.LOAD_LABEL);
         this.readTableIds = readTableIds;

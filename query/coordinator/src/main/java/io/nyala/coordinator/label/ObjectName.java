@@ -1,4 +1,4 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.label;
 
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;

@@ -1,4 +1,4 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.transaction;
 
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
@@ -40,7 +40,7 @@ public final class CatalogCalls {
     private final MonotonicClock clock;
     private long waitedNanos;
 
-    CatalogCalls(
+    public CatalogCalls(
             MetadataService metadata, BooleanSupplier isSyncMode, Runnable cancellationCheck, MonotonicClock clock) {
         this.cancellationCheck = cancellationCheck;
         this.isSyncMode = isSyncMode;
@@ -53,20 +53,20 @@ public final class CatalogCalls {
     }
 
     /** Returns the source of the write ids of one query's attempts. */
-    LongSupplier createWriteOpener() {
+    public LongSupplier createWriteOpener() {
         AtomicBoolean isRetry = new AtomicBoolean();
         return () -> isRetry.getAndSet(true) ? beginWriteWithin(RETRY_TIMEOUT) : beginWrite();
     }
 
-    int allocateObjectId() {
+    public int allocateObjectId() {
         return callBeforeCommit(metadata::allocateObjectId, _ -> {});
     }
 
-    CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync) {
+    public CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync) {
         return commitChanges(changes, writeIds, sync, null);
     }
 
-    CommitResult commitChanges(
+    public CommitResult commitChanges(
             List<? extends Change> changes, List<Long> writeIds, boolean sync, @Nullable CommitClient client) {
         Duration remaining = STATEMENT_TIMEOUT.minusNanos(Math.min(waitedNanos, MetadataService.TIMEOUT.toNanos()));
         long startNanos = clock.getNanos();
@@ -86,7 +86,7 @@ public final class CatalogCalls {
     }
 
     /** Turns a failure of this process after a commit was sent, which says nothing about that commit, into 40003. */
-    static NyalaException qualifyLocalFailure(NyalaException error) {
+    public static NyalaException qualifyLocalFailure(NyalaException error) {
         if (!(error.getCause() instanceof OutOfMemoryError)
                 && error.getSqlState() != SqlState.STATEMENT_TOO_COMPLEX
                 && (error.getSqlState() != SqlState.INTERNAL_ERROR || error.getCause() == null)) {
@@ -99,7 +99,7 @@ public final class CatalogCalls {
     }
 
     /** Returns fence, or a copy that fails when the statement's earlier waits have left it too little of its own timeout. */
-    <T> CompletableFuture<T> limitFence(CompletableFuture<T> fence) {
+    public <T> CompletableFuture<T> limitFence(CompletableFuture<T> fence) {
         if (fence.isDone() || waitedNanos < MIN_NOTABLE_WAIT.toNanos()) {
             return fence;
         }
@@ -112,11 +112,11 @@ public final class CatalogCalls {
         return copy;
     }
 
-    void beginStatement() {
+    public void beginStatement() {
         waitedNanos = 0;
     }
 
-    void recordWait(long nanos) {
+    public void recordWait(long nanos) {
         waitedNanos += nanos;
     }
 

@@ -1,7 +1,6 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.system;
 
 import io.nyala.analyzer.Analyzer;
-import io.nyala.coordinator.system.CatalogView;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.plan.ColumnAllocator;

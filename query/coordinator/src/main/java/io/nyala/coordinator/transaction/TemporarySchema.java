@@ -1,5 +1,6 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.transaction;
 
+import io.nyala.coordinator.change.ChangeTargets;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -36,7 +37,7 @@ public final class TemporarySchema {
     /** Null until the session first creates a temporary relation. */
     private @Nullable TemporaryRelations relations;
 
-    TemporarySchema(MetadataService metadata) {
+    public TemporarySchema(MetadataService metadata) {
         this.metadata = metadata;
     }
 
@@ -65,12 +66,12 @@ public final class TemporarySchema {
         return relations == null ? committedSnapshot : relations.addTo(committedSnapshot, metadata::findHolders);
     }
 
-    long getRetainedBytes() {
+    public long getRetainedBytes() {
         return relations == null ? 0 : relations.getRetainedBytes();
     }
 
     /** Throws if the unoptimized plan root reads a table whose files the catalog has had deleted. */
-    void checkReads(PlanNode root) {
+    public void checkReads(PlanNode root) {
         MetadataSnapshot snapshot = metadata.getSnapshot();
         TemporaryRelations current = relations;
         if (current == null || current.getWriteIds().stream().noneMatch(snapshot::isWriteClosed)) {
@@ -111,7 +112,7 @@ public final class TemporarySchema {
     }
 
     /** Makes newRelations current, and aborts the writes that have no file in them. */
-    void replaceRelations(TemporaryRelations newRelations) {
+    public void replaceRelations(TemporaryRelations newRelations) {
         if (relations != null) {
             Set<Long> retainedIds = newRelations.getWriteIds();
             relations.getWriteIds().stream()
@@ -124,7 +125,7 @@ public final class TemporarySchema {
     }
 
     /** The catalog merges the statistics of other tables. A temporary one has those of the last write that doubled it. */
-    static Change createStatistics(TableMetadata table, WriteStatistics written) {
+    public static Change createStatistics(TableMetadata table, WriteStatistics written) {
         Map<Integer, ColumnStatistics> statisticsByColumnId = new HashMap<>();
         written.sketchesByColumnId().forEach((columnId, sketch) -> {
             ColumnStatistics statistics = sketch.toStatistics();

@@ -1,5 +1,6 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.transaction;
 
+import java.util.function.LongSupplier;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataService;
@@ -15,15 +16,15 @@ final class IdleLockTimer {
             CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Thread::startVirtualThread);
 
     private final MetadataService metadata;
-    private final Cancellation cancellation;
+    private final LongSupplier idleNanos;
     private final long writeId;
     private final long timeoutMillis;
     private volatile boolean hasExpired;
 
     /** @param timeoutMillis 0 for no limit */
-    IdleLockTimer(MetadataService metadata, Cancellation cancellation, long writeId, long timeoutMillis) {
+    IdleLockTimer(MetadataService metadata, LongSupplier idleNanos, long writeId, long timeoutMillis) {
         this.metadata = metadata;
-        this.cancellation = cancellation;
+        this.idleNanos = idleNanos;
         this.writeId = writeId;
         this.timeoutMillis = timeoutMillis;
     }
@@ -50,7 +51,7 @@ final class IdleLockTimer {
         if (snapshot.getWriteHorizon().includesFile(FileIds.createFileId(writeId, 0))) {
             return;
         }
-        if (cancellation.getIdleNanos() > TimeUnit.MILLISECONDS.toNanos(timeoutMillis)
+        if (idleNanos.getAsLong() > TimeUnit.MILLISECONDS.toNanos(timeoutMillis)
                 && snapshot.getFileLocks().isAwaited(writeId)) {
             hasExpired = true;
             metadata.abortWrite(writeId);

@@ -1,6 +1,8 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.label;
 
-import io.nyala.coordinator.session.WriteStatement.Kind;
+import io.nyala.coordinator.change.ChangeSizes;
+import io.nyala.coordinator.change.ChangeTargets;
+import io.nyala.coordinator.label.WriteStatement.Kind;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * The statements of one transaction that write, and the load labels that follow from them. Confined to the session's
  * thread. See journal/bugs/commit-10-labels-of-all-writes.md.
  */
-final class WriteLog {
+public final class TransactionLabels {
     /** Each retains a plan and a snapshot. Beyond this count they are hashed, whether or not the labels need that. */
     private static final int MAX_PENDING_SOURCE_COUNT = 100;
 
@@ -55,13 +57,13 @@ final class WriteLog {
 
     private String utcId = "";
 
-    void beginStatement(WriteStatement statement) {
+    public void beginStatement(WriteStatement statement) {
         finishStatement();
         currentStatement = statement;
     }
 
     /** Keeps one of a series of buffered INSERT statements, whose length is unbounded. */
-    void finishStatement() {
+    public void finishStatement() {
         WriteStatement statement = currentStatement;
         currentStatement = null;
         if (statement == null) {
@@ -70,7 +72,7 @@ final class WriteLog {
         statement.finish();
         boolean isRedundant = isBufferedLoad(statement)
                 && statements.reversed().stream()
-                        .takeWhile(WriteLog::isBufferedLoad)
+                        .takeWhile(TransactionLabels::isBufferedLoad)
                         .anyMatch(earlier ->
                                 earlier.rowTableId == statement.rowTableId && earlier.label.equals(statement.label));
         if (!isRedundant) {
@@ -80,17 +82,17 @@ final class WriteLog {
         }
     }
 
-    long getSkippedBytes() {
+    public long getSkippedBytes() {
         return skippedBytes;
     }
 
     /** Returns the argument with which truncate discards all later statements. */
-    int getSize() {
+    public int getSize() {
         finishStatement();
         return statements.size();
     }
 
-    void truncate(int size) {
+    public void truncate(int size) {
         currentStatement = null;
         while (statements.size() > size) {
             skippedBytes -= statements.removeLast().skippedBytes;
@@ -99,7 +101,7 @@ final class WriteLog {
     }
 
     /** Records that the current statement skips an object because of the values of keys in snapshot. */
-    void recordSkip(List<DefinitionKey> keys, MetadataSnapshot snapshot, boolean isTemporary) {
+    public void recordSkip(List<DefinitionKey> keys, MetadataSnapshot snapshot, boolean isTemporary) {
         recordTarget(isTemporary);
         List<Schema> schemas = keys.stream()
                 .filter(key -> key.aspect() == DefinitionKey.Aspect.RELATION_NAME)
@@ -112,7 +114,7 @@ final class WriteLog {
     }
 
     /** Records a change that the current statement omits, because it would have no effect on snapshot. */
-    void recordSkippedChange(Change change, MetadataSnapshot snapshot, boolean isTemporary) {
+    public void recordSkippedChange(Change change, MetadataSnapshot snapshot, boolean isTemporary) {
         recordChange(change, snapshot, snapshot, isTemporary);
         if (currentStatement != null) {
             currentStatement.skippedBytes += ChangeSizes.estimateBytes(change);
@@ -120,7 +122,7 @@ final class WriteLog {
     }
 
     /** Records a change of the current statement, which turns previousSnapshot into snapshot. */
-    void recordChange(
+    public void recordChange(
             Change change, MetadataSnapshot previousSnapshot, MetadataSnapshot snapshot, boolean isTemporary) {
         int targetId = ChangeTargets.getObjectId(change);
         snapshot.findRelation(targetId).ifPresent(table -> recordName(table, snapshot));
@@ -137,7 +139,7 @@ final class WriteLog {
     }
 
     /** Records that the current statement adds or changes rows of table, even if there are none. */
-    void recordRowWrite(TableMetadata table, MetadataSnapshot snapshot) {
+    public void recordRowWrite(TableMetadata table, MetadataSnapshot snapshot) {
         recordName(table, snapshot);
         recordTarget(table.isTemporary());
         WriteStatement statement = Objects.requireNonNull(currentStatement);
@@ -145,7 +147,7 @@ final class WriteLog {
         statement.targetHadRows = table.getStatistics().rowCount() > 0;
     }
 
-    void recordSource(SourceQuery source) {
+    public void recordSource(SourceQuery source) {
         WriteStatement statement = Objects.requireNonNull(currentStatement);
         if (!statement.label.isEmpty()
                 && source.dependencies().stream()
@@ -160,7 +162,7 @@ final class WriteLog {
      *
      * @param insertionWriter writes the rows that the current MERGE would add to an empty table
      */
-    void recordMerge(MetadataSnapshot snapshot, Supplier<Optional<Change>> insertionWriter) {
+    public void recordMerge(MetadataSnapshot snapshot, Supplier<Optional<Change>> insertionWriter) {
         WriteStatement statement = Objects.requireNonNull(currentStatement);
         if (isLabelled(statement) && LoadLabels.hasEarlierLabel(snapshot, statement.rowTableId, statement.label)) {
             statement.emptyTableInsertion = insertionWriter.get().orElse(null);
@@ -168,7 +170,7 @@ final class WriteLog {
     }
 
     /** Computes the digests that the labels need so far. At the commit, the files of the sources could have expired. */
-    void hashSources(StatementContext context) {
+    public void hashSources(SourceQuery.Runner runner) {
         if (pendingSources.isEmpty()) {
             return;
         }
@@ -177,29 +179,29 @@ final class WriteLog {
         for (WriteStatement statement : List.copyOf(pendingSources.keySet())) {
             if (isOverLimit || needsSourceDigests(statement, rewrittenIds)) {
                 statement.sourceDigests = Objects.requireNonNull(pendingSources.get(statement))
-                        .computeDigests(context, statement.rowTableId);
+                        .computeDigests(runner, statement.rowTableId);
                 pendingSources.remove(statement);
             }
         }
     }
 
     /** Whether the commit must wait for the witnesses, also if no statement found anything to change. */
-    boolean hasPermanentWrite() {
+    public boolean hasPermanentWrite() {
         return streamStatements().anyMatch(statement -> !statement.isTemporary());
     }
 
     /** Whether a statement is one that adds or changes rows, even if it has found none. */
-    boolean hasRowWrite() {
+    public boolean hasRowWrite() {
         return streamStatements().anyMatch(statement -> statement.rowTableId != 0);
     }
 
     /** Whether snapshot has the label of a table whose rows the transaction writes, so that it will commit nothing. */
-    boolean isRepeated(MetadataSnapshot snapshot) {
+    public boolean isRepeated(MetadataSnapshot snapshot) {
         return streamRowLabels().anyMatch(entry -> snapshot.hasLabel(entry.tableId(), entry.label()));
     }
 
     /** @param result base with changes, which are those of createLabels */
-    CommitLabels prepareCommit(
+    public CommitLabels prepareCommit(
             List<Change> changes, MetadataSnapshot base, MetadataSnapshot result, MetadataSnapshot latest) {
         List<Change.RecordLabel> labels = createLabels(changes, latest);
         for (int index = 0; index < UTC_IDS.size() && LoadLabels.hasOtherDigest(latest, labels); index++) {
@@ -221,7 +223,7 @@ final class WriteLog {
             return List.of();
         }
         Set<Integer> rewrittenIds = findRewrittenIds();
-        if (statements.stream().allMatch(WriteLog::isLoadOrCreation)) {
+        if (statements.stream().allMatch(TransactionLabels::isLoadOrCreation)) {
             // A run that finds no new file must not use up the label. Beside other writes it may be their repetition.
             statements.stream()
                     .filter(statement -> statement.importsNewFiles && statement.changes.isEmpty())

@@ -1,5 +1,6 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.conflict;
 
+import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.DefinitionKey.Aspect;
@@ -24,15 +25,15 @@ import java.util.stream.Collectors;
  * Derives, from one change, the verifications of the names, definitions and rights that its statement resolved. An object
  * that base lacks is the transaction's own, and needs none. See journal/bugs/commit-1-verified-definitions.md.
  */
-final class DefinitionChecks {
+public final class DefinitionChecks {
     private final MetadataSnapshot base;
     private final ActingRoles roles;
     private final List<Change> verifications = new ArrayList<>();
 
     /** @param currentRoleId the role whose privileges apply, which SET ROLE changes */
-    record ActingRoles(int sessionRoleId, int currentRoleId) {
+    public record ActingRoles(int sessionRoleId, int currentRoleId) {
         /** For appends and for changes of temporary relations, whose rights are not verified. */
-        static final ActingRoles NONE = new ActingRoles(0, 0);
+        public static final ActingRoles NONE = new ActingRoles(0, 0);
     }
 
     private DefinitionChecks(MetadataSnapshot base, ActingRoles roles) {
@@ -41,14 +42,14 @@ final class DefinitionChecks {
     }
 
     /** @param base the committed snapshot on which the statement of change was analyzed */
-    static List<Change> listVerifications(Change change, MetadataSnapshot base, ActingRoles roles) {
+    public static List<Change> listVerifications(Change change, MetadataSnapshot base, ActingRoles roles) {
         DefinitionChecks checks = new DefinitionChecks(base, roles);
         checks.addChange(change);
         return checks.verifications;
     }
 
     /** Returns the verifications of the permanent columns that a temporary view uses, whose types it stores. */
-    static List<Change> listColumnVerifications(Change.CreateView view, MetadataSnapshot base) {
+    public static List<Change> listColumnVerifications(Change.CreateView view, MetadataSnapshot base) {
         DefinitionChecks checks = new DefinitionChecks(base, ActingRoles.NONE);
         checks.addUsedColumns(view);
         return checks.verifications;

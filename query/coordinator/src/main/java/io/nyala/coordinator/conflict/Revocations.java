@@ -1,4 +1,4 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.conflict;
 
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
@@ -11,11 +11,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Finds out whether a snapshot that a transaction has pinned is more permissive than the current one. */
-final class Revocations {
+public final class Revocations {
     private Revocations() {}
 
     /** Returns false if roleId has lost SELECT on relationId, or that is a view whose new owner cannot read its sources. */
-    static boolean isReadable(int roleId, int relationId, MetadataSnapshot earlier, MetadataSnapshot later) {
+    public static boolean isReadable(int roleId, int relationId, MetadataSnapshot earlier, MetadataSnapshot later) {
         Relation relation = earlier.findRelation(relationId).orElse(null);
         if (relation == null || !earlier.hasPrivilege(roleId, relationId, Privilege.SELECT)) {
             return true;
@@ -30,7 +30,7 @@ final class Revocations {
     }
 
     /** Ignores dropped objects: isReadable covers a read of them, and a write to them cannot commit. */
-    static boolean hasLostPrivilege(int roleId, MetadataSnapshot earlier, MetadataSnapshot later) {
+    public static boolean hasLostPrivilege(int roleId, MetadataSnapshot earlier, MetadataSnapshot later) {
         if (later.findRole(roleId).filter(Role::superuser).isPresent()) {
             return false;
         }

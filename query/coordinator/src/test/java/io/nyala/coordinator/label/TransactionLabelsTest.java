@@ -1,4 +1,5 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.label;
+
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +20,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The labels of a load after an upgrade. */
-class WriteLogTest {
+class TransactionLabelsTest {
     private static final int TABLE_ID = 20_000;
     private static final Change EARLIER_LABEL = new Change.RecordLabel(TABLE_ID, "monday", 5 | Long.MIN_VALUE);
 
@@ -39,7 +40,7 @@ class WriteLogTest {
                 .withUncommitted(List.of(new Change.CreateTable(
                         TABLE_ID, Schema.PUBLIC_ID, "t", Role.ADMINISTRATOR_ID, columns, List.of())))
                 .withUncommitted(List.of(committedChanges));
-        WriteLog log = new WriteLog();
+        TransactionLabels log = new TransactionLabels();
         log.beginStatement(new WriteStatement(
                 SqlParser.parseStatements("INSERT INTO t VALUES (1)").getFirst(),
                 Parameters.NONE,

@@ -1,4 +1,5 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.transaction;
+
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -7,22 +8,19 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The savepoints of one transaction. Confined to the session's thread. */
-final class SavepointStack {
+public final class SavepointStack {
     /** The sizes of the transaction's lists when the savepoint was set, and the state that a rollback to it restores. */
     record Savepoint(
             String name,
-            int changeCount,
+            PendingChanges.Mark mark,
             int writeCount,
             long portalSequence,
-            int statementLogSize,
-            int verificationCount,
-            int removalCount,
             List<InsertBuffer> buffers,
             SessionSettings.State settings) {}
 
     private final List<Savepoint> savepoints = new ArrayList<>();
 
-    int getCount() {
+    public int getCount() {
         return savepoints.size();
     }
 
@@ -33,7 +31,7 @@ final class SavepointStack {
     /** Returns the latest savepoint, or else one for the start of the transaction, which had initialSettings. */
     Savepoint getLatest(SessionSettings.State initialSettings) {
         return savepoints.isEmpty()
-                ? new Savepoint("", 0, 0, 0, 0, 0, 0, List.of(), initialSettings)
+                ? new Savepoint("", PendingChanges.Mark.START, 0, 0, List.of(), initialSettings)
                 : savepoints.getLast();
     }
 
@@ -48,7 +46,7 @@ final class SavepointStack {
         return savepoints.getLast();
     }
 
-    void releaseAll() {
+    public void releaseAll() {
         savepoints.clear();
     }
 

@@ -1,14 +1,14 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.change;
 
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 
 /** Finds the object that a change of a transaction applies to. */
-final class ChangeTargets {
+public final class ChangeTargets {
     private ChangeTargets() {}
 
     /** Returns the id of a relation, schema or role, or 0 if change applies to no single object. */
-    static int getObjectId(Change change) {
+    public static int getObjectId(Change change) {
         return change instanceof Operation.SetStatistics set
                 ? set.tableId()
                 : getRequestTarget((Change.Request) change);

@@ -1,5 +1,6 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.transaction;
 
+import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitClient;
@@ -16,7 +17,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /** Describes a session's commits to the catalog, so that none follows a conflicting write that the client made after its disconnect. */
-final class CommitClients {
+public final class CommitClients {
     /** A short write of rows does not wait for a probe, and so assumes that its client stays this long. */
     private static final long ROW_WRITE_LEASE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -24,7 +25,7 @@ final class CommitClients {
     private final ClientChannel channel;
     private final Runnable cancellationCheck;
 
-    CommitClients(ClientChannel channel, Runnable cancellationCheck) {
+    public CommitClients(ClientChannel channel, Runnable cancellationCheck) {
         this.channel = channel;
         this.cancellationCheck = cancellationCheck;
     }

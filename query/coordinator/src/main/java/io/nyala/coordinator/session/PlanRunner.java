@@ -1,0 +1,160 @@
+package io.nyala.coordinator.session;
+
+import java.util.ArrayList;
+import io.nyala.vector.type.DataType;
+import io.nyala.function.expression.Expression;
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import io.nyala.optimizer.KeyQuery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.nyala.common.NyalaException;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.planner.QueryPlanner;
+import io.nyala.runtime.attempt.QueryRequest;
+import io.nyala.runtime.attempt.QueryResult;
+import io.nyala.runtime.attempt.RunOptions;
+import io.nyala.metadata.ScanTableIds;
+import io.nyala.optimizer.planner.SecurityBarriers;
+import io.nyala.runtime.setting.SessionSettings;
+import java.util.Set;
+import io.nyala.runtime.setting.Setting;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.relation.TableHistory;
+import io.nyala.runtime.history.TrackedQuery;
+import io.nyala.coordinator.system.SnapshotScope;
+
+import io.nyala.coordinator.conflict.RemovalChecks;
+
+import io.nyala.coordinator.label.SourceQuery;
+
+import io.nyala.coordinator.session.StatementContext.Plan;
+
+/** Optimizes and runs the plans of one statement. */
+public final class PlanRunner implements SourceQuery.Runner {
+    private final StatementContext statement;
+    private final Session session;
+    private final @Nullable PreparedStatement prepared;
+    private final Set<Integer> readTableIds = new HashSet<>();
+
+    PlanRunner(StatementContext statement, Session session, @Nullable PreparedStatement prepared) {
+        this.statement = statement;
+        this.session = session;
+        this.prepared = prepared;
+    }
+
+    @Override
+    public QueryResult runQuery(SnapshotScope scope, PlannedQuery query, PlanNode analyzedRoot) {
+        return runPlan(new Plan(scope, query, analyzedRoot), getRunOptions(true, false));
+    }
+
+    /** Returns the set to which createPlan adds the tables that a plan reads. */
+    Set<Integer> getReadTableIds() {
+        return readTableIds;
+    }
+
+    public Plan createPlan(SnapshotScope planScope, PlanNode root, List<Expression.Column> resultColumns) {
+        session.getTemporarySchema().checkReads(root);
+        for (int tableId : RemovalChecks.findReadTableIds(root)) {
+            readTableIds.add(tableId);
+            statement.recordRead(planScope.committedSnapshot(), tableId, true);
+        }
+        PlanningContext context = createPlanningContext(planScope);
+        PlannedQuery query = prepared != null && prepared.recordPlanning()
+                ? session.getServices().preparedPlans().planQuery(session.getRoleId(), root, resultColumns, context)
+                : QueryPlanner.planQuery(root, resultColumns, context);
+        return new Plan(planScope, query, root);
+    }
+
+    @Override
+    public PlanningContext createPlanningContext(SnapshotScope planScope) {
+        SessionServices services = session.getServices();
+        return new PlanningContext(
+                planScope.getSnapshot(),
+                planScope.evaluationContext(),
+                planScope.columnAllocator(),
+                Math.max(
+                        1, services.membership().getView().getAvailableWorkers().size()),
+                services.queryMemoryBytes(),
+                session.getSettings().getDisabledRules());
+    }
+
+    public RunOptions getRunOptions(boolean isRetryable, boolean isProfiled) {
+        SessionSettings settings = session.getSettings();
+        return new RunOptions(
+                isRetryable ? (int) settings.getInteger(Setting.MAX_QUERY_ATTEMPTS) : 1,
+                (int) settings.getInteger(Setting.INSTANCES_PER_NODE),
+                settings.isEnabled(Setting.HEDGING),
+                (int) settings.getInteger(Setting.NODE_OPENING_MICROS),
+                isProfiled,
+                settings.isEnabled(Setting.QUERY_CACHE) && !isProfiled
+                        ? settings.getValue(Setting.QUERY_CACHE_TAG)
+                        : null);
+    }
+
+    /** Runs plan to completion. The caller closes the result. */
+    public QueryResult runPlan(Plan plan, RunOptions options) {
+        int barrierCount = SecurityBarriers.countBarriers(plan.analyzedRoot());
+        statement.updateInfo(info -> info.setBarrierViewCount(info.getBarrierViewCount() + barrierCount));
+        PlannedQuery restricted = plan.query();
+        for (KeyQuery keyQuery : plan.query().keyQueries()) {
+            restricted = applyKeyQuery(keyQuery, restricted, plan);
+        }
+        return runFragments(restricted, plan, options);
+    }
+
+    private PlannedQuery applyKeyQuery(KeyQuery keyQuery, PlannedQuery query, Plan plan) {
+        List<DataType> types = keyQuery.getQuery().plan().getRootFragment().root().getOutputColumns().stream()
+                .map(Expression.Column::type)
+                .toList();
+        List<List<Object>> rows = new ArrayList<>();
+        try (QueryResult result = runFragments(keyQuery.getQuery(), plan, getRunOptions(true, false))) {
+            result.rows()
+                    .readBatches()
+                    .forEachRemaining(batch ->
+                            IntStream.range(0, batch.rowCount()).forEach(row -> rows.add(batch.getRow(types, row))));
+        } catch (NyalaException e) {
+            if (e.getSqlState().isDataException() || e.getSqlState() == SqlState.CARDINALITY_VIOLATION) {
+                return query; // The statement raises the error itself if it reaches that row.
+            }
+            throw e;
+        }
+        return keyQuery.restrictScans(query, rows);
+    }
+
+    private QueryResult runFragments(PlannedQuery fragments, Plan plan, RunOptions options) {
+        TrackedQuery query = statement.getTrackedQuery();
+        session.getFence().discardPoll();
+        QueryRequest request = new QueryRequest(
+                fragments,
+                plan.scope().getSnapshot(),
+                session.getServices().metadata()::getSnapshot,
+                session.getServices().fileStore()::isReplicaConfirmed,
+                plan.scope().evaluationContext(),
+                options,
+                session.getCatalogCalls().createWriteOpener());
+        try {
+            return session.getCancellation()
+                    .runCancellable(
+                            query::cancelQuery,
+                            () -> session.getServices().runner().runQuery(request, query));
+        } catch (NyalaException e) {
+            if (e.getSqlState() == SqlState.DATA_CORRUPTED) {
+                checkVersionsAreRetained(plan);
+            }
+            throw BarrierErrors.redactError(e, plan.analyzedRoot());
+        }
+    }
+
+    /** A file of an expired version is missing, not damaged. */
+    private void checkVersionsAreRetained(Plan plan) {
+        TableHistory history = session.getServices().metadata().getSnapshot().getHistory();
+        plan.query().plan().fragments().stream()
+                .flatMap(fragment -> PlanTraversal.findNodes(fragment.root(), PlanNode.TableScan.class).stream())
+                .forEach(scan -> history.checkRetained(
+                        ScanTableIds.getVersion(plan.scope().getSnapshot(), scan.tableId())));
+    }
+}

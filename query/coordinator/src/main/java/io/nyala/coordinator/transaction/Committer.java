@@ -1,0 +1,96 @@
+package io.nyala.coordinator.transaction;
+
+import java.util.ArrayList;
+import io.nyala.metadata.bounds.BulkCommits;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitClient;
+import io.nyala.metadata.CommitResult;
+import java.util.function.Consumer;
+import java.util.List;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import java.util.Optional;
+import io.nyala.runtime.setting.SessionSettings;
+import io.nyala.runtime.setting.Setting;
+import io.nyala.metadata.state.TemporaryRelations;
+import io.nyala.coordinator.label.CommitLabels;
+
+import io.nyala.coordinator.conflict.DefinitionChecks.ActingRoles;
+
+/** Turns each transaction of a session into one catalog commit, and into the next state of its temporary relations. */
+public record Committer(
+        MetadataService metadata,
+        CatalogCalls catalogCalls,
+        CommitClients clients,
+        SessionSettings settings,
+        TemporarySchema temporarySchema) {
+    /**
+     * Returns nothing if there was nothing to commit. The caller must have flushed the row buffers.
+     *
+     * @param rebaser adapts the permanent changes to the current files
+     */
+    public Optional<CommitResult> commitTransaction(Transaction transaction, Consumer<List<Change>> rebaser) {
+        PendingChanges pending = transaction.getPendingChanges();
+        MetadataSnapshot base = pending.getBaseSnapshot();
+        boolean hasChanges = !pending.getChanges().isEmpty();
+        CommitLabels labels = transaction.getLabels().prepareCommit(
+                pending.getChanges(), base, hasChanges ? pending.applyChanges(base) : base, metadata.getSnapshot());
+        List<Change> changes = new ArrayList<>(pending.listPermanentChanges());
+        if (pending.getChanges().stream().allMatch(Change.AddColumn.class::isInstance)) {
+            releaseColumnIds(changes);
+        }
+        rebaser.accept(changes);
+        if (!temporarySchema.isCreated() || !hasChanges) {
+            return commitToCatalog(transaction, changes, labels);
+        }
+        pending.addChanges(base, temporarySchema.listCommitChanges(pending.applyChanges(base)), ActingRoles.NONE);
+        TemporaryRelations relations = temporarySchema.extractRelations(pending.applyChanges(base));
+        List<Long> temporaryWriteIds = transaction.getOpenWrites().removeWrites(relations.getWriteIds()::contains);
+        boolean isCommitted = false;
+        try {
+            Optional<CommitResult> result = commitToCatalog(transaction, changes, labels);
+            isCommitted = true;
+            return result;
+        } finally {
+            if (isCommitted) {
+                temporarySchema.replaceRelations(relations);
+            } else {
+                temporaryWriteIds.forEach(metadata::abortWrite);
+            }
+        }
+    }
+
+    private Optional<CommitResult> commitToCatalog(Transaction transaction, List<Change> changes, CommitLabels labels) {
+        PendingChanges pending = transaction.getPendingChanges();
+        OpenWrites writes = transaction.getOpenWrites();
+        List<Change> request = new ArrayList<>();
+        if (changes.isEmpty()) {
+            writes.abortAfter(0);
+        } else {
+            pending.streamVerifications(transaction.isSingleStatement() && !transaction.getLabels().hasRowWrite()).forEach(request::add);
+            request.addAll(pending.listMigrationRecords());
+            request.addAll(BulkCommits.limitBounds(changes));
+            request.add(new Change.RecordTime(Transaction.getNowMicros()));
+        }
+        request.addAll(labels.listChanges());
+        // A write that changes nothing may owe that to a commit which the witnesses lack, so it waits for them too.
+        if (request.isEmpty() && !transaction.getLabels().hasPermanentWrite()) {
+            return Optional.empty();
+        }
+        writes.checkLocksNotExpired();
+        CommitClient client = clients.createClient(changes, metadata.getSnapshot());
+        // From here on the catalog decides about the writes.
+        CommitResult result = catalogCalls.commitChanges(request, writes.removeWrites(_ -> true), settings.isEnabled(Setting.SYNC_MODE), client);
+        if (result.duplicateLabel()) {
+            labels.checkEffectsStand(catalogCalls.awaitSnapshot(result.version()));
+        }
+        return Optional.of(result);
+    }
+
+    /** Lets the catalog number new columns that no other change can refer to, so that concurrent additions succeed. */
+    private static void releaseColumnIds(List<Change> changes) {
+        changes.replaceAll(change -> change instanceof Change.AddColumn add
+                ? new Change.AddColumn(add.tableId(), 0, add.name(), add.type(), add.notNull())
+                : change);
+    }
+}

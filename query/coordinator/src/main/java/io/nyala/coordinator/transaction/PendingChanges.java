@@ -1,0 +1,183 @@
+package io.nyala.coordinator.transaction;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import io.nyala.metadata.Change;
+import io.nyala.coordinator.change.ChangeTargets;
+import io.nyala.analyzer.context.ChangedRows;
+import java.util.Collections;
+import io.nyala.coordinator.conflict.DefinitionChecks;
+import io.nyala.metadata.DefinitionKey;
+import io.nyala.metadata.state.DefinitionVerifier;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.nyala.metadata.Operation;
+import io.nyala.coordinator.conflict.RemovalChecks;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
+import io.nyala.coordinator.label.TransactionLabels;
+import io.nyala.coordinator.conflict.DefinitionChecks.ActingRoles;
+
+/** The changes of one transaction, the rows that it has buffered, and the conditions that its commit must verify. */
+public final class PendingChanges {
+    /** The sizes to which a rollback to a savepoint returns. */
+    record Mark(int changeCount, int statementCount, int verificationCount, int removalCount) {
+        static final Mark START = new Mark(0, 0, 0, 0);
+    }
+
+    private final MetadataService metadata;
+    private final TemporarySchema temporarySchema;
+    private final TransactionLabels labels;
+    private final List<Change> changes = new ArrayList<>();
+    private final BitSet temporaryChangeIndexes = new BitSet();
+    private final SequencedSet<Change> definitionChecks = new LinkedHashSet<>();
+    private final Map<Integer, InsertBuffer> insertBuffers = new LinkedHashMap<>();
+    private final RemovalChecks removalChecks = new RemovalChecks();
+
+    /** The last argument and result of applyChanges. */
+    private @Nullable MetadataSnapshot baseSnapshot;
+
+    private @Nullable MetadataSnapshot changedSnapshot;
+
+    PendingChanges(MetadataService metadata, TemporarySchema temporarySchema, TransactionLabels labels) {
+        this.metadata = metadata;
+        this.temporarySchema = temporarySchema;
+        this.labels = labels;
+    }
+
+    /** Includes those of temporary relations. */
+    public List<Change> getChanges() {
+        return Collections.unmodifiableList(changes);
+    }
+
+    public Map<Integer, InsertBuffer> getInsertBuffers() {
+        return insertBuffers;
+    }
+
+    public void createTemporarySchema() {
+        if (!temporarySchema.isCreated()) {
+            temporarySchema.createSchema();
+            changedSnapshot = null;
+        }
+    }
+
+    /**
+     * @param statement identifies one execution of a statement
+     * @param readsRows false if statement reads only the columns of the table
+     */
+    public void recordRead(Object statement, MetadataSnapshot committedSnapshot, int tableId, boolean readsRows) {
+        removalChecks.recordRead(statement, committedSnapshot, tableId, readsRows);
+    }
+
+    public void checkUsedColumns(MetadataSnapshot committedSnapshot, ChangedRows rows) {
+        removalChecks.checkUsedColumns(committedSnapshot, applyChanges(committedSnapshot), rows);
+    }
+
+    /** Returns committedSnapshot with this transaction's changes. Throws if they conflict with it. */
+    public MetadataSnapshot applyChanges(MetadataSnapshot committedSnapshot) {
+        if (changes.isEmpty() && !temporarySchema.isCreated()) {
+            return committedSnapshot;
+        }
+        if (changedSnapshot == null || baseSnapshot != committedSnapshot) {
+            changedSnapshot = temporarySchema
+                    .addTo(committedSnapshot)
+                    .withUncommitted(Stream.concat(streamVerifications(false), changes.stream())
+                            .toList());
+            baseSnapshot = committedSnapshot;
+        }
+        return changedSnapshot;
+    }
+
+    /** Validates newChanges against committedSnapshot and the earlier changes, and adds them. */
+    public void addChanges(MetadataSnapshot committedSnapshot, List<? extends Change> newChanges, ActingRoles roles) {
+        MetadataSnapshot previousSnapshot = applyChanges(committedSnapshot);
+        MetadataSnapshot newSnapshot = previousSnapshot.withUncommitted(newChanges);
+        // A buffer outlives the addition of its files and their statistics, which belong to earlier statements.
+        InsertBuffer buffer = newChanges.stream()
+                .filter(change -> change instanceof Change.AddFiles || change instanceof Operation.SetStatistics)
+                .findFirst()
+                .map(change -> insertBuffers.get(ChangeTargets.getObjectId(change)))
+                .orElse(null);
+        MetadataSnapshot analyzedSnapshot = buffer == null ? committedSnapshot : buffer.getCommittedSnapshot();
+        removalChecks.addChecks(newChanges, analyzedSnapshot, previousSnapshot);
+        changedSnapshot = newSnapshot;
+        baseSnapshot = committedSnapshot;
+        for (Change change : newChanges) {
+            boolean isTemporary = temporarySchema.isCreated()
+                    && TemporarySchema.isTemporaryChange(change, previousSnapshot, newSnapshot);
+            if (buffer == null) {
+                labels.recordChange(change, previousSnapshot, newSnapshot, isTemporary);
+            }
+            if (!isTemporary) {
+                definitionChecks.addAll(DefinitionChecks.listVerifications(change, analyzedSnapshot, roles));
+            } else if (change instanceof Change.CreateView view) {
+                definitionChecks.addAll(DefinitionChecks.listColumnVerifications(view, committedSnapshot));
+            }
+            temporaryChangeIndexes.set(changes.size(), isTemporary);
+            changes.add(change);
+        }
+        metadata.announceChanges(newChanges);
+    }
+
+    /** Adds the conditions of change, which its statement omits because it would have no effect on committedSnapshot. */
+    public void skipChange(MetadataSnapshot committedSnapshot, Change change, ActingRoles roles) {
+        MetadataSnapshot snapshot = applyChanges(committedSnapshot);
+        boolean isTemporary = TemporarySchema.isTemporaryChange(change, snapshot, snapshot);
+        labels.recordSkippedChange(change, snapshot, isTemporary);
+        if (!isTemporary) {
+            removalChecks.addChecks(List.of(change), committedSnapshot, snapshot);
+            definitionChecks.addAll(DefinitionChecks.listVerifications(change, committedSnapshot, roles));
+        }
+    }
+
+    /** Makes the commit verify keys, because of whose values the current statement skips an object. */
+    public void skipObject(MetadataSnapshot committedSnapshot, List<DefinitionKey> keys, boolean isTemporary) {
+        labels.recordSkip(keys, applyChanges(committedSnapshot), isTemporary);
+        if (!isTemporary) {
+            keys.forEach(key -> definitionChecks.add(DefinitionVerifier.createVerification(committedSnapshot, key)));
+        }
+    }
+
+    Stream<Change> streamVerifications(boolean isSingleRemoval) {
+        return Stream.concat(definitionChecks.stream(), removalChecks.listVerifications(isSingleRemoval).stream());
+    }
+
+    /** Returns the committed snapshot against which the changes were last validated. */
+    MetadataSnapshot getBaseSnapshot() {
+        return changes.isEmpty() ? metadata.getSnapshot() : Objects.requireNonNull(baseSnapshot);
+    }
+
+    List<Change> listPermanentChanges() {
+        return IntStream.range(0, changes.size())
+                .filter(index -> !temporaryChangeIndexes.get(index))
+                .mapToObj(changes::get)
+                .toList();
+    }
+
+    List<Change> listMigrationRecords() {
+        return removalChecks.listMigrationRecords();
+    }
+
+    Mark createMark() {
+        return new Mark(changes.size(), labels.getSize(), definitionChecks.size(), removalChecks.getChangeCount());
+    }
+
+    /** Also discards all buffered rows. */
+    void discardAfter(Mark mark) {
+        changes.subList(mark.changeCount(), changes.size()).clear();
+        insertBuffers.clear();
+        changedSnapshot = null;
+        removalChecks.discardChecks(mark.removalCount());
+        labels.truncate(mark.statementCount());
+        while (definitionChecks.size() > mark.verificationCount()) {
+            definitionChecks.removeLast();
+        }
+    }
+}
