@@ -1,11 +1,11 @@
 package io.nyala.coordinator;
 
-import io.nyala.coordinator.session.ProtocolSession;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.SessionProvider;
+import io.nyala.coordinator.session.ProtocolSession;
 import io.nyala.coordinator.session.SessionServices;
 import io.nyala.coordinator.statement.Commands;
 import io.nyala.coordinator.system.CatalogView;

@@ -1,10 +1,10 @@
 package io.nyala.coordinator.conflict;
 
-import io.nyala.coordinator.change.ChangeTargets;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
+import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
@@ -122,7 +122,8 @@ public final class RemovalChecks {
      * Throws if rows may depend on a column that has taken the name of another since the first read of its table. Which columns
      * a view or an earlier statement has used is unknown.
      */
-    public void checkUsedColumns(MetadataSnapshot committedSnapshot, MetadataSnapshot changedSnapshot, ChangedRows rows) {
+    public void checkUsedColumns(
+            MetadataSnapshot committedSnapshot, MetadataSnapshot changedSnapshot, ChangedRows rows) {
         int tableId = rows.table().getId();
         Set<Integer> columnIds = new HashSet<>(rows.valuesByColumnId().keySet());
         rows.dependencies().stream()

@@ -1,8 +1,8 @@
 package io.nyala.coordinator.conflict;
 
-import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.TableMetadata;

@@ -1,7 +1,5 @@
 package io.nyala.coordinator.label;
 
-
-
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.state.LoadLabels;

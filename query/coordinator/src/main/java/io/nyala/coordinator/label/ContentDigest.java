@@ -1,7 +1,7 @@
 package io.nyala.coordinator.label;
 
-import io.nyala.coordinator.change.ChangeTargets;
 import com.google.protobuf.ByteString;
+import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryWriter;

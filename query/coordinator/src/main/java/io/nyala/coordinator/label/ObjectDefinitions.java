@@ -1,6 +1,5 @@
 package io.nyala.coordinator.label;
 
-
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;

@@ -1,10 +1,8 @@
 package io.nyala.coordinator.label;
 
-import io.nyala.optimizer.PlannedQuery;
-import io.nyala.optimizer.PlanningContext;
-import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.common.NyalaException;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
@@ -13,6 +11,8 @@ import io.nyala.function.expression.Expressions;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.metadata.relation.ViewDefinition.Dependency;
 import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;

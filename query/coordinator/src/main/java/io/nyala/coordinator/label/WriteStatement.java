@@ -1,6 +1,5 @@
 package io.nyala.coordinator.label;
 
-
 import com.google.protobuf.ByteString;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.coordinator.security.ScramVerifier;
@@ -104,7 +103,8 @@ public final class WriteStatement {
 
     private @Nullable Runnable digestComputation;
 
-    public WriteStatement(ParsedStatement parsed, Parameters parameters, SessionSettings settings, Set<Integer> readTableIds) {
+    public WriteStatement(
+            ParsedStatement parsed, Parameters parameters, SessionSettings settings, Set<Integer> readTableIds) {
         Statement statement = parsed.statement();
         label = settings.getValue(Setting.LOAD_LABEL);
         this.readTableIds = readTableIds;

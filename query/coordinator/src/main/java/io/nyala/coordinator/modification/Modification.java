@@ -3,12 +3,12 @@ package io.nyala.coordinator.modification;
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.session.FileLocker;
-import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.label.SourceQuery;
+import io.nyala.coordinator.session.FileLocker;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.session.TableWriteRunner;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.execution.write.TableWrites;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.function.expression.Expression;
@@ -90,8 +90,11 @@ public final class Modification implements AutoCloseable {
         searchPlan = switch (spooling) {
             case NEVER -> planCounts();
             case IF_SMALL ->
-                context.getRunner().createPlan(
-                        scope, new PlanNode.Limit(rows.root(), 0, MAX_SPOOLED_ROW_COUNT + 1), rows.listColumns());
+                context.getRunner()
+                        .createPlan(
+                                scope,
+                                new PlanNode.Limit(rows.root(), 0, MAX_SPOOLED_ROW_COUNT + 1),
+                                rows.listColumns());
             case ALWAYS -> context.getRunner().createPlan(scope, rows.root(), rows.listColumns());
         };
     }
@@ -191,7 +194,8 @@ public final class Modification implements AutoCloseable {
     }
 
     private FileChanges findChanges(boolean isProfiled) {
-        searchResult = context.getRunner().runPlan(searchPlan, context.getRunner().getRunOptions(true, isProfiled));
+        searchResult =
+                context.getRunner().runPlan(searchPlan, context.getRunner().getRunOptions(true, isProfiled));
         ResultSpool spool = searchResult.rows();
         if (spooling == Spooling.NEVER) {
             return FileChanges.decodeBatches(spool::readBatches);
@@ -201,7 +205,8 @@ public final class Modification implements AutoCloseable {
         } else {
             spool.close();
         }
-        try (QueryResult counts = context.getRunner().runPlan(planCounts(), context.getRunner().getRunOptions(true, false))) {
+        try (QueryResult counts =
+                context.getRunner().runPlan(planCounts(), context.getRunner().getRunOptions(true, false))) {
             return FileChanges.decodeBatches(counts.rows()::readBatches);
         }
     }
@@ -216,8 +221,8 @@ public final class Modification implements AutoCloseable {
                         : node);
         try {
             Plan plan = createPlan(new RewritePlanner(scope, writer, analyzedRows.withRoot(root)).createInsertion());
-            WriteResult result =
-                    writer.runWrite(plan, context.getRunner().getRunOptions(true, false)).files();
+            WriteResult result = writer.runWrite(plan, context.getRunner().getRunOptions(true, false))
+                    .files();
             return Optional.of(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
         } catch (NyalaException e) {
             if (e.getSqlState().getCode().matches(INVALID_ROW_STATES)) {

@@ -1,10 +1,8 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.coordinator.system.SnapshotScope;
-
-import io.nyala.coordinator.transaction.Transaction;
-
 import io.nyala.analyzer.query.TableScans;
+import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
@@ -91,8 +89,9 @@ final class CompactionReversal {
                         < mergedIds.size()) {
             return;
         }
-        SnapshotScope scope = context.getScopes().createCommittedScope(current.withUncommitted(
-                List.of(new Operation.AppendManifests(tableId, false, trace.sourceManifests()))));
+        SnapshotScope scope = context.getScopes()
+                .createCommittedScope(current.withUncommitted(
+                        List.of(new Operation.AppendManifests(tableId, false, trace.sourceManifests()))));
         TableMetadata table = scope.getSnapshot().findTable(tableId).orElseThrow();
         PlanNode.TableScan scan = TableScans.createScanWithRowIds(table, scope.columnAllocator());
         int columnCount = table.getColumns().size();

@@ -91,7 +91,11 @@ public final class FileLocker {
     private boolean lockFiles(int tableId, List<Long> fileIds) {
         Change.LockFiles lock = new Change.LockFiles(
                 context.getTransaction()
-                        .getOpenWrites().getLockWriteId(session.getCatalogCalls()::beginWrite, session.getCancellation()::getIdleNanos, session.getSettings().getMillis(Setting.IDLE_LOCK_TIMEOUT)),
+                        .getOpenWrites()
+                        .getLockWriteId(
+                                session.getCatalogCalls()::beginWrite,
+                                session.getCancellation()::getIdleNanos,
+                                session.getSettings().getMillis(Setting.IDLE_LOCK_TIMEOUT)),
                 tableId,
                 fileIds);
         awaitedWriteId = 0;

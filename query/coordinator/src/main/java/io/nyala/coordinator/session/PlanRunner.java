@@ -1,37 +1,34 @@
 package io.nyala.coordinator.session;
 
-import java.util.ArrayList;
-import io.nyala.vector.type.DataType;
-import io.nyala.function.expression.Expression;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import io.nyala.optimizer.KeyQuery;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.nyala.common.NyalaException;
-import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanTraversal;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.conflict.RemovalChecks;
+import io.nyala.coordinator.label.SourceQuery;
+import io.nyala.coordinator.session.StatementContext.Plan;
+import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.function.expression.Expression;
+import io.nyala.metadata.ScanTableIds;
+import io.nyala.metadata.relation.TableHistory;
+import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.planner.QueryPlanner;
+import io.nyala.optimizer.planner.SecurityBarriers;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
 import io.nyala.runtime.attempt.QueryRequest;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.attempt.RunOptions;
-import io.nyala.metadata.ScanTableIds;
-import io.nyala.optimizer.planner.SecurityBarriers;
-import io.nyala.runtime.setting.SessionSettings;
-import java.util.Set;
-import io.nyala.runtime.setting.Setting;
-import io.nyala.common.SqlState;
-import io.nyala.metadata.relation.TableHistory;
 import io.nyala.runtime.history.TrackedQuery;
-import io.nyala.coordinator.system.SnapshotScope;
-
-import io.nyala.coordinator.conflict.RemovalChecks;
-
-import io.nyala.coordinator.label.SourceQuery;
-
-import io.nyala.coordinator.session.StatementContext.Plan;
+import io.nyala.runtime.setting.SessionSettings;
+import io.nyala.runtime.setting.Setting;
+import io.nyala.vector.type.DataType;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Optimizes and runs the plans of one statement. */
 public final class PlanRunner implements SourceQuery.Runner {

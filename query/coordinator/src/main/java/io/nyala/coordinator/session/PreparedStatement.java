@@ -1,7 +1,5 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.coordinator.transaction.Transaction;
-
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -9,6 +7,7 @@ import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.StaleStatementException;
 import io.nyala.coordinator.client.StatementDescription;
 import io.nyala.coordinator.format.PgTypes;
+import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
 import io.nyala.parser.SqlParser;

@@ -1,7 +1,5 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.coordinator.transaction.Transaction;
-
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -12,6 +10,7 @@ import io.nyala.coordinator.client.Portal;
 import io.nyala.coordinator.client.StatementDescription;
 import io.nyala.coordinator.format.PgValueFormat;
 import io.nyala.coordinator.format.ResultFormats;
+import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
 import io.nyala.function.expression.Expression.Literal;
@@ -194,7 +193,10 @@ public final class ProtocolSession implements ClientSession {
         SessionFunctions functions =
                 (name, arguments) -> session.createCatalogView(awaitSnapshot()).invokeFunction(name, arguments);
         return new PgValueFormat(new EvaluationContext(
-                session.getSettings().getZone(), session.getTransaction().getStartMicros(), session.getStatementMicros(), functions));
+                session.getSettings().getZone(),
+                session.getTransaction().getStartMicros(),
+                session.getStatementMicros(),
+                functions));
     }
 
     @Override
@@ -231,7 +233,8 @@ public final class ProtocolSession implements ClientSession {
         MetadataSnapshot snapshot = session.getTransaction().getPinnedSnapshot();
         if (snapshot == null) {
             snapshot = Futures.awaitResult(
-                    session.getFence().requestSnapshot(session.getChannel().getRequestNanos()), session.getCancellation()::checkNotCancelled);
+                    session.getFence().requestSnapshot(session.getChannel().getRequestNanos()),
+                    session.getCancellation()::checkNotCancelled);
             session.getFence().recordVersion(snapshot.getVersion());
             session.getTransaction().recordSnapshot(snapshot, session.getStatementMicros());
         }

@@ -1,22 +1,16 @@
 package io.nyala.coordinator.session;
 
-import java.util.Optional;
-import io.nyala.coordinator.transaction.CommitClients;
-
-import io.nyala.coordinator.transaction.CatalogCalls;
-
-import io.nyala.coordinator.transaction.TemporarySchema;
-
-import io.nyala.coordinator.transaction.Committer;
-
-import io.nyala.coordinator.transaction.Transaction;
-
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.transaction.CatalogCalls;
+import io.nyala.coordinator.transaction.CommitClients;
+import io.nyala.coordinator.transaction.Committer;
+import io.nyala.coordinator.transaction.TemporarySchema;
+import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
@@ -27,6 +21,7 @@ import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +67,12 @@ public final class Session {
                 () -> settings.isEnabled(Setting.SYNC_MODE),
                 cancellation::checkNotCancelled,
                 System::nanoTime);
-        committer = new Committer(services.metadata(), catalogCalls, new CommitClients(channel, cancellation::checkNotCancelled), settings, temporarySchema);
+        committer = new Committer(
+                services.metadata(),
+                catalogCalls,
+                new CommitClients(channel, cancellation::checkNotCancelled),
+                settings,
+                temporarySchema);
     }
 
     public int getRoleId() {
@@ -143,8 +143,7 @@ public final class Session {
     /** Returns the current transaction, starting an implicit one if there is none. */
     public Transaction getTransaction() {
         if (transaction == null) {
-            transaction = new Transaction(
-                    services.metadata(), settings, temporarySchema, statementMicros);
+            transaction = new Transaction(services.metadata(), settings, temporarySchema, statementMicros);
         }
         return transaction;
     }
@@ -219,7 +218,8 @@ public final class Session {
         }
     }
 
-    @Nullable Transaction findTransaction() {
+    @Nullable
+    Transaction findTransaction() {
         return transaction;
     }
 

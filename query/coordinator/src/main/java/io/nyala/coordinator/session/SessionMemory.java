@@ -1,14 +1,11 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.coordinator.change.ChangeSizes;
-
-import io.nyala.coordinator.transaction.InsertBuffer;
-
-import io.nyala.coordinator.transaction.Transaction;
-
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.change.ChangeSizes;
+import io.nyala.coordinator.transaction.InsertBuffer;
+import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.execution.memory.MemoryQuota;
 import io.nyala.parser.ParserLimits;
 import io.nyala.runtime.admission.WorkerMemory;
@@ -119,7 +116,8 @@ final class SessionMemory {
     void setRetainedBytes(long sessionBytes, @Nullable Transaction transaction) {
         long byteCount = sessionBytes;
         if (transaction != null) {
-            for (InsertBuffer buffer : transaction.getPendingChanges().getInsertBuffers().values()) {
+            for (InsertBuffer buffer :
+                    transaction.getPendingChanges().getInsertBuffers().values()) {
                 byteCount += buffer.getByteCount();
             }
         }
@@ -170,7 +168,10 @@ final class SessionMemory {
     }
 
     private void chargeTransaction(@Nullable Transaction transaction) {
-        long byteCount = changeSizes.estimateTotalBytes(transaction == null ? List.of() : transaction.getPendingChanges().getChanges());
+        long byteCount = changeSizes.estimateTotalBytes(
+                transaction == null
+                        ? List.of()
+                        : transaction.getPendingChanges().getChanges());
         if (transaction != null) {
             byteCount += transaction.getLabels().getSkippedBytes()
                     + (long) BYTES_PER_SAVEPOINT * transaction.getSavepoints().getCount();

@@ -1,18 +1,13 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.coordinator.system.SnapshotScope;
-
-
-import io.nyala.coordinator.transaction.InsertBuffer;
-
-import io.nyala.coordinator.transaction.Transaction;
-
-import io.nyala.coordinator.label.WriteStatement;
-
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.conflict.DefinitionChecks.ActingRoles;
+import io.nyala.coordinator.label.WriteStatement;
+import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.coordinator.transaction.InsertBuffer;
+import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
@@ -143,18 +138,22 @@ public final class StatementContext {
             boolean writesRows = parsed.statement() instanceof Statement.Insert
                     || parsed.statement() instanceof Statement.ModifyRows;
             session.getMemory().checkTransactionQuota(getTransaction(), !writesRows);
-            WriteStatement statement = new WriteStatement(parsed, parameters, session.getSettings(), runner.getReadTableIds());
+            WriteStatement statement =
+                    new WriteStatement(parsed, parameters, session.getSettings(), runner.getReadTableIds());
             getTransaction().recordWriteStatement(getTrackedQuery().getQueryId(), statement);
         }
     }
 
     /** Validates changes and adds them to the transaction. A later getScope includes them. */
     public void addChanges(List<? extends Change> changes) {
-        MetadataSnapshot snapshot = scopes.findScope().map(SnapshotScope::committedSnapshot).orElseGet(scopes::getUnfencedSnapshot);
+        MetadataSnapshot snapshot =
+                scopes.findScope().map(SnapshotScope::committedSnapshot).orElseGet(scopes::getUnfencedSnapshot);
         getTransaction()
-                .getPendingChanges().addChanges(
+                .getPendingChanges()
+                .addChanges(
                         snapshot,
-                        UnboundViews.bindBeforeRenames(() -> getTransaction().getPendingChanges().applyChanges(snapshot), changes),
+                        UnboundViews.bindBeforeRenames(
+                                () -> getTransaction().getPendingChanges().applyChanges(snapshot), changes),
                         getActingRoles());
         scopes.refreshScope();
     }
@@ -190,7 +189,8 @@ public final class StatementContext {
 
     /** Adds rows to the transaction's buffer for table, so that many small inserts become one file per partition. */
     public void bufferRows(TableMetadata table, List<List<Object>> rows) {
-        Map<Integer, InsertBuffer> buffers = getTransaction().getPendingChanges().getInsertBuffers();
+        Map<Integer, InsertBuffer> buffers =
+                getTransaction().getPendingChanges().getInsertBuffers();
         InsertBuffer previous = buffers.get(table.getId());
         if (previous != null
                 && !(previous.getTable().getColumns().equals(table.getColumns())
@@ -207,11 +207,13 @@ public final class StatementContext {
 
     /** Writes the transaction's buffered rows to files. */
     public void flushRows() {
-        Map<Integer, InsertBuffer> buffers = getTransaction().getPendingChanges().getInsertBuffers();
+        Map<Integer, InsertBuffer> buffers =
+                getTransaction().getPendingChanges().getInsertBuffers();
         for (InsertBuffer buffer : List.copyOf(buffers.values())) {
             TableMetadata table = buffer.getTable();
             TableWriteRunner writer = new TableWriteRunner(this, table);
-            writer.appendFiles(writer.writeBatches(scopes.createScope(scopes.getUnfencedSnapshot()), buffer.getBatches()));
+            writer.appendFiles(
+                    writer.writeBatches(scopes.createScope(scopes.getUnfencedSnapshot()), buffer.getBatches()));
             buffers.remove(table.getId());
         }
     }
@@ -242,7 +244,10 @@ public final class StatementContext {
 
     /** Without a scope, the only changes are the files of buffered rows. */
     private ActingRoles getActingRoles() {
-        return scopes.findScope().map(scope -> new ActingRoles(session.getRoleId(), scope.catalog().getRole().id())).orElse(ActingRoles.NONE);
+        return scopes.findScope()
+                .map(scope -> new ActingRoles(
+                        session.getRoleId(), scope.catalog().getRole().id()))
+                .orElse(ActingRoles.NONE);
     }
 
     void updateInfo(Consumer<QueryInfo.Builder> update) {

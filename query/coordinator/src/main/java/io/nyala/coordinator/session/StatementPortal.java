@@ -1,7 +1,5 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.coordinator.transaction.Transaction;
-
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.Parameters;
@@ -10,6 +8,7 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Portal;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.format.ResultFormats;
+import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.function.ValueLimits;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.session;
 
-import java.util.function.BooleanSupplier;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.state.DefinitionVerifier;
@@ -8,6 +7,7 @@ import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.Statement;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Commits an implicit transaction. If it is one statement, and a concurrent change of definitions makes its commit fail,

@@ -1,25 +1,24 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.Analyzer;
-import io.nyala.coordinator.system.CatalogView;
-import io.nyala.plan.ColumnAllocator;
-import java.util.concurrent.CompletableFuture;
-import io.nyala.function.EvaluationContext;
-import java.util.function.Function;
-import java.util.concurrent.Future;
-import io.nyala.metadata.MetadataSnapshot;
-import org.jspecify.annotations.Nullable;
+import io.nyala.analyzer.context.AnalysisContext;
+import io.nyala.analyzer.context.RevocationCheck;
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.conflict.Revocations;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.function.EvaluationContext;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.runtime.setting.Setting;
 import java.util.Objects;
 import java.util.Optional;
-import io.nyala.analyzer.context.RevocationCheck;
-import io.nyala.runtime.setting.Setting;
-import io.nyala.common.SqlState;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import io.nyala.coordinator.system.SnapshotScope;
-
-import io.nyala.coordinator.conflict.Revocations;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the snapshot of one statement, and creates its scopes on that. */
 public final class StatementScopes {
@@ -120,7 +119,8 @@ public final class StatementScopes {
 
     MetadataSnapshot getUnfencedSnapshot() {
         return Objects.requireNonNullElseGet(
-                session.getTransaction().getPinnedSnapshot(), session.getServices().metadata()::getSnapshot);
+                session.getTransaction().getPinnedSnapshot(),
+                session.getServices().metadata()::getSnapshot);
     }
 
     SnapshotScope createScope(MetadataSnapshot committedSnapshot) {
@@ -141,7 +141,7 @@ public final class StatementScopes {
                 catalog.getRole().name(),
                 catalog,
                 evaluationContext,
-statement.getParameters(),
+                statement.getParameters(),
                 allocator,
                 prepared == null ? null : prepared.findPreparationContext(session, evaluationContext),
                 // The analyzer asks this for each table and view that it reads.
@@ -179,7 +179,8 @@ statement.getParameters(),
                 throw e;
             };
         } finally {
-            statement.updateInfo(info -> info.setPlanningNanos(info.getPlanningNanos() + System.nanoTime() - startNanos));
+            statement.updateInfo(
+                    info -> info.setPlanningNanos(info.getPlanningNanos() + System.nanoTime() - startNanos));
         }
     }
 

@@ -1,12 +1,10 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.coordinator.system.SnapshotScope;
-
-import io.nyala.coordinator.transaction.TemporarySchema;
-
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.StatementContext.Plan;
+import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.coordinator.transaction.TemporarySchema;
 import io.nyala.execution.write.TableWrites;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.function.expression.Expression;
@@ -57,7 +55,9 @@ public final class TableWriteRunner {
     /** Writes batches, which have all of the table's columns in order. A failed attempt is retried. */
     public WriteResult writeBatches(SnapshotScope scope, List<Batch> batches) {
         long rowCount = batches.stream().mapToLong(Batch::rowCount).sum();
-        return runWrite(planWrite(scope, batches, (double) rowCount), context.getRunner().getRunOptions(true, false))
+        return runWrite(
+                        planWrite(scope, batches, (double) rowCount),
+                        context.getRunner().getRunOptions(true, false))
                 .files();
     }
 
@@ -73,7 +73,8 @@ public final class TableWriteRunner {
 
     /** Like runWrite, for a rewrite of existing rows, whose number is known. */
     public WriteResult writeExactRowCount(Plan plan, long expectedRowCount) {
-        WriteResult result = runWrite(plan, context.getRunner().getRunOptions(true, false)).files();
+        WriteResult result =
+                runWrite(plan, context.getRunner().getRunOptions(true, false)).files();
         if (result.getRowCount() != expectedRowCount) {
             throw new IllegalStateException("the rewrite of table %s wrote %d rows instead of %d"
                     .formatted(table.getName(), result.getRowCount(), expectedRowCount));

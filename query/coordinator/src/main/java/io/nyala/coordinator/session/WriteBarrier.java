@@ -1,12 +1,10 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.coordinator.transaction.CatalogCalls;
-
-import io.nyala.coordinator.transaction.Transaction;
-
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.transaction.CatalogCalls;
+import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.Relation;

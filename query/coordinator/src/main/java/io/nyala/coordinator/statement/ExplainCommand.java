@@ -60,8 +60,8 @@ final class ExplainCommand implements Command {
         PlanPrinter.Annotations annotations = isAnalyze ? explained.runProfiled(context) : plan.query();
         List<String> lines = new ArrayList<>();
         if (SecurityBarriers.countBarriers(plan.analyzedRoot()) > 0) {
-            lines.addAll(
-                    QueryPlanner.explainWithoutData(plan.analyzedRoot(), context.getRunner().createPlanningContext(plan.scope())));
+            lines.addAll(QueryPlanner.explainWithoutData(
+                    plan.analyzedRoot(), context.getRunner().createPlanningContext(plan.scope())));
             lines.add("Fragments, estimates and measurements are not shown: they depend on rows that a view excludes");
             if (isJson) {
                 return createResult(List.of(JsonPlan.formatRestrictedPlan(lines)));

@@ -1,21 +1,20 @@
 package io.nyala.coordinator.transaction;
 
-import java.util.ArrayList;
-import io.nyala.metadata.bounds.BulkCommits;
+import io.nyala.coordinator.conflict.DefinitionChecks.ActingRoles;
+import io.nyala.coordinator.label.CommitLabels;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitClient;
 import io.nyala.metadata.CommitResult;
-import java.util.function.Consumer;
-import java.util.List;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
-import java.util.Optional;
+import io.nyala.metadata.bounds.BulkCommits;
+import io.nyala.metadata.state.TemporaryRelations;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
-import io.nyala.metadata.state.TemporaryRelations;
-import io.nyala.coordinator.label.CommitLabels;
-
-import io.nyala.coordinator.conflict.DefinitionChecks.ActingRoles;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Turns each transaction of a session into one catalog commit, and into the next state of its temporary relations. */
 public record Committer(
@@ -33,8 +32,13 @@ public record Committer(
         PendingChanges pending = transaction.getPendingChanges();
         MetadataSnapshot base = pending.getBaseSnapshot();
         boolean hasChanges = !pending.getChanges().isEmpty();
-        CommitLabels labels = transaction.getLabels().prepareCommit(
-                pending.getChanges(), base, hasChanges ? pending.applyChanges(base) : base, metadata.getSnapshot());
+        CommitLabels labels = transaction
+                .getLabels()
+                .prepareCommit(
+                        pending.getChanges(),
+                        base,
+                        hasChanges ? pending.applyChanges(base) : base,
+                        metadata.getSnapshot());
         List<Change> changes = new ArrayList<>(pending.listPermanentChanges());
         if (pending.getChanges().stream().allMatch(Change.AddColumn.class::isInstance)) {
             releaseColumnIds(changes);
@@ -67,7 +71,9 @@ public record Committer(
         if (changes.isEmpty()) {
             writes.abortAfter(0);
         } else {
-            pending.streamVerifications(transaction.isSingleStatement() && !transaction.getLabels().hasRowWrite()).forEach(request::add);
+            pending.streamVerifications(transaction.isSingleStatement()
+                            && !transaction.getLabels().hasRowWrite())
+                    .forEach(request::add);
             request.addAll(pending.listMigrationRecords());
             request.addAll(BulkCommits.limitBounds(changes));
             request.add(new Change.RecordTime(Transaction.getNowMicros()));
@@ -80,7 +86,8 @@ public record Committer(
         writes.checkLocksNotExpired();
         CommitClient client = clients.createClient(changes, metadata.getSnapshot());
         // From here on the catalog decides about the writes.
-        CommitResult result = catalogCalls.commitChanges(request, writes.removeWrites(_ -> true), settings.isEnabled(Setting.SYNC_MODE), client);
+        CommitResult result = catalogCalls.commitChanges(
+                request, writes.removeWrites(_ -> true), settings.isEnabled(Setting.SYNC_MODE), client);
         if (result.duplicateLabel()) {
             labels.checkEffectsStand(catalogCalls.awaitSnapshot(result.version()));
         }

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.transaction;
 
-import java.util.function.LongSupplier;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataService;
@@ -9,6 +8,7 @@ import io.nyala.metadata.file.FileIds;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Aborts the write that owns a transaction's locks if its session is idle for too long while another waits. Thread-safe. */
 final class IdleLockTimer {

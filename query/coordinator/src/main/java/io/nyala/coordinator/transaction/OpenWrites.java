@@ -1,11 +1,11 @@
 package io.nyala.coordinator.transaction;
 
+import io.nyala.metadata.MetadataService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
-import io.nyala.metadata.MetadataService;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The writes that own the new files and the locks of one transaction. */
 public final class OpenWrites {

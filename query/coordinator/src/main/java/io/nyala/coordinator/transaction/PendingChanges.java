@@ -1,29 +1,29 @@
 package io.nyala.coordinator.transaction;
 
+import io.nyala.analyzer.context.ChangedRows;
+import io.nyala.coordinator.change.ChangeTargets;
+import io.nyala.coordinator.conflict.DefinitionChecks;
+import io.nyala.coordinator.conflict.DefinitionChecks.ActingRoles;
+import io.nyala.coordinator.conflict.RemovalChecks;
+import io.nyala.coordinator.label.TransactionLabels;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
+import io.nyala.metadata.state.DefinitionVerifier;
 import java.util.ArrayList;
 import java.util.BitSet;
-import io.nyala.metadata.Change;
-import io.nyala.coordinator.change.ChangeTargets;
-import io.nyala.analyzer.context.ChangedRows;
 import java.util.Collections;
-import io.nyala.coordinator.conflict.DefinitionChecks;
-import io.nyala.metadata.DefinitionKey;
-import io.nyala.metadata.state.DefinitionVerifier;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.nyala.metadata.MetadataService;
-import io.nyala.metadata.MetadataSnapshot;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.nyala.metadata.Operation;
-import io.nyala.coordinator.conflict.RemovalChecks;
 import java.util.SequencedSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.nyala.coordinator.label.TransactionLabels;
-import io.nyala.coordinator.conflict.DefinitionChecks.ActingRoles;
+import org.jspecify.annotations.Nullable;
 
 /** The changes of one transaction, the rows that it has buffered, and the conditions that its commit must verify. */
 public final class PendingChanges {

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.transaction;
 
-
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.runtime.setting.SessionSettings;

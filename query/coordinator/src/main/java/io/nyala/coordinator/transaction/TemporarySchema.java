@@ -1,11 +1,11 @@
 package io.nyala.coordinator.transaction;
 
-import io.nyala.coordinator.change.ChangeTargets;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;

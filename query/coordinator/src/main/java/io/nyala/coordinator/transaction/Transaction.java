@@ -1,15 +1,11 @@
 package io.nyala.coordinator.transaction;
 
-import java.util.function.BooleanSupplier;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
-import io.nyala.coordinator.label.TransactionLabels;
-import io.nyala.coordinator.label.WriteStatement;
-
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.label.TransactionLabels;
+import io.nyala.coordinator.label.WriteStatement;
 import io.nyala.coordinator.transaction.SavepointStack.Savepoint;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
@@ -17,10 +13,13 @@ import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The uncommitted work of a session. Nothing of it is visible elsewhere before commit, which is one catalog commit. */
@@ -44,7 +43,8 @@ public final class Transaction {
     /** The committed snapshot of the last statement that took one. */
     private @Nullable MetadataSnapshot statementSnapshot;
 
-    public Transaction(MetadataService metadata, SessionSettings settings, TemporarySchema temporarySchema, long startMicros) {
+    public Transaction(
+            MetadataService metadata, SessionSettings settings, TemporarySchema temporarySchema, long startMicros) {
         this.settings = settings;
         this.startMicros = startMicros;
         initialSettings = settings.getState();
@@ -90,7 +90,8 @@ public final class Transaction {
     }
 
     public boolean hasChanges() {
-        return !pendingChanges.getChanges().isEmpty() || !pendingChanges.getInsertBuffers().isEmpty();
+        return !pendingChanges.getChanges().isEmpty()
+                || !pendingChanges.getInsertBuffers().isEmpty();
     }
 
     /** Applies the session's load label, if it has one, to the table whose rows the current statement adds or changes. */
@@ -110,7 +111,9 @@ public final class Transaction {
                 pendingChanges.createMark(),
                 openWrites.getCount(),
                 portalSequence,
-                pendingChanges.getInsertBuffers().values().stream().map(InsertBuffer::copyBuffer).toList(),
+                pendingChanges.getInsertBuffers().values().stream()
+                        .map(InsertBuffer::copyBuffer)
+                        .toList(),
                 settings.getState()));
     }
 
@@ -122,7 +125,10 @@ public final class Transaction {
     public long rollbackToSavepoint(String name) {
         Savepoint savepoint = savepoints.releaseAfter(name);
         discardWorkAfter(savepoint);
-        savepoint.buffers().forEach(buffer -> pendingChanges.getInsertBuffers().put(buffer.getTable().getId(), buffer.copyBuffer()));
+        savepoint
+                .buffers()
+                .forEach(buffer ->
+                        pendingChanges.getInsertBuffers().put(buffer.getTable().getId(), buffer.copyBuffer()));
         settings.restoreState(savepoint.settings());
         isFailed = false;
         return savepoint.portalSequence();

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.label;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.analyzer.context.Parameters;

@@ -142,7 +142,8 @@ class SessionVisibilityTest {
                     : new NyalaException(SqlState.CANNOT_CONNECT_NOW, "unreachable");
         };
 
-        FileLocker locker = new FileLocker(new StatementContext(session.getSession(), "", new Parameters.Declared(List.of())));
+        FileLocker locker =
+                new FileLocker(new StatementContext(session.getSession(), "", new Parameters.Declared(List.of())));
 
         assertThatThrownBy(() -> locker.lockTable(TABLE_ID)).hasMessage("unreachable");
 

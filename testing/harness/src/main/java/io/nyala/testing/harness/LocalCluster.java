@@ -39,6 +39,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private final ClusterDirectory directory;
     private final ClusterLauncher launcher;
+    private final boolean isNew;
     private final PortReservation ports;
     private ClusterSpec spec;
 
@@ -55,6 +56,7 @@ public final class LocalCluster implements AutoCloseable {
     private LocalCluster(Path root, PortReservation ports, ClusterOptions options) {
         this.ports = ports;
         directory = new ClusterDirectory(root);
+        isNew = !Files.exists(root.resolve("cluster.json"));
         launcher = new ClusterLauncher(directory);
         spec = callUnchecked(() -> launcher.startCluster(options));
     }
@@ -162,11 +164,13 @@ public final class LocalCluster implements AutoCloseable {
         return directory.getImportDirectory(getNode(name));
     }
 
-    /** Waits until the catalog of a new cluster, which starts at the minimum feature level, has raised that. */
+    /** Waits until the catalog has raised the feature level of an earlier release. A new cluster starts at the current one. */
     public LocalCluster awaitFeatureLevel() {
         Await.waitUntil(
                 "the feature level has risen",
-                () -> getCatalogNames().stream().anyMatch(name -> readLog(name).contains("Raising the feature level")));
+                () -> isNew
+                        || getCatalogNames().stream()
+                                .anyMatch(name -> readLog(name).contains("Raising the feature level")));
         return this;
     }
 

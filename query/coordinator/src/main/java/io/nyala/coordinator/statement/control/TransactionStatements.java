@@ -78,7 +78,7 @@ public final class TransactionStatements {
 
     public static CommandResult rollbackToSavepoint(String name, StatementContext context) {
         getBlock(context, "ROLLBACK TO SAVEPOINT");
-context.getSession().rollbackToSavepoint(name);
+        context.getSession().rollbackToSavepoint(name);
         return CommandResult.ofTag("ROLLBACK");
     }
 

@@ -1,12 +1,12 @@
 package io.nyala.coordinator.statement.definition;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
+import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import io.nyala.coordinator.system.SnapshotScope;
-import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.TableWriteRunner;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.TableMetadata;

@@ -6,9 +6,9 @@ import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.RowSource;
-import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementContext.Plan;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.parser.ast.Query;
@@ -52,7 +52,8 @@ public final class SelectCommand implements Explainable {
                 && expressions.stream().allMatch(Literal.class::isInstance)) {
             return returnLiterals(context, expressions);
         }
-        QueryResult result = context.getRunner().runPlan(getPlan(context), context.getRunner().getRunOptions(true, false));
+        QueryResult result = context.getRunner()
+                .runPlan(getPlan(context), context.getRunner().getRunOptions(true, false));
         return new CommandResult(
                 "SELECT",
                 true,
@@ -67,7 +68,8 @@ public final class SelectCommand implements Explainable {
 
     @Override
     public AttemptProfile runProfiled(StatementContext context) {
-        try (QueryResult result = context.getRunner().runPlan(getPlan(context), context.getRunner().getRunOptions(true, true))) {
+        try (QueryResult result = context.getRunner()
+                .runPlan(getPlan(context), context.getRunner().getRunOptions(true, true))) {
             return result.profile();
         }
     }
@@ -88,7 +90,9 @@ public final class SelectCommand implements Explainable {
             Function<SnapshotScope, Planned> planner = scope -> planQuery(context, scope);
             boolean needsFence = !isListOfConstants()
                     || context.getSession().getSettings().getInteger(Setting.MIN_METADATA_VERSION) > 0;
-            planned = needsFence ? context.planFenced(planner) : context.getScopes().planUnfenced(planner);
+            planned = needsFence
+                    ? context.planFenced(planner)
+                    : context.getScopes().planUnfenced(planner);
         }
         return planned;
     }

@@ -3,14 +3,14 @@ package io.nyala.coordinator.statement.write;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
-import io.nyala.coordinator.session.CommandResult;
-import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.label.SourceQuery;
+import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.coordinator.statement.definition.Definitions;
 import io.nyala.coordinator.statement.query.Explainable;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.ValueLimits;
 import io.nyala.function.evaluator.ConstantFolder;
@@ -105,7 +105,8 @@ public final class InsertCommand implements Explainable {
     private TableWriteRunner.Outcome runWrite(StatementContext context, boolean isProfiled) {
         TableMetadata table = getPlanned(context).table();
         TableWriteRunner writer = new TableWriteRunner(context, table);
-        TableWriteRunner.Outcome outcome = writer.runWrite(getPlan(context), context.getRunner().getRunOptions(true, isProfiled));
+        TableWriteRunner.Outcome outcome =
+                writer.runWrite(getPlan(context), context.getRunner().getRunOptions(true, isProfiled));
         context.getTransaction().labelWrite(table);
         context.getTransaction().getLabels().recordSource(getPlanned(context).source());
         if (insert.isOverwrite() && outcome.files().files().isEmpty() && namesOnePartition(table)) {

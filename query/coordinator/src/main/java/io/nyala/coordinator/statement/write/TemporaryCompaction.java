@@ -1,9 +1,9 @@
 package io.nyala.coordinator.statement.write;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
-import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.TableWriteRunner;
+import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.Change;
