@@ -11,7 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A repetition under a load label succeeds only while the effect of the first execution stands. "@" is a role. */
+/** A repetition under a load label succeeds only while the effect of the first execution stands. "@" is a role, "$" the schema. */
 class LabelEffectTest extends ClientTestBase {
     private static final String STATE_QUERY = """
             SELECT concat(c.oid, relname, relowner, relacl, obj_description(c.oid, 'pg_class'), attname, attnum, attnotnull)
@@ -80,6 +80,7 @@ class LabelEffectTest extends ClientTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             REVOKE SELECT ON t FROM @ | GRANT INSERT ON t TO @
+            ALTER DEFAULT PRIVILEGES FOR ROLE @_group IN SCHEMA $ GRANT SELECT ON TABLES TO @ | ALTER DEFAULT PRIVILEGES FOR ROLE @_group IN SCHEMA $ GRANT INSERT ON TABLES TO @
             ALTER ROLE @ PASSWORD 'first password' | ALTER ROLE @ LOGIN
             ALTER TABLE t DROP COLUMN IF EXISTS salary | ALTER TABLE t ADD bonus int
             TRUNCATE t | INSERT INTO t VALUES (2); ALTER TABLE t ADD bonus int
@@ -102,6 +103,6 @@ class LabelEffectTest extends ClientTestBase {
     }
 
     private String expandRole(String sql) {
-        return sql.replace("@", schemaName + "_role");
+        return sql.replace("@", schemaName + "_role").replace("$", schemaName);
     }
 }

@@ -11,7 +11,9 @@ import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Role;
 import io.nyala.parser.ast.Statement;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** ALTER DEFAULT PRIVILEGES. */
 public record DefaultPrivilegesCommand(Statement.AlterDefaultPrivileges alter) implements Command {
@@ -29,13 +31,15 @@ public record DefaultPrivilegesCommand(Statement.AlterDefaultPrivileges alter) i
                         .map(catalog::getAssumableRole)
                         .toList();
         for (Role owner : owners) {
-            List<DefaultPrivilege> entries =
-                    new ArrayList<>(DefaultPrivilege.listEntries(catalog.getSnapshot(), owner));
-            entries.removeAll(namedEntries);
-            if (!alter.grant().isRevoke()) {
+            // Existing entries keep their order, since a load label compares the encoded list.
+            Set<DefaultPrivilege> entries =
+                    new LinkedHashSet<>(DefaultPrivilege.listEntries(catalog.getSnapshot(), owner));
+            if (alter.grant().isRevoke()) {
+                namedEntries.forEach(entries::remove);
+            } else {
                 entries.addAll(namedEntries);
             }
-            context.addChange(DefaultPrivilege.createChange(owner, entries));
+            context.addChange(DefaultPrivilege.createChange(owner, List.copyOf(entries)));
         }
         return CommandResult.ofTag(TAG);
     }
