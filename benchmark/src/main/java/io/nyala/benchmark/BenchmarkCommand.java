@@ -3,6 +3,7 @@ package io.nyala.benchmark;
 import io.nyala.benchmark.client.ClientPathsCommand;
 import io.nyala.benchmark.client.ModificationCommand;
 import io.nyala.benchmark.client.OverloadCommand;
+import io.nyala.benchmark.disk.ColdScanCommand;
 import io.nyala.benchmark.freight.FreightCommand;
 import io.nyala.benchmark.kernel.KernelCommand;
 import io.nyala.benchmark.kernel.OperatorCommand;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Command;
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
             ClientPathsCommand.class,
+            ColdScanCommand.class,
             FreightCommand.class,
             MetadataCommand.class,
             ModificationCommand.class,

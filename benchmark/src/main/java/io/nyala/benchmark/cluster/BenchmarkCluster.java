@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.postgresql.util.PSQLState;
 import tools.jackson.databind.JsonNode;
@@ -21,8 +22,10 @@ public final class BenchmarkCluster implements AutoCloseable {
 
     private final Path nyalaCommand;
     private final Path directory;
+    private final Map<String, String> environment;
 
-    private BenchmarkCluster(Path nyalaCommand, Path directory) {
+    private BenchmarkCluster(Path nyalaCommand, Path directory, Map<String, String> environment) {
+        this.environment = environment;
         this.nyalaCommand = nyalaCommand;
         this.directory = directory;
     }
@@ -41,7 +44,18 @@ public final class BenchmarkCluster implements AutoCloseable {
     public static BenchmarkCluster startCluster(
             Path nyalaCommand, Path directory, int workerCount, List<String> extraArguments)
             throws IOException, InterruptedException {
-        BenchmarkCluster cluster = new BenchmarkCluster(nyalaCommand, directory);
+        return startCluster(nyalaCommand, directory, workerCount, extraArguments, Map.of());
+    }
+
+    /** @param environment further environment variables of all nodes */
+    public static BenchmarkCluster startCluster(
+            Path nyalaCommand,
+            Path directory,
+            int workerCount,
+            List<String> extraArguments,
+            Map<String, String> environment)
+            throws IOException, InterruptedException {
+        BenchmarkCluster cluster = new BenchmarkCluster(nyalaCommand, directory, environment);
         cluster.runCommand(
                 "start",
                 Stream.concat(Stream.of("--workers", Integer.toString(workerCount)), extraArguments.stream())
@@ -100,9 +114,9 @@ public final class BenchmarkCluster implements AutoCloseable {
         List<String> command =
                 new ArrayList<>(List.of(nyalaCommand.toString(), "cluster", subcommand, "--dir", directory.toString()));
         command.addAll(arguments);
-        Process process = new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
+        ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+        builder.environment().putAll(environment);
+        Process process = builder.start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         if (process.waitFor() != 0) {
             throw new IOException(String.join(" ", command) + " failed: " + output);

@@ -2,6 +2,7 @@ package io.nyala.storage;
 
 import io.nyala.metadata.file.DataFile;
 import io.nyala.storage.local.OpenFile;
+import io.nyala.storage.read.ReadAccount;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,7 +15,7 @@ public interface FileReadAccess {
     OpenFile openLocalFile(DataFile file);
 
     /** Like openLocalFile, for a query thread. See FileOpener.openNonblocking. */
-    CompletableFuture<OpenFile> openNonblocking(DataFile file);
+    CompletableFuture<OpenFile> openNonblocking(DataFile file, ReadAccount account);
 
     /** Opens a copy from one of workerNames, which stays in this worker's bounded cache. */
     CompletableFuture<OpenFile> openRemoteFile(DataFile file, List<String> workerNames);

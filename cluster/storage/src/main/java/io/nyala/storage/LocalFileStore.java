@@ -17,6 +17,8 @@ import io.nyala.storage.local.FileOpener;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.ReplicaFailureException;
+import io.nyala.storage.read.DiskQueue;
+import io.nyala.storage.read.ReadAccount;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,6 +31,7 @@ public final class LocalFileStore implements FileStore {
     private final ReplicaDirectory directory;
     private final String workerName;
     private final FileOpener opener = new FileOpener();
+    private final DiskQueue diskQueue = new DiskQueue();
 
     public LocalFileStore(Path root, String workerName) throws IOException {
         this.directory = ReplicaDirectory.openDirectory(root);
@@ -53,10 +56,12 @@ public final class LocalFileStore implements FileStore {
     }
 
     @Override
-    public CompletableFuture<OpenFile> openNonblocking(DataFile file) {
+    public CompletableFuture<OpenFile> openNonblocking(DataFile file, ReadAccount account) {
         return opener.openNonblocking(
                 getLocalPath(file.fileId()),
                 FileIdentity.of(file),
+                diskQueue,
+                account,
                 error -> new ReplicaFailureException(workerName, file.fileId(), error));
     }
 

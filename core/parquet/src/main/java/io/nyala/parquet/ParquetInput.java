@@ -8,16 +8,25 @@ public interface ParquetInput extends AutoCloseable {
     long getSizeBytes();
 
     /**
-     * Makes window cover at least length bytes from position, all of which are within the file. A nonblocking input may
-     * throw PendingReadException.
+     * Makes window cover at least length bytes from position, all of which are within the file. A nonblocking input throws
+     * UncachedRangeException unless the bytes are in memory.
      */
     void loadWindow(ByteWindow window, long position, int length);
 
-    /** Returns a future, which never fails, after which loadWindow throws no PendingReadException within ranges. */
+    /**
+     * Starts reading the parts of ranges that earlier calls have not covered. After the future, which never fails, loadWindow
+     * throws no UncachedRangeException within ranges. A failed read is reported only by a loadWindow that needs its bytes.
+     *
+     * @param ranges within the file, in any order; they may overlap
+     */
     default CompletableFuture<?> readRanges(List<ByteRange> ranges) {
         return CompletableFuture.completedFuture(null);
     }
 
+    /** Cancels the reads of readRanges that overlap none of ranges, and releases their buffers. */
+    default void retainRanges(List<ByteRange> ranges) {}
+
+    /** Also cancels all reads. */
     @Override
     void close();
 }

@@ -2,10 +2,13 @@ package io.nyala.storage.local;
 
 import io.nyala.parquet.ChannelInput;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
 
 /** Waits for the disk on the calling thread. */
-record BlockingReader(ChannelInput input) implements RangeReader {
+record BlockingReader(ChannelInput input, Runnable beforeRead) implements RangeReader {
+    BlockingReader(ChannelInput input) {
+        this(input, () -> {});
+    }
+
     @Override
     public long getSizeBytes() {
         return input.getSizeBytes();
@@ -13,12 +16,8 @@ record BlockingReader(ChannelInput input) implements RangeReader {
 
     @Override
     public void readBytes(long position, byte[] target, int length) throws IOException {
+        beforeRead.run();
         input.readBytes(position, target, length);
-    }
-
-    @Override
-    public CompletableFuture<?> fetchRange(long position, long length) {
-        return CompletableFuture.completedFuture(null);
     }
 
     @Override

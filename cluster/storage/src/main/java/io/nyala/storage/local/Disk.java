@@ -6,6 +6,7 @@ import io.nyala.storage.disk.DiskCall;
 import io.nyala.storage.disk.DiskExecutor;
 import io.nyala.storage.disk.DiskHealth;
 import io.nyala.storage.disk.StorageErrors;
+import io.nyala.storage.read.DiskQueue;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -33,6 +34,7 @@ public final class Disk {
     private final DiskExecutor executor;
     private final Executor probeExecutor;
     private final DiskHealth health;
+    private final DiskQueue readQueue = new DiskQueue();
     private final AtomicBoolean isMeasuring = new AtomicBoolean();
     private final AtomicLong reloadCount = new AtomicLong();
     private volatile boolean isOpening = true;
@@ -80,6 +82,10 @@ public final class Disk {
             action.runAction();
             return true;
         });
+    }
+
+    public DiskQueue getReadQueue() {
+        return readQueue;
     }
 
     public DiskExecutor getExecutor() {

@@ -4,6 +4,8 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.EOFException;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -11,26 +13,31 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The system calls that open and read a file only if the kernel has it in memory, which the JDK lacks. Each returns its
  * result, or the negated errno. They go through syscall(2), since linking a function takes tens of milliseconds.
  */
 final class LinuxFiles {
-    static final int MAX_READ_BYTES = 128 * 1024;
-    static final int EINTR = 4;
     static final int EAGAIN = 11;
+    static final int MAX_BLOCKING_BYTES = 2 << 20;
+
+    private static final int EINTR = 4;
+    private static final int MAX_READ_BYTES = 128 * 1024;
 
     private static final boolean IS_ARM = System.getProperty("os.arch").equals("aarch64");
     private static final long SYS_CLOSE = IS_ARM ? 57 : 3;
     private static final long SYS_LSEEK = IS_ARM ? 62 : 8;
     private static final long SYS_PREADV2 = IS_ARM ? 286 : 327;
+    private static final long SYS_FADVISE64 = IS_ARM ? 223 : 221;
     private static final long SYS_OPENAT2 = 437;
 
     private static final long AT_FDCWD = -100;
     private static final long O_CLOEXEC = 0x80000;
     private static final long RESOLVE_CACHED = 0x20;
     private static final long RWF_NOWAIT = 8;
+    private static final long POSIX_FADV_RANDOM = 1;
     private static final long SEEK_END = 2;
 
     /** The layout of a thread's buffer: errno, then a struct open_how or iovec, then a path or the bytes read. */
@@ -71,17 +78,51 @@ final class LinuxFiles {
     /** Returns the number of bytes read, at most MAX_READ_BYTES. Unless mayBlock, it fails if the first is not cached. */
     static int readBytes(int descriptor, long position, byte[] target, int offset, int length, boolean mayBlock) {
         MemorySegment buffer = BUFFER.get();
-        buffer.set(JAVA_LONG, ARGUMENT_OFFSET, buffer.address() + DATA_OFFSET);
-        buffer.set(JAVA_LONG, ARGUMENT_OFFSET + Long.BYTES, Math.min(length, MAX_READ_BYTES));
-        long flags = mayBlock ? 0 : RWF_NOWAIT;
-        int result = (int)
-                callSystem(buffer, SYS_PREADV2, descriptor, buffer.address() + ARGUMENT_OFFSET, 1, position, flags);
+        int result = readToAddress(
+                descriptor, position, buffer.address() + DATA_OFFSET, Math.min(length, MAX_READ_BYTES), mayBlock);
         MemorySegment.copy(buffer, JAVA_BYTE, DATA_OFFSET, target, offset, Math.max(0, result));
         return result;
     }
 
+    /** Waits for length bytes, at most MAX_BLOCKING_BYTES. If target is null they are discarded, and so only reach the page cache. */
+    static void readFully(int descriptor, long position, int length, @Nullable MemorySegment target)
+            throws IOException {
+        for (int offset = 0; offset < length; ) {
+            MemorySegment part = (target == null ? Sink.BYTES : target).asSlice(offset, length - offset);
+            int result = readToAddress(descriptor, position + offset, part.address(), part.byteSize(), true);
+            if (result > 0) {
+                offset += result;
+            } else {
+                checkInterrupted(result, position + offset);
+            }
+        }
+    }
+
+    /** Throws unless result, which a blocking read at position has returned without any byte, asks for a retry. */
+    static void checkInterrupted(int result, long position) throws IOException {
+        if (result == 0) {
+            throw new EOFException("the file ends at byte " + position);
+        } else if (result != -EINTR) {
+            throw new IOException("reading it failed with errno " + -result);
+        }
+    }
+
+    /** Makes the kernel read only the requested bytes. Its read-ahead would cover the columns that a scan skips. */
+    static void disableReadAhead(int descriptor) {
+        callSystem(BUFFER.get(), SYS_FADVISE64, descriptor, 0, 0, POSIX_FADV_RANDOM, 0);
+    }
+
     static void closeFile(int descriptor) {
         callSystem(BUFFER.get(), SYS_CLOSE, descriptor, 0, 0, 0, 0);
+    }
+
+    private static int readToAddress(int descriptor, long position, long address, long length, boolean mayBlock) {
+        MemorySegment buffer = BUFFER.get();
+        buffer.set(JAVA_LONG, ARGUMENT_OFFSET, address);
+        buffer.set(JAVA_LONG, ARGUMENT_OFFSET + Long.BYTES, length);
+        long flags = mayBlock ? 0 : RWF_NOWAIT;
+        return (int)
+                callSystem(buffer, SYS_PREADV2, descriptor, buffer.address() + ARGUMENT_OFFSET, 1, position, flags);
     }
 
     private static boolean canOpenRoot() {
@@ -101,6 +142,11 @@ final class LinuxFiles {
         } catch (Throwable e) {
             throw new IllegalStateException("system call " + number + " could not be made", e);
         }
+    }
+
+    /** All threads write to it at once, and none reads it. Allocated on first use. */
+    private static final class Sink {
+        static final MemorySegment BYTES = Arena.global().allocate(MAX_BLOCKING_BYTES);
     }
 
     /** Linked on first use, and so only on Linux, where errno is all of the captured state. */

@@ -1,44 +1,48 @@
 package io.nyala.storage.local;
 
-import io.nyala.parquet.ChannelInput;
-import io.nyala.parquet.PendingReadException;
-import java.io.EOFException;
+import io.nyala.parquet.ByteRange;
+import io.nyala.parquet.UncachedRangeException;
+import io.nyala.storage.read.DiskQueue;
+import io.nyala.storage.read.ReadAccount;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Reads what the page cache has on the calling thread, and has diskExecutor bring the rest into it. A range that was
- * fetched once is read even if it has been evicted again, so a scan always advances. Confined to one thread at a time.
+ * Reads on the calling thread what its buffers or the page cache have, and everything else through a DiskQueue. A range that
+ * was read without a buffer is read again even if it has been evicted, so a scan always advances. Confined to one thread at
+ * a time.
  */
 final class NonblockingReader implements RangeReader {
-    private static final Logger LOG = LoggerFactory.getLogger(NonblockingReader.class);
+    /** Reading a gap of this size costs less than a second request, even on an SSD. */
+    private static final int MAX_GAP_BYTES = 64 * 1024;
 
-    private record Fetch(long position, long end, CompletableFuture<?> future) {}
-
-    private final Path path;
-    private final Executor diskExecutor;
+    private final SharedDescriptor descriptor;
+    private final DiskQueue queue;
+    private final ReadAccount account;
     private final long sizeBytes;
-    private final List<Fetch> fetches = new ArrayList<>(0);
-    private int descriptor;
+    /** Their ranges are disjoint. */
+    private final NavigableMap<Long, QueuedRead> readsByEnd = new TreeMap<>();
 
-    private NonblockingReader(Path path, int descriptor, Executor diskExecutor) {
-        this.path = path;
-        this.descriptor = descriptor;
-        this.diskExecutor = diskExecutor;
-        sizeBytes = LinuxFiles.getSizeBytes(descriptor);
+    private boolean isClosed;
+
+    private NonblockingReader(int descriptorNumber, DiskQueue queue, ReadAccount account) {
+        this.queue = queue;
+        this.account = account;
+        descriptor = new SharedDescriptor(descriptorNumber);
+        sizeBytes = LinuxFiles.getSizeBytes(descriptorNumber);
     }
 
     /** Returns null if the file cannot be opened, or, unless mayBlock, not without waiting for the disk. */
-    static @Nullable NonblockingReader tryOpen(Path path, boolean mayBlock, Executor diskExecutor) {
-        int descriptor = LinuxFiles.openFile(path, mayBlock);
-        return descriptor < 0 ? null : new NonblockingReader(path, descriptor, diskExecutor);
+    static @Nullable NonblockingReader tryOpen(Path path, boolean mayBlock, DiskQueue queue, ReadAccount account) {
+        int descriptorNumber = LinuxFiles.openFile(path, mayBlock);
+        return descriptorNumber < 0 ? null : new NonblockingReader(descriptorNumber, queue, account);
     }
 
     @Override
@@ -47,67 +51,101 @@ final class NonblockingReader implements RangeReader {
     }
 
     @Override
-    public void readBytes(long position, byte[] target, int length) throws IOException {
-        boolean mayBlock = false;
+    public void readBytes(long firstPosition, byte[] target, int length) throws IOException {
         for (int offset = 0; offset < length; ) {
-            int result = LinuxFiles.readBytes(descriptor, position + offset, target, offset, length - offset, mayBlock);
-            if (result > 0) {
-                offset += result;
-            } else if (result == -LinuxFiles.EAGAIN && !mayBlock) {
-                Fetch fetch = findFetch(position, position + length);
-                if (fetch == null || !fetch.future.isDone()) {
-                    throw new PendingReadException(fetchRange(position, length));
-                }
-                mayBlock = true;
-            } else if (!mayBlock || result == -LinuxFiles.EINTR) {
-                // Some file systems refuse nonblocking reads. The blocking one reports any other error again.
-                mayBlock = true;
-            } else {
-                throw result == 0
-                        ? new EOFException("the file ends at byte " + (position + offset))
-                        : new IOException("reading it failed with errno " + -result);
+            long position = firstPosition + offset;
+            QueuedRead next = findNextRead(position);
+            QueuedRead read = next != null && next.range.start() <= position ? next : null;
+            long end = next == null ? Long.MAX_VALUE : read == null ? next.range.start() : read.range.end();
+            int count = (int) Math.min(length - offset, end - position);
+            boolean isRead = read == null
+                    ? readFromPageCache(position, target, offset, count, false)
+                    : read.future.isDone()
+                            && (read.copyBytes(position, target, offset, count)
+                                    || readFromPageCache(position, target, offset, count, true));
+            if (!isRead) {
+                throw new UncachedRangeException(ByteRange.ofLength(firstPosition, length));
             }
+            offset += count;
         }
     }
 
-    /** A small file is fetched whole, since that is one disk operation too. */
+    /** A small file is read whole, since that is one disk operation too. */
     @Override
-    public CompletableFuture<?> fetchRange(long position, long length) {
-        boolean isSmall = sizeBytes <= BlockChecksums.MAX_SMALL_FILE_BYTES;
-        long start = isSmall ? 0 : position;
-        long end = isSmall ? sizeBytes : Math.min(sizeBytes, position + length);
-        Fetch fetch = findFetch(start, end);
-        if (fetch == null) {
-            fetch = new Fetch(start, end, CompletableFuture.runAsync(() -> readRange(start, end), diskExecutor));
-            fetches.add(fetch);
+    public CompletableFuture<?> readRanges(List<ByteRange> ranges) {
+        LinuxFiles.disableReadAhead(descriptor.number);
+        List<CompletableFuture<?>> futures = new ArrayList<>();
+        for (ByteRange range :
+                isSmall() ? List.of(new ByteRange(0, sizeBytes)) : ByteRange.mergeRanges(ranges, MAX_GAP_BYTES)) {
+            for (long position = range.start(); position < range.end(); ) {
+                QueuedRead read = findNextRead(position);
+                if (read == null || read.range.start() > position) {
+                    long end = read == null ? range.end() : Math.min(range.end(), read.range.start());
+                    read = submitRead(position, end - position);
+                }
+                futures.add(read.future);
+                position = read.range.end();
+            }
         }
-        return fetch.future;
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .exceptionally(_ -> null);
+    }
+
+    @Override
+    public void retainRanges(List<ByteRange> ranges) {
+        for (QueuedRead read : readsByEnd.isEmpty() ? List.<QueuedRead>of() : List.copyOf(readsByEnd.values())) {
+            if (ranges.stream().noneMatch(read.range::overlapsRange)) {
+                readsByEnd.remove(read.range.end());
+                read.releaseRead();
+            }
+        }
     }
 
     @Override
     public void close() {
-        if (descriptor >= 0) {
-            LinuxFiles.closeFile(descriptor);
-            descriptor = -1;
+        if (!isClosed) {
+            isClosed = true;
+            retainRanges(List.of());
+            descriptor.release();
         }
     }
 
-    private @Nullable Fetch findFetch(long position, long end) {
-        return fetches.stream()
-                .filter(fetch -> fetch.position <= position && end <= fetch.end)
-                .findFirst()
-                .orElse(null);
+    private boolean isSmall() {
+        return sizeBytes <= BlockChecksums.MAX_SMALL_FILE_BYTES;
     }
 
-    /** Opens the file again, because the descriptor may be closed and its number reused meanwhile. */
-    private void readRange(long start, long end) {
-        byte[] buffer = new byte[(int) Math.min(end - start, LinuxFiles.MAX_READ_BYTES)];
-        try (ChannelInput input = new ChannelInput(path)) {
-            for (long position = start; position < end; position += buffer.length) {
-                input.readBytes(position, buffer, (int) Math.min(buffer.length, end - position));
+    /** Returns the first read that ends after position. */
+    private @Nullable QueuedRead findNextRead(long position) {
+        Map.Entry<Long, QueuedRead> entry = readsByEnd.higherEntry(position);
+        return entry == null ? null : entry.getValue();
+    }
+
+    /** Submits the first of the fewest equal reads that cover length bytes. */
+    private QueuedRead submitRead(long position, long length) {
+        long readLength = Math.ceilDiv(length, Math.ceilDiv(length, LinuxFiles.MAX_BLOCKING_BYTES));
+        QueuedRead read = new QueuedRead(descriptor, ByteRange.ofLength(position, readLength), queue, account);
+        readsByEnd.put(read.range.end(), read);
+        return read;
+    }
+
+    /** Returns false if a byte is not cached, unless waitsForDisk. */
+    private boolean readFromPageCache(long position, byte[] target, int offset, int length, boolean waitsForDisk)
+            throws IOException {
+        boolean mayBlock = waitsForDisk;
+        for (int count = 0; count < length; ) {
+            int result = LinuxFiles.readBytes(
+                    descriptor.number, position + count, target, offset + count, length - count, mayBlock);
+            if (result > 0) {
+                count += result;
+            } else if (mayBlock) {
+                LinuxFiles.checkInterrupted(result, position + count);
+            } else if (result == -LinuxFiles.EAGAIN) {
+                return false;
+            } else {
+                // Some file systems refuse nonblocking reads. The blocking one reports any other error again.
+                mayBlock = true;
             }
-        } catch (IOException e) {
-            LOG.debug("Could not fetch bytes {} to {} of {}; the scan's own read will report it", start, end, path, e);
         }
+        return true;
     }
 }

@@ -4,7 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.parquet.ByteRange;
 import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.ParquetInput;
-import io.nyala.parquet.PendingReadException;
+import io.nyala.parquet.UncachedRangeException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +30,7 @@ record VerifiedInput(RangeReader file, BlockChecksums checksums, Function<IOExce
         } catch (IOException e) {
             window.clearRange();
             throw failureHandler.apply(e);
-        } catch (PendingReadException e) {
+        } catch (UncachedRangeException e) {
             window.clearRange();
             throw e;
         }
@@ -38,10 +38,14 @@ record VerifiedInput(RangeReader file, BlockChecksums checksums, Function<IOExce
 
     @Override
     public CompletableFuture<?> readRanges(List<ByteRange> ranges) {
-        return CompletableFuture.allOf(ranges.stream()
+        return file.readRanges(ranges.stream()
                 .map(range -> new ByteRange(checksums.getBlockStart(range.start()), checksums.getBlockEnd(range.end())))
-                .map(range -> file.fetchRange(range.start(), range.getLength()))
-                .toArray(CompletableFuture<?>[]::new));
+                .toList());
+    }
+
+    @Override
+    public void retainRanges(List<ByteRange> ranges) {
+        file.retainRanges(ranges);
     }
 
     @Override

@@ -16,7 +16,6 @@ import io.nyala.storage.FileStore;
 import io.nyala.storage.HandoverEstimate;
 import io.nyala.storage.backup.BackupServer;
 import io.nyala.storage.config.StorageConfig;
-import io.nyala.storage.disk.DiskExecutor;
 import io.nyala.storage.disk.DiskHealth;
 import io.nyala.storage.disk.DiskWatchdog;
 import io.nyala.storage.guard.GuardedMetadataService;
@@ -37,6 +36,7 @@ import io.nyala.storage.local.OpenFile;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.proto.DiskStatus;
+import io.nyala.storage.read.ReadAccount;
 import io.nyala.storage.repair.HandoverEstimator;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.DiskReporter;
@@ -185,23 +185,25 @@ public final class StorageService implements FileStore, AutoCloseable {
     }
 
     /** Throws ReplicaFailureException if the replica is on a blocked disk. */
-    private Path getLocalPath(long fileId) {
-        Disk disk = replicas.getDisk(fileId);
-        if (disk.getExecutor().isBlocked()) {
-            throw new ReplicaFailureException(services.getLocalName(), fileId, DiskExecutor.createBlockedError());
-        }
-        return disk.getDirectory().getPath(fileId);
-    }
-
     @Override
     public OpenFile openLocalFile(DataFile file) {
-        return opener.openFile(getLocalPath(file.fileId()), FileIdentity.of(file), error -> reportFailure(file, error));
+        Disk disk = replicas.getDisk(file.fileId());
+        return opener.openForMaintenance(
+                disk.getDirectory().getPath(file.fileId()),
+                FileIdentity.of(file),
+                disk.getReadQueue(),
+                error -> reportFailure(file, error));
     }
 
     @Override
-    public CompletableFuture<OpenFile> openNonblocking(DataFile file) {
+    public CompletableFuture<OpenFile> openNonblocking(DataFile file, ReadAccount account) {
+        Disk disk = replicas.getDisk(file.fileId());
         return opener.openNonblocking(
-                getLocalPath(file.fileId()), FileIdentity.of(file), error -> reportFailure(file, error));
+                disk.getDirectory().getPath(file.fileId()),
+                FileIdentity.of(file),
+                disk.getReadQueue(),
+                account,
+                error -> reportFailure(file, error));
     }
 
     private ReplicaFailureException reportFailure(DataFile file, IOException error) {

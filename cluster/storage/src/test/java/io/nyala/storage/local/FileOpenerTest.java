@@ -8,9 +8,11 @@ import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.parquet.ByteRange;
 import io.nyala.parquet.ByteWindow;
-import io.nyala.parquet.PendingReadException;
+import io.nyala.parquet.UncachedRangeException;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.parquet.write.WrittenFile;
+import io.nyala.storage.read.DiskQueue;
+import io.nyala.storage.read.ReadAccount;
 import io.nyala.vector.Batch;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
@@ -18,9 +20,16 @@ import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +39,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The row counts give a small file, a medium one, and one whose block checksums are saved. */
 class FileOpenerTest {
     private final FileOpener opener = new FileOpener();
+    private final Queue<Runnable> startedReads = new ArrayDeque<>();
+    private DiskQueue queue = new DiskQueue();
+    private ReadAccount account = new ReadAccount(_ -> false, _ -> {});
 
     @TempDir
     Path directory;
@@ -64,8 +76,8 @@ class FileOpenerTest {
             evictFile();
             try {
                 file.input().loadWindow(new ByteWindow(), 9000, 12_000);
-            } catch (PendingReadException e) {
-                e.getFuture().join();
+            } catch (UncachedRangeException e) {
+                file.input().readRanges(List.of(e.getRange())).join();
             }
             file.input().readRanges(List.of(ByteRange.ofLength(9000, 12_000))).join();
             evictFile();
@@ -86,8 +98,93 @@ class FileOpenerTest {
         }
     }
 
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void sharesOneLoadOfMissingChecksums() throws IOException {
+        FileIdentity identity = writeFile(100_000);
+        queue = new DiskQueue(startedReads::add);
+        List<CompletableFuture<OpenFile>> files = Stream.generate(
+                        () -> opener.openNonblocking(getPath(), identity, queue, account, NyalaException::from))
+                .limit(5)
+                .toList();
+        assertThat(startedReads)
+                .as("the reads of the checksums and of the end of the file")
+                .hasSize(2);
+        runReads();
+        files.forEach(file -> file.resultNow().close());
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void readsNeighborsOnceIntoOneChargedBuffer() throws IOException {
+        try (OpenFile file = openWithManualReads()) {
+            byte[] content = Files.readAllBytes(getPath());
+            file.input().readRanges(List.of(new ByteRange(30_000, 40_000), new ByteRange(9000, 20_000)));
+            file.input().readRanges(List.of(new ByteRange(10_000, 35_000)));
+            assertThat(startedReads).hasSize(1);
+            assertThat(account.getBufferBytes()).isEqualTo(4 * 8192);
+            runReads();
+            Files.write(getPath(), new byte[0]);
+            assertThat(readRange(file, 9000, 31_000)).isEqualTo(Arrays.copyOfRange(content, 9000, 40_000));
+        }
+        assertThat(account.getBufferBytes()).isZero();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void reportsDamageOnlyInThePrefetchedBytesThatAreUsed() throws IOException {
+        try (OpenFile file = openWithManualReads()) {
+            byte[] content = Arrays.copyOf(Files.readAllBytes(getPath()), 100_000);
+            content[20_000] ^= 1;
+            Files.write(getPath(), content);
+            CompletableFuture<?> future =
+                    file.input().readRanges(List.of(new ByteRange(0, 30_000), new ByteRange(500_000, 501_000)));
+            runReads();
+            assertThat(future).isCompleted();
+            assertThat(readRange(file, 0, 100)).isEqualTo(Arrays.copyOf(content, 100));
+            assertThatThrownBy(() -> readRange(file, 20_000, 1)).hasMessageContaining("does not match its checksum");
+            assertThatThrownBy(() -> readRange(file, 500_000, 1)).hasMessageContaining("the file ends at byte");
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void releasesTheBuffersOfAFileThatIsClosedDuringItsReads() throws Exception {
+        FileIdentity identity = writeFile(100_000);
+        Semaphore releasedBytes = new Semaphore(0);
+        account = new ReadAccount(_ -> true, byteCount -> releasedBytes.release((int) byteCount));
+        for (int run = 0; run < 200; run++) {
+            try (OpenFile file = openFile(identity)) {
+                CompletableFuture<?> firstRead = file.input().readRanges(List.of(new ByteRange(0, 100)));
+                file.input().readRanges(List.of(new ByteRange(0, identity.sizeBytes())));
+                firstRead.join();
+                assertThat(readRange(file, 0, 4)).asString().isEqualTo("PAR1");
+            }
+        }
+        assertThat(releasedBytes.tryAcquire(200 * (int) identity.sizeBytes(), 1, TimeUnit.MINUTES))
+                .isTrue();
+        assertThat(account.getBufferBytes()).isZero();
+    }
+
+    private OpenFile openWithManualReads() throws IOException {
+        FileIdentity identity = writeFile(100_000);
+        openFile(identity).close();
+        queue = new DiskQueue(startedReads::add);
+        account = new ReadAccount(_ -> true, _ -> {});
+        CompletableFuture<OpenFile> file =
+                opener.openNonblocking(getPath(), identity, queue, account, NyalaException::from);
+        runReads();
+        return file.resultNow();
+    }
+
+    private void runReads() {
+        while (!startedReads.isEmpty()) {
+            startedReads.remove().run();
+        }
+    }
+
     private OpenFile openFile(FileIdentity identity) {
-        return Futures.awaitResult(opener.openNonblocking(getPath(), identity, NyalaException::from));
+        return Futures.awaitResult(opener.openNonblocking(getPath(), identity, queue, account, NyalaException::from));
     }
 
     private static byte[] readRange(OpenFile file, int position, int length) {

@@ -18,8 +18,13 @@ public final class BloomFilterLocation {
     private final long headerPosition;
     private @Nullable Bits bits;
 
-    BloomFilterLocation(long headerPosition) {
+    /** @param knownLength the length of a filter of Nyala, whose header is shorter than a block and need not be read; else 0 */
+    BloomFilterLocation(long headerPosition, int knownLength) {
         this.headerPosition = headerPosition;
+        int headerLength = knownLength % BloomFilter.BLOCK_BYTES;
+        bits = knownLength == 0 || knownLength > MAX_FILTER_BYTES
+                ? null
+                : new Bits(headerPosition + headerLength, knownLength - headerLength);
     }
 
     public Bits findBits(ParquetInput input, ByteWindow window) {

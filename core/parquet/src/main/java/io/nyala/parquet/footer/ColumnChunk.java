@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param minimum a PLAIN lower bound in the order of the logical type, or null if there is no trustworthy one
  * @param boundsExcludeNaN whether a chunk or page that has bounds contains no NaN
  * @param columnIndexLength 0 if there is no usable page index
+ * @param offsetIndexLength 0 if there is no offset index
  */
 public record ColumnChunk(
         long position,

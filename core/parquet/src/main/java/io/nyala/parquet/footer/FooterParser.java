@@ -41,6 +41,7 @@ public final class FooterParser {
     private final long dataEnd;
     private final boolean boundsExcludeNaN;
     private final boolean usesBloomFilters;
+    private final boolean isWrittenByNyala;
 
     /** Whether each chunk's column has signed integers or floats, for which the deprecated bounds are right. */
     private final boolean[] hasSignedOrder;
@@ -49,6 +50,8 @@ public final class FooterParser {
         this.usesBloomFilters = usesBloomFilters;
         this.metadata = metadata;
         this.dataEnd = dataEnd;
+        isWrittenByNyala =
+                metadata.isSetCreated_by() && metadata.getCreated_by().startsWith("nyala ");
         boundsExcludeNaN = metadata.isSetCreated_by()
                 && WRITERS_WITHOUT_NAN_BOUNDS.matcher(metadata.getCreated_by()).lookingAt();
         Map<String, String> keyValues = readKeyValues(metadata);
@@ -117,8 +120,6 @@ public final class FooterParser {
     }
 
     private ParquetFooter createFooter() {
-        boolean isWrittenByNyala =
-                metadata.isSetCreated_by() && metadata.getCreated_by().startsWith("nyala ");
         List<RowGroup> rowGroups = new ArrayList<>();
         for (org.apache.parquet.format.RowGroup group : metadata.getRow_groups()) {
             checkFormat(
@@ -152,10 +153,12 @@ public final class FooterParser {
                 : hasSignedOrder[chunkIndex];
         boolean hasBounds = hasKnownOrder && statistics.isSetMin_value() && statistics.isSetMax_value();
         boolean hasOldBounds = hasSignedOrder[chunkIndex] && statistics.isSetMin() && statistics.isSetMax();
+        boolean hasOffsetIndex = isInFile(chunk.getOffset_index_offset(), chunk.getOffset_index_length())
+                && chunk.getOffset_index_length() <= MAX_METADATA_BYTES;
         boolean hasIndex = hasKnownOrder
+                && hasOffsetIndex
                 && isInFile(chunk.getColumn_index_offset(), chunk.getColumn_index_length())
-                && isInFile(chunk.getOffset_index_offset(), chunk.getOffset_index_length())
-                && Math.max(chunk.getColumn_index_length(), chunk.getOffset_index_length()) <= MAX_METADATA_BYTES;
+                && chunk.getColumn_index_length() <= MAX_METADATA_BYTES;
         return new ColumnChunk(
                 position,
                 column.getTotal_compressed_size(),
@@ -173,9 +176,16 @@ public final class FooterParser {
                 chunk.getColumn_index_offset(),
                 hasIndex ? chunk.getColumn_index_length() : 0,
                 chunk.getOffset_index_offset(),
-                chunk.getOffset_index_length(),
+                hasOffsetIndex ? chunk.getOffset_index_length() : 0,
                 usesBloomFilters && isInFile(column.getBloom_filter_offset(), 1)
-                        ? new BloomFilterLocation(column.getBloom_filter_offset())
+                        ? new BloomFilterLocation(
+                                column.getBloom_filter_offset(),
+                                isWrittenByNyala
+                                                && isInFile(
+                                                        column.getBloom_filter_offset(),
+                                                        column.getBloom_filter_length())
+                                        ? column.getBloom_filter_length()
+                                        : 0)
                         : null);
     }
 

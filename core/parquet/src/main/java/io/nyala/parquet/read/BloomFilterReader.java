@@ -1,7 +1,9 @@
 package io.nyala.parquet.read;
 
+import io.nyala.parquet.ByteRange;
 import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.UncachedRangeException;
 import io.nyala.parquet.encoding.BloomFilter;
 import io.nyala.parquet.footer.BloomFilterLocation;
 import io.nyala.parquet.footer.ColumnChunk;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class BloomFilterReader {
     /** Reading one block of a filter costs about as much as reading this many adjacent bytes. */
     private static final int PROBE_COST_BYTES = 8 * 1024;
+
+    private static final int SEEK_COST_BYTES = 256 * 1024;
 
     private final ScalarType scalar;
     private final ReadBuffers buffers;
@@ -67,7 +71,21 @@ final class BloomFilterReader {
         BloomFilterLocation.Bits bits = location == null ? null : location.findBits(input, window);
         if (bits == null || bits.sizeBytes() == 0) {
             return expectedAnswer;
-        } else if (bits.sizeBytes() <= (long) values.size() * PROBE_COST_BYTES) {
+        }
+        try {
+            return testValues(input, bits, values, expectedAnswer);
+        } catch (UncachedRangeException e) {
+            // One disk read of the whole filter is faster than one for each value.
+            throw bits.sizeBytes() <= (values.size() - 1L) * SEEK_COST_BYTES
+                    ? new UncachedRangeException(ByteRange.ofLength(bits.position(), bits.sizeBytes()))
+                    : e;
+        }
+    }
+
+    private boolean testValues(
+            ParquetInput input, BloomFilterLocation.Bits bits, FlatVector values, boolean expectedAnswer) {
+        ByteWindow window = buffers.filterWindow;
+        if (bits.sizeBytes() <= (long) values.size() * PROBE_COST_BYTES) {
             loadRange(input, bits.position(), bits.sizeBytes());
         }
         for (int row = 0; row < values.size(); row++) {

@@ -25,10 +25,12 @@ public final class BoundsVerifier {
     private final List<ValueBounds.OfPage> ranges;
     private final Predicate<FlatVector> bloomFilterTest;
     private final List<BoundsVerifier> fieldVerifiers = new ArrayList<>();
+    private final boolean hasValidOffsets;
     private int nextRow;
 
     public BoundsVerifier(ColumnReader reader, DataType type, ParquetInput input, RowGroup rowGroup) {
         this.type = type;
+        hasValidOffsets = reader.verifyOffsetIndexes(input, rowGroup);
         bloomFilterTest = values -> reader.mayContainAll(input, rowGroup, values);
         ranges = new ArrayList<>(reader.readPageBounds(input, rowGroup));
         ranges.add(new ValueBounds.OfPage(0, rowGroup.rowCount(), reader.getBounds(rowGroup)));
@@ -42,7 +44,7 @@ public final class BoundsVerifier {
 
     /** Returns whether the next rows of the chunk lie within their bounds, and are in its Bloom filter. */
     public boolean verifyRows(FlatVector vector) {
-        boolean isValid = bloomFilterTest.test(vector);
+        boolean isValid = hasValidOffsets && bloomFilterTest.test(vector);
         for (ValueBounds.OfPage range : ranges) {
             int firstRow = Math.max(range.firstRow() - nextRow, 0);
             int endRow = Math.min(range.endRow() - nextRow, vector.size());

@@ -6,4 +6,7 @@ import io.nyala.vector.Vector;
 interface ChunkReader {
     /** See ColumnReader.readRows. */
     Vector readRows(int firstRow, int[] selectedRows, int selectedCount);
+
+    /** See ColumnReader.rewindToCheckpoint. */
+    void rewindToCheckpoint();
 }

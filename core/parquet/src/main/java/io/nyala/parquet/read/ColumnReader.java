@@ -2,6 +2,7 @@ package io.nyala.parquet.read;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.parquet.ByteRange;
 import io.nyala.parquet.ParquetFormatException;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.ColumnChunk;
@@ -14,7 +15,6 @@ import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +26,8 @@ public final class ColumnReader {
     private static final long TARGET_VECTOR_BYTES = 2 << 20;
     /** The two levels and the value of one entry of a nested column. */
     private static final long ENTRY_BYTES = 16;
+
+    private static final long MIN_PLANNED_BYTES = 256 << 10;
 
     private final FileColumn.Supported column;
     private final DataType type;
@@ -105,12 +107,34 @@ public final class ColumnReader {
      * @param verifiesCrc whether to check the CRCs of pages, for an input that does not verify its bytes itself
      */
     public void openRowGroup(ParquetInput input, RowGroup rowGroup, boolean verifiesCrc) {
+        openChunks(input, rowGroup, verifiesCrc, false);
+    }
+
+    /** Starts a row group of which only some pages are needed, and finds those by the offset index if there is one. */
+    public void openRowGroupPart(ParquetInput input, RowGroup rowGroup) {
+        openChunks(input, rowGroup, false, true);
+    }
+
+    /** Whether openRowGroupPart reaches a row without reading the headers of all earlier pages. */
+    public boolean canSeek(RowGroup rowGroup) {
+        return leaves.stream().allMatch(leaf -> leaf.canSeek(rowGroup));
+    }
+
+    /** Whether the offset indexes that openRowGroupPart would use match the page headers. */
+    boolean verifyOffsetIndexes(ParquetInput input, RowGroup rowGroup) {
+        return leaves.stream().allMatch(leaf -> leaf.verifyOffsetIndex(input, rowGroup));
+    }
+
+    private void openChunks(ParquetInput input, RowGroup rowGroup, boolean verifiesCrc, boolean seeksPages) {
         if (nestedReader == null) {
             LeafReader leaf = leaves.getFirst();
             chunkReader = new ScalarChunkReader(
-                    leaf.openPages(input, rowGroup, verifiesCrc), type, leaf.column.valueLevel(), nullMerger);
+                    leaf.openPages(input, rowGroup, verifiesCrc, seeksPages),
+                    type,
+                    leaf.column.valueLevel(),
+                    nullMerger);
         } else {
-            nestedReader.openRowGroup(input, rowGroup, verifiesCrc);
+            nestedReader.openRowGroup(input, rowGroup, verifiesCrc, seeksPages);
             chunkReader = nestedReader;
         }
     }
@@ -173,10 +197,35 @@ public final class ColumnReader {
         return bloomFilters == null || !bloomFilters.findAnswer(input, getChunk(rowGroup), values, false);
     }
 
-    /** Has a nonblocking input fetch the next pages of the open row group. */
-    public CompletableFuture<?> fetchNextPages() {
-        return CompletableFuture.allOf(
-                leaves.stream().map(leaf -> leaf.getPages().fetchNextPages()).toArray(CompletableFuture<?>[]::new));
+    /** Allows readRows to start again at the firstRow of its last call, also if that call has thrown an exception. */
+    public void rewindToCheckpoint() {
+        Objects.requireNonNull(chunkReader).rewindToCheckpoint();
+    }
+
+    /** Returns the stored size of the chunks that this reader uses. */
+    public long getChunkBytes(RowGroup rowGroup) {
+        return leaves.stream()
+                .mapToLong(leaf -> leaf.getChunk(rowGroup).length())
+                .sum();
+    }
+
+    /** Adds the ranges that addPageRanges reads. */
+    public void addIndexRanges(List<ByteRange> ranges) {
+        leaves.forEach(leaf -> leaf.getPages().addIndexRange(ranges));
+    }
+
+    /**
+     * Adds the ranges that readRows needs for the selected rows of rowGroup, which is open, from firstRow on.
+     *
+     * @param maxFraction the ranges of a chunk end once they have this fraction of its size
+     */
+    public void addPageRanges(
+            RowGroup rowGroup, RowSelection rows, int firstRow, double maxFraction, List<ByteRange> ranges) {
+        for (LeafReader leaf : leaves) {
+            long maxBytes = (long)
+                    (Math.min(1, maxFraction) * (double) leaf.getChunk(rowGroup).length());
+            leaf.getPages().addPageRanges(rows, firstRow, Math.max(MIN_PLANNED_BYTES, maxBytes), ranges);
+        }
     }
 
     /** Returns the number of file bytes requested since construction, except from an input that is in memory. */

@@ -42,19 +42,22 @@ final class EntryReader {
     private int pendingValueCount;
 
     private int nextRow;
+    /** Whether the next entries may be the end of the row before nextRow. */
+    private boolean mayBeInsideRow;
 
     EntryReader(LeafReader leaf) {
         this.leaf = leaf;
     }
 
-    /** Call after leaf has opened a row group. */
-    void resetPosition() {
+    /** Call when the next page of leaf has been set. firstRow is the number of rows that start before it. */
+    void resetPosition(int firstRow) {
         page = null;
         blockIndex = 0;
         blockEnd = 0;
         undecodedCount = 0;
         pendingValueCount = 0;
-        nextRow = 0;
+        nextRow = firstRow;
+        mayBeInsideRow = firstRow > 0;
     }
 
     /** Loads the entries of rowCount rows from firstRow, which is past the rows of earlier calls. */
@@ -62,8 +65,15 @@ final class EntryReader {
         entryCount = 0;
         minDefinitionLevel = Integer.MAX_VALUE;
         valueParts.clear();
+        int soughtRow = leaf.getPages().seekPage(firstRow);
+        if (soughtRow >= 0) {
+            resetPosition(soughtRow);
+        }
         if (leaf.column.repetitionLevel() == 0) {
             skipPages(firstRow);
+        } else if (mayBeInsideRow) {
+            consumeRows(0, false);
+            mayBeInsideRow = false;
         }
         if (firstRow > nextRow) {
             consumeRows(firstRow - nextRow, false);
@@ -92,7 +102,7 @@ final class EntryReader {
         while (targetRow - nextRow >= undecodedCount + (long) blockEnd - blockIndex) {
             nextRow += undecodedCount + blockEnd - blockIndex;
             blockIndex = blockEnd;
-            undecodedCount = leaf.getPages().advancePage();
+            undecodedCount = leaf.getPages().advancePage(nextRow);
             page = null;
         }
     }
@@ -100,9 +110,10 @@ final class EntryReader {
     private void consumeRows(int rowCount, boolean keepsEntries) {
         boolean isRepeated = leaf.column.repetitionLevel() > 0;
         int remainingRowCount = rowCount;
-        while ((remainingRowCount > 0 || isRepeated) && loadBlock(keepsEntries)) {
+        while ((remainingRowCount > 0 || isRepeated)
+                && loadBlock(keepsEntries, nextRow + rowCount - remainingRowCount)) {
             checkFormat(
-                    remainingRowCount < rowCount || blockRepetitionLevels[blockIndex] == 0,
+                    rowCount == 0 || remainingRowCount < rowCount || blockRepetitionLevels[blockIndex] == 0,
                     "a row starts inside a list");
             int end = blockIndex;
             if (isRepeated) {
@@ -118,7 +129,10 @@ final class EntryReader {
                 remainingRowCount -= end - blockIndex;
             }
             consumeEntries(end, keepsEntries);
-            if (end < blockEnd) {
+            if (end < blockEnd
+                    || (remainingRowCount == 0
+                            && undecodedCount == 0
+                            && leaf.getPages().hasAlignedPages())) {
                 break;
             }
         }
@@ -169,7 +183,7 @@ final class EntryReader {
     }
 
     /** Returns false at the end of the chunk, and otherwise leaves an entry at blockIndex. */
-    private boolean loadBlock(boolean keepsValues) {
+    private boolean loadBlock(boolean keepsValues, int startedRowCount) {
         if (blockIndex < blockEnd) {
             return true;
         }
@@ -179,7 +193,7 @@ final class EntryReader {
             if (!pages.hasNextPage()) {
                 return false;
             }
-            undecodedCount = pages.advancePage();
+            undecodedCount = pages.advancePage(startedRowCount);
             page = null;
         }
         page = page == null ? pages.loadPage() : page;

@@ -24,9 +24,25 @@ final class LeafReader {
         converter = requiresExactValues ? found.requireExactValues() : found;
     }
 
-    PageReader openPages(ParquetInput input, RowGroup rowGroup, boolean verifiesCrc) {
-        pages = new PageReader(column, converter, buffers, input, getChunk(rowGroup), verifiesCrc);
+    /** @param seeksPages whether to find pages by the offset index, if canSeek */
+    PageReader openPages(ParquetInput input, RowGroup rowGroup, boolean verifiesCrc, boolean seeksPages) {
+        PageReader previous = pages;
+        pages = new PageReader(column, converter, buffers, input, rowGroup, verifiesCrc);
+        if (seeksPages && canSeek(rowGroup)) {
+            pages.enableSeeks(previous);
+        }
         return pages;
+    }
+
+    /** The page headers of a repeated leaf have no row counts, so they cannot confirm another writer's offset index. */
+    boolean canSeek(RowGroup rowGroup) {
+        return getChunk(rowGroup).offsetIndexLength() > 0
+                && (column.repetitionLevel() == 0 || rowGroup.isWrittenByNyala());
+    }
+
+    boolean verifyOffsetIndex(ParquetInput input, RowGroup rowGroup) {
+        return !canSeek(rowGroup)
+                || new PageReader(column, converter, new ReadBuffers(), input, rowGroup, false).verifyLocations();
     }
 
     PageReader getPages() {

@@ -54,11 +54,17 @@ final class NestedChunkReader implements ChunkReader {
         return entryReaders.stream().map(reader -> reader.leaf).toList();
     }
 
-    void openRowGroup(ParquetInput input, RowGroup rowGroup, boolean verifiesCrc) {
+    void openRowGroup(ParquetInput input, RowGroup rowGroup, boolean verifiesCrc, boolean seeksPages) {
         for (EntryReader reader : entryReaders) {
-            reader.leaf.openPages(input, rowGroup, verifiesCrc);
-            reader.resetPosition();
+            reader.leaf.openPages(input, rowGroup, verifiesCrc, seeksPages);
+            reader.resetPosition(0);
         }
+    }
+
+    @Override
+    public void rewindToCheckpoint() {
+        entryReaders.forEach(
+                reader -> reader.resetPosition(reader.leaf.getPages().rewindToCheckpoint()));
     }
 
     long getRetainedBytes() {
@@ -69,6 +75,7 @@ final class NestedChunkReader implements ChunkReader {
     public Vector readRows(int firstRow, int[] selectedRows, int selectedCount) {
         int rowCount = selectedRows[selectedCount - 1] - selectedRows[0] + 1;
         for (EntryReader reader : entryReaders) {
+            reader.leaf.getPages().setRetryRow(firstRow);
             reader.readRows(firstRow + selectedRows[0], rowCount);
         }
         FlatVector vector = root.assembleVector(rowCount);

@@ -31,6 +31,7 @@ final class ScalarChunkReader implements ChunkReader {
 
     @Override
     public Vector readRows(int firstRow, int[] selectedRows, int selectedCount) {
+        pages.setRetryRow(firstRow);
         seekPage(firstRow + selectedRows[0]);
         if (decoderRow <= firstRow && firstRow + selectedRows[selectedCount - 1] < pageEndRow) {
             return readFromPage(firstRow, selectedRows, selectedCount);
@@ -49,10 +50,17 @@ final class ScalarChunkReader implements ChunkReader {
         return parts.size() == 1 ? parts.getFirst() : concatenateParts(parts, selectedCount);
     }
 
+    @Override
+    public void rewindToCheckpoint() {
+        pageEndRow = pages.rewindToCheckpoint();
+    }
+
     private void seekPage(int row) {
+        int soughtRow = row >= pageEndRow ? pages.seekPage(row) : -1;
+        pageEndRow = soughtRow < 0 ? pageEndRow : soughtRow;
         while (row >= pageEndRow) {
             decoderRow = (int) pageEndRow;
-            pageEndRow += pages.advancePage();
+            pageEndRow += pages.advancePage(decoderRow);
             page = null;
         }
     }

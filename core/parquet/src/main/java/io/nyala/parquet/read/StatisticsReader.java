@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Set;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageLocation;
 import org.jspecify.annotations.Nullable;
 
@@ -62,17 +61,14 @@ final class StatisticsReader {
             return List.of();
         }
         ByteWindow window = new ByteWindow();
-        OffsetIndex offsets = new OffsetIndex();
-        input.loadWindow(window, chunk.offsetIndexPosition(), chunk.offsetIndexLength());
-        ThriftReader.parseStructure(
-                offsets, window.getBytes(), window.getIndex(chunk.offsetIndexPosition()), chunk.offsetIndexLength());
+        List<PageLocation> locations = PageLocations.readOffsetIndex(input, chunk, window);
         if (!window.containsRange(chunk.columnIndexPosition(), chunk.columnIndexLength())) {
             input.loadWindow(window, chunk.columnIndexPosition(), chunk.columnIndexLength());
         }
         ColumnIndex index = new ColumnIndex();
         ThriftReader.parseStructure(
                 index, window.getBytes(), window.getIndex(chunk.columnIndexPosition()), chunk.columnIndexLength());
-        return combineIndexes(chunk, index, offsets.getPage_locations(), rowCount);
+        return combineIndexes(chunk, index, locations, rowCount);
     }
 
     private List<ValueBounds.OfPage> combineIndexes(

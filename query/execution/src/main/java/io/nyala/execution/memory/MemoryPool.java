@@ -35,7 +35,12 @@ public final class MemoryPool {
     /** Except one that holds less than this, so that the smallest queries still overtake a burst. */
     private static final long MIN_GROWN_BYTES = 256 << 10;
 
+    private static final int READ_SHARE_DIVISOR = 8;
+    /** Keeps dozens of hard disks busy. */
+    private static final long MAX_READ_BYTES = 1 << 30;
+
     private final MemoryAccount account;
+    private final MemoryQuota readQuota;
     private final Set<QueryMemory> queries = new HashSet<>();
 
     @GuardedBy("this")
@@ -52,6 +57,7 @@ public final class MemoryPool {
 
     public MemoryPool(long limitBytes) {
         account = new MemoryAccount(limitBytes);
+        readQuota = new MemoryQuota(this, "reads", Math.min(MAX_READ_BYTES, limitBytes / READ_SHARE_DIVISOR));
     }
 
     /**
@@ -69,6 +75,11 @@ public final class MemoryPool {
         QueryMemory holder = registerQuery(account.limitBytes, _ -> {});
         holder.isShared = true;
         return new MemoryReservation(holder, ownerName, null, revoker);
+    }
+
+    /** Returns the quota for the buffers of disk reads. */
+    public MemoryQuota getReadQuota() {
+        return readQuota;
     }
 
     public long getLimitBytes() {

@@ -36,6 +36,7 @@ public final class QueryMemory implements AutoCloseable {
     private final AtomicReference<CompletableFuture<?>> exclusiveSteps = new AtomicReference<>(MemoryPool.READY);
     private final AtomicInteger activeInstanceCount = new AtomicInteger();
     private final PageAllowance pageAllowance = new PageAllowance(this);
+    private final ReadBudget readBudget;
     private volatile CompletableFuture<Void> awaitedWrite = MemoryPool.READY;
     private @Nullable MemoryReservation largestPinnedReservation;
 
@@ -43,6 +44,7 @@ public final class QueryMemory implements AutoCloseable {
         this.pool = pool;
         this.account = new MemoryAccount(limitBytes);
         this.failureHandler = failureHandler;
+        readBudget = new ReadBudget(pool);
     }
 
     /** @param ownerName the operator or other holder that a memory error names, such as "Aggregate" */
@@ -71,6 +73,10 @@ public final class QueryMemory implements AutoCloseable {
 
     public PageAllowance getPageAllowance() {
         return pageAllowance;
+    }
+
+    public ReadBudget getReadBudget() {
+        return readBudget;
     }
 
     public long getLimitBytes() {

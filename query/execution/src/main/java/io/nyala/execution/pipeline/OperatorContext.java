@@ -2,6 +2,7 @@ package io.nyala.execution.pipeline;
 
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.memory.PageAllowance;
+import io.nyala.execution.memory.ReadBudget;
 import io.nyala.function.EvaluationContext;
 
 /** What the implementation of one plan node needs from its query. Thread-safe. */
@@ -15,6 +16,8 @@ public interface OperatorContext {
     MemoryReservation createReservation();
 
     PageAllowance getPageAllowance();
+
+    ReadBudget getReadBudget();
 
     /** Throws QUERY_CANCELED if the query has failed or been cancelled. For loops that run longer than a time slice. */
     void checkCancellation();

@@ -3,6 +3,7 @@ package io.nyala.execution.pipeline;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.memory.PageAllowance;
 import io.nyala.execution.memory.QueryMemory;
+import io.nyala.execution.memory.ReadBudget;
 import io.nyala.execution.spill.SpillSpace;
 import io.nyala.execution.task.TaskGroup;
 import io.nyala.function.EvaluationContext;
@@ -61,6 +62,11 @@ public record PlanNodeContext(
     @Override
     public PageAllowance getPageAllowance() {
         return memory.getPageAllowance();
+    }
+
+    @Override
+    public ReadBudget getReadBudget() {
+        return memory.getReadBudget();
     }
 
     @Override

@@ -1,231 +1,180 @@
 package io.nyala.execution.scan;
 
-import io.nyala.execution.filter.ColumnFilter;
+import io.nyala.common.NyalaException;
 import io.nyala.execution.pipeline.OperatorContext;
+import io.nyala.execution.scan.RowGroupPart.Stage;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.RowFilter;
-import io.nyala.function.bounds.BoundsEvaluator;
-import io.nyala.function.bounds.BoundsEvaluator.Outcome;
-import io.nyala.function.expression.Expression;
+import io.nyala.parquet.ByteRange;
 import io.nyala.parquet.ParquetInput;
-import io.nyala.parquet.PendingReadException;
+import io.nyala.parquet.UncachedRangeException;
 import io.nyala.parquet.footer.RowGroup;
+import io.nyala.parquet.read.ColumnReader;
+import io.nyala.parquet.read.RowSelection;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.RowRanges;
-import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads row groups with late materialization: each predicate decodes its columns only for the rows that passed the
- * previous ones, and the other output columns are decoded last. A method that throws PendingReadException has changed
- * nothing, and is called again. Confined to one thread at a time.
+ * previous ones, and the other output columns are decoded last. Where pages are not cached, it plans their reads in the same
+ * order: see RowGroupPart.Stage. Confined to one thread at a time.
  */
 final class RowGroupScanner {
     /** The rows examined per step while the filter is selective, so that batches do not become tiny. */
     private static final int WIDE_STEP_ROW_COUNT = 4 * Batch.TARGET_ROW_COUNT;
-
-    /** Reading a page index costs about as much as decoding a column of fewer rows. */
-    private static final int MIN_PAGE_INDEX_ROW_COUNT = 32_768;
 
     /** Operators gain from the ids of a larger dictionary of numbers only if many rows share each entry. */
     private static final int MAX_NUMBER_DICTIONARY_SIZE = 1024;
 
     private static final int MIN_ROWS_PER_NUMBER_ENTRY = 16;
 
-    /** A predicate with its observed pass rate. */
-    private static final class Step {
-        private static final double MAX_USEFUL_PASS_RATE = 0.9;
+    /** Each part of a row group decodes the dictionaries, and a page that it shares with the previous part, once more. */
+    private static final int MIN_PART_ROW_COUNT = 2 * ScanQueue.PIECE_ROW_COUNT;
 
-        final ScanPredicate predicate;
-        final RowFilter filter;
+    private static final int MAX_PART_ROW_COUNT = 8 * ScanQueue.PIECE_ROW_COUNT;
 
-        @Nullable
-        Expression boundsCondition;
+    /** Probes stop once a greater share of the probed rows lies in steps with a passing row, beyond a few steps. */
+    private static final double MAX_MATCHING_SHARE = 0.6;
 
-        @Nullable
-        BoundsEvaluator boundsEvaluator;
+    /** Where the page index of a scan's only file leaves at most this many rows, a probe would mainly add a round of seeks. */
+    private static final int MAX_LOOKUP_ROW_COUNT = 2 * WIDE_STEP_ROW_COUNT;
 
-        long inputRowCount;
-        long outputRowCount;
-
-        Step(ScanPredicate predicate, RowFilter filter) {
-            this.predicate = predicate;
-            this.filter = filter;
-        }
-
-        double getRank() {
-            return predicate.isReorderable() ? getPassRate() : 2;
-        }
-
-        double getPassRate() {
-            return (outputRowCount + 1.0) / (inputRowCount + 2.0);
-        }
-
-        boolean isIneffectiveRuntimeFilter() {
-            return predicate.runtimeFilter() != null
-                    && inputRowCount >= 4 * WIDE_STEP_ROW_COUNT
-                    && getPassRate() > MAX_USEFUL_PASS_RATE;
-        }
-    }
+    /**
+     * The reads that a part needs before it can continue.
+     *
+     * @param ranges empty if it can continue at once
+     * @param isParkable false in the middle of a stage, where reopening the part might walk all earlier page headers
+     */
+    record ReadPlan(List<ByteRange> ranges, boolean isParkable) {}
 
     private final ScanProgram program;
-    private final EvaluationContext context;
     private final ScanColumnSource[] columns;
-    private final ValueBounds[] columnBounds;
-    private final List<Step> steps = new ArrayList<>();
-    private final List<Step> activeSteps = new ArrayList<>();
+    private final RowGroupPruner pruner;
+    private final boolean hasManyFiles;
+    private final long maxPlannedBytes;
+    private final List<FilterStep> steps = new ArrayList<>();
+    private final List<FilterStep> activeSteps = new ArrayList<>();
 
     /** For each column, the index of the last of activeSteps that reads it; beyond all of them for an output. */
     private final int[] lastUses;
 
-    /** A row passes only if it has a key of some lookup in each list. */
-    private final List<List<KeyLookup>> keyLookups = new ArrayList<>();
-
-    private final RowRangeSet skippedRows = new RowRangeSet();
     private int[] passedIndexes = new int[0];
     private int[] survivingRows = new int[0];
+    /** The result of filterRows, relative to its firstRow. */
+    private int[] selectedRows = new int[0];
+
     private @Nullable ParquetInput input;
-    private @Nullable RowGroup openRowGroup;
-    private int nextRow;
-    private int endRow;
+    private Map<Long, RowSelection> sharedSelections = Map.of();
+    private @Nullable RowGroupPart openPart;
     private int maxStepRowCount;
     private boolean isSelective;
     private long examinedRowCount;
-    private long prunedRowCount;
-    private long filteredRowCount;
+    /** Probes are used while this is positive. */
+    private double probeCreditRows = 2 * WIDE_STEP_ROW_COUNT;
 
-    RowGroupScanner(ScanProgram program, EvaluationContext context) {
+    /** @param maxPlannedBytes the pages of a larger part are planned in several rounds */
+    RowGroupScanner(ScanProgram program, EvaluationContext context, int fileCount, long maxPlannedBytes) {
+        this.maxPlannedBytes = maxPlannedBytes;
+        hasManyFiles = fileCount > 1;
         this.program = program;
         columns = program.scanColumns.stream().map(ScanColumnSource::new).toArray(ScanColumnSource[]::new);
-        this.context = context;
-        columnBounds = new ValueBounds[columns.length];
+        pruner = new RowGroupPruner(program, columns);
         lastUses = new int[columns.length];
         for (ScanPredicate predicate : program.rowPredicates) {
-            steps.add(new Step(predicate, predicate.compileFilter(program.columns, context)));
-            keyLookups.addAll(KeyLookup.findLookups(predicate.condition(), program.columns));
+            steps.add(new FilterStep(predicate, program.columns, context));
         }
     }
 
-    void openFile(ScanSplit split, OpenFile file) {
-        input = file.input();
+    /** @param file null for a scan that reads no stored column */
+    void openFile(SplitCursor cursor, @Nullable OpenFile file) {
+        openPart = null;
+        input = file == null ? null : file.input();
+        sharedSelections = cursor.sharedSelections;
         for (ScanColumnSource column : columns) {
-            column.openFile(split, file.footer().schema());
+            column.openFile(cursor.split, file == null ? null : file.footer().schema());
         }
     }
 
-    /** Starts rowCount rows of a scan whose columns are all in the partition key. */
-    void openPartitionRows(ScanSplit split, int rowCount) {
-        for (ScanColumnSource column : columns) {
-            column.openFile(split, null);
+    /** Returns the rows per part of a row group of the open file. Without offset indexes, it is a single part. */
+    int choosePartRowCount(RowGroup rowGroup, long rowCountPerThread) {
+        int rowCount = rowGroup.rowCount();
+        if (rowCount <= MIN_PART_ROW_COUNT) {
+            return rowCount;
         }
-        activeSteps.clear();
-        activeSteps.addAll(steps);
-        startRows(rowCount);
+        List<ColumnReader> readers = listReaders(IntStream.range(0, columns.length));
+        if (!readers.stream().allMatch(reader -> reader.canSeek(rowGroup))) {
+            return rowCount;
+        }
+        long plannedRowCount = rowCount <= MAX_PART_ROW_COUNT
+                ? MAX_PART_ROW_COUNT
+                : (long) (getPlannedFraction(readers, rowGroup) * rowCount / 2);
+        return Integer.highestOneBit(
+                Math.clamp(Math.min(plannedRowCount, rowCountPerThread), MIN_PART_ROW_COUNT, MAX_PART_ROW_COUNT));
     }
 
-    /** Leaves hasRows false if statistics exclude the whole row group. */
-    void openRowGroup(RowGroup rowGroup) {
-        ParquetInput source = Objects.requireNonNull(input);
-        steps.sort(Comparator.comparingDouble(Step::getRank));
-        activeSteps.clear();
-        for (Step step : steps) {
-            BoundsEvaluator evaluator = getBoundsEvaluator(step);
-            for (int columnIndex : evaluator.getUsedColumnIndexes()) {
-                columnBounds[columnIndex] = columns[columnIndex].getBounds(rowGroup);
-            }
-            Outcome outcome = evaluator.evaluateCondition(columnBounds);
-            if (outcome == Outcome.NO_ROW) {
-                prunedRowCount += rowGroup.rowCount();
-                return;
-            }
-            boolean isNeeded = step.predicate.runtimeFilter() == null
-                    ? outcome != Outcome.EVERY_ROW
-                    : !step.isIneffectiveRuntimeFilter();
-            if (isNeeded) {
-                activeSteps.add(step);
-            }
-        }
-        for (List<KeyLookup> alternatives : keyLookups) {
-            if (alternatives.stream()
-                    .noneMatch(
-                            lookup -> columns[lookup.columnIndex()].mayContainAny(source, rowGroup, lookup.keys()))) {
-                filteredRowCount += rowGroup.rowCount();
-                return;
-            }
-        }
-        skippedRows.clearRanges();
-        if (rowGroup.rowCount() >= MIN_PAGE_INDEX_ROW_COUNT) {
-            activeSteps.forEach(step -> prunePages(getBoundsEvaluator(step), source, rowGroup));
-        }
-        startRows(rowGroup.rowCount());
-        skipPrunedRows();
-        openRowGroup = rowGroup;
-        for (ScanColumnSource column : columns) {
-            column.openRowGroup(source, rowGroup);
-            maxStepRowCount = Math.min(maxStepRowCount, column.getMaxBatchRowCount(rowGroup));
-        }
-    }
-
-    /** @param rowIndex the index in the file of the first row that is opened next */
-    void setFirstRowIndex(long rowIndex) {
-        for (ScanColumnSource column : columns) {
-            column.setFirstRowIndex(rowIndex);
-        }
-    }
-
-    boolean hasRows() {
-        return nextRow < endRow;
-    }
-
-    /** Examines the next rows, and returns null if none of them passes. */
+    /**
+     * Examines the next rows of part, which is in the open file and not finished. Returns null if that gave no rows. After an
+     * UncachedRangeException, call planReads.
+     *
+     * @param consumesBatch if false, part stays at the rows of a result, and continues only after another openFile
+     */
     @Nullable
-    Batch readBatch() {
-        int firstRow = nextRow;
+    Batch readBatch(RowGroupPart part, boolean consumesBatch) {
+        if (part != openPart && !startPart(part)) {
+            return null;
+        } else if (part.stage == Stage.PROBING) {
+            probeRows(part);
+            return null;
+        }
         int stepRowCount = isSelective || columns.length == 0
                 ? maxStepRowCount
                 : Math.min(maxStepRowCount, Batch.TARGET_ROW_COUNT);
-        int rowCount = Math.min(
-                stepRowCount - firstRow % stepRowCount, Math.min(endRow, skippedRows.getNextStart()) - firstRow);
-        Batch batch = decodeRows(firstRow, rowCount);
-        nextRow += rowCount;
-        examinedRowCount += rowCount;
-        skipPrunedRows();
+        int rowCount = countStepRows(part, part.nextRow, stepRowCount);
+        Batch batch = decodeRows(part.nextRow, rowCount, part.rowGroup.rowCount());
+        if (batch == null || consumesBatch) {
+            part.nextRow = getRows(part).findNextRow(part.nextRow + rowCount);
+            examinedRowCount += rowCount;
+        }
         return batch;
     }
 
-    private @Nullable Batch decodeRows(int firstRow, int rowCount) {
-        Vector[] vectors = new Vector[columns.length];
-        int[] rows = RowRanges.getSequence(rowCount);
-        int selectedCount = rowCount;
-        for (int stepIndex = 0; stepIndex < activeSteps.size() && selectedCount > 0; stepIndex++) {
-            int passedCount = applyStep(activeSteps.get(stepIndex), vectors, firstRow, rows, selectedCount);
-            if (passedCount < selectedCount && passedCount > 0) {
-                rows = compactRows(vectors, rows, passedCount, stepIndex);
-            }
-            selectedCount = passedCount;
+    /** Prepares to repeat the readBatch that lacked missedRange, and releases the buffers that part no longer needs. */
+    ReadPlan planReads(RowGroupPart part, ByteRange missedRange) {
+        if (part != openPart) {
+            return new ReadPlan(List.of(missedRange), true);
         }
-        isSelective = selectedCount <= rowCount / 4;
-        if (selectedCount == 0) {
-            return null;
+        List<ColumnReader> readers =
+                listReaders(IntStream.concat(streamFilterIndexes(), Arrays.stream(program.outputIndexes)));
+        readers.forEach(ColumnReader::rewindToCheckpoint);
+        List<ColumnReader> filterReaders = listReaders(streamFilterIndexes());
+        if (part.stage == Stage.CACHED
+                && !activeSteps.isEmpty()
+                && filterReaders.size() < readers.size()
+                && probeCreditRows > 0
+                && (hasManyFiles
+                        || getRows(part).getRowCount() > MAX_LOOKUP_ROW_COUNT
+                        || part.rowGroup.rowCount() <= MAX_LOOKUP_ROW_COUNT)
+                && !program.hasVolatileFilter()) {
+            // The filter's columns may be cached.
+            part.stage = Stage.PROBING;
+            part.probeRow = part.nextRow;
+            return new ReadPlan(List.of(), false);
+        } else if (part.stage == Stage.PROBING) {
+            return planPages(part, filterReaders, part.probeRow, missedRange);
         }
-        loadColumns(program.outputIndexes, vectors, firstRow, rows, selectedCount);
-        long maxEntryCount = Math.max(
-                MAX_NUMBER_DICTIONARY_SIZE, (long) endRow * selectedCount / rowCount / MIN_ROWS_PER_NUMBER_ENTRY);
-        Vector[] outputs = new Vector[program.outputIndexes.length];
-        for (int index = 0; index < outputs.length; index++) {
-            outputs[index] = flattenLargeDictionary(vectors[program.outputIndexes[index]], maxEntryCount);
-        }
-        return new Batch(outputs, selectedCount);
+        part.stage = Stage.READING;
+        return planPages(part, readers, part.nextRow, missedRange);
     }
 
     long getRetainedBytes() {
@@ -243,18 +192,25 @@ final class RowGroupScanner {
                 Arrays.stream(columns)
                         .mapToLong(ScanColumnSource::getReadByteCount)
                         .sum());
-        if (prunedRowCount > 0) {
-            context.addToCounter("rows pruned by statistics", prunedRowCount);
-        }
-        if (filteredRowCount > 0) {
-            context.addToCounter("rows pruned by Bloom filters", filteredRowCount);
-        }
+        pruner.reportCounters(context);
     }
 
-    private void startRows(int rowCount) {
-        nextRow = 0;
-        endRow = rowCount;
-        maxStepRowCount = WIDE_STEP_ROW_COUNT;
+    /** Returns false, and finishes part, if pruning leaves no row. */
+    private boolean startPart(RowGroupPart part) {
+        openPart = null;
+        activeSteps.clear();
+        steps.sort(Comparator.comparingDouble(FilterStep::getRank));
+        if (input == null) {
+            activeSteps.addAll(steps);
+            part.rows = new RowSelection(part.nextRow, part.endRow);
+        } else if (!pruner.selectSteps(part, steps, activeSteps)) {
+            part.rows = new RowSelection(0, 0);
+        } else if (part.rows == null) {
+            part.rows = pruner.selectRows(input, part, activeSteps, sharedSelections);
+        }
+        if (!openColumns(part)) {
+            return false;
+        }
         for (int stepIndex = 0; stepIndex < activeSteps.size(); stepIndex++) {
             for (int columnIndex : activeSteps.get(stepIndex).predicate.columnIndexes()) {
                 lastUses[columnIndex] = stepIndex;
@@ -263,40 +219,139 @@ final class RowGroupScanner {
         for (int columnIndex : program.outputIndexes) {
             lastUses[columnIndex] = Integer.MAX_VALUE;
         }
+        openPart = part;
+        return true;
     }
 
-    private void prunePages(BoundsEvaluator evaluator, ParquetInput source, RowGroup rowGroup) {
-        if (evaluator.getUsedColumnIndexes().length == 1) {
-            int columnIndex = evaluator.getUsedColumnIndexes()[0];
-            for (ValueBounds.OfPage page : columns[columnIndex].readPageBounds(source, rowGroup)) {
-                columnBounds[columnIndex] = page.bounds();
-                if (evaluator.evaluateCondition(columnBounds) == Outcome.NO_ROW) {
-                    skippedRows.addRange(page.firstRow(), page.endRow());
-                }
+    /** Moves part to its next selected row, and returns false if there is none. */
+    private boolean openColumns(RowGroupPart part) {
+        part.nextRow = getRows(part).findNextRow(part.nextRow);
+        maxStepRowCount = WIDE_STEP_ROW_COUNT;
+        for (ScanColumnSource column : columns) {
+            column.setFirstRowIndex(part.firstRowIndex);
+        }
+        if (input != null && !part.isFinished()) {
+            boolean readsAllRows = part.nextRow == 0 && getRows(part).getRangeEnd(0) == part.rowGroup.rowCount();
+            for (ScanColumnSource column : columns) {
+                column.openRowGroup(input, part.rowGroup, readsAllRows);
+                maxStepRowCount = Math.min(maxStepRowCount, column.getMaxBatchRowCount(part.rowGroup));
             }
         }
+        return !part.isFinished();
     }
 
-    /** A runtime filter may have become stricter since the last call. */
-    private BoundsEvaluator getBoundsEvaluator(Step step) {
-        ColumnFilter filter = step.predicate.runtimeFilter();
-        Expression condition =
-                filter == null || !filter.filter().isDynamic() ? step.predicate.condition() : filter.getCondition();
-        if (step.boundsEvaluator == null || !condition.equals(step.boundsCondition)) {
-            step.boundsCondition = condition;
-            step.boundsEvaluator = new BoundsEvaluator(condition, program.columns, context);
+    /** Evaluates the filter for one step, and deselects the rows before the first passing one and after the last. */
+    private void probeRows(RowGroupPart part) {
+        RowSelection rows = getRows(part);
+        int firstRow = part.probeRow;
+        if (firstRow == RowSelection.NO_ROW || probeCreditRows <= 0) {
+            part.stage = Stage.READING;
+            part.plannedRanges = List.of();
+            openColumns(part);
+            return;
         }
-        return step.boundsEvaluator;
+        int rowCount = countStepRows(part, firstRow, maxStepRowCount);
+        int passedCount;
+        try {
+            passedCount = filterRows(new Vector[columns.length], firstRow, rowCount);
+        } catch (NyalaException _) {
+            // The scan may end before these rows. If it does not, decodeRows raises the error again.
+            probeCreditRows = 0;
+            return;
+        }
+        int start = passedCount == 0 ? 0 : selectedRows[0];
+        int end = passedCount == 0 ? 0 : selectedRows[passedCount - 1] + 1;
+        rows.removeRange(firstRow, firstRow + start);
+        rows.removeRange(firstRow + end, firstRow + rowCount);
+        examinedRowCount += rowCount - (end - start);
+        probeCreditRows += rowCount * (MAX_MATCHING_SHARE - Math.min(1, passedCount));
+        part.probeRow = rows.findNextRow(firstRow + rowCount);
     }
 
-    private void skipPrunedRows() {
-        int row = skippedRows.skipRanges(nextRow);
-        prunedRowCount += row - nextRow;
-        nextRow = row;
+    /** While the plan stays the same, no buffer is released, so a step that needs more than its plan still advances. */
+    private ReadPlan planPages(RowGroupPart part, List<ColumnReader> readers, int firstRow, ByteRange missedRange) {
+        boolean isFirstPlan = part.plannedRanges.isEmpty();
+        double fraction = getPlannedFraction(readers, part.rowGroup);
+        List<ByteRange> ranges = new ArrayList<>();
+        try {
+            readers.forEach(reader -> reader.addPageRanges(part.rowGroup, getRows(part), firstRow, fraction, ranges));
+        } catch (UncachedRangeException _) {
+            ranges.clear();
+            readers.forEach(reader -> reader.addIndexRanges(ranges));
+            return new ReadPlan(ranges, isFirstPlan);
+        }
+        if (!ranges.equals(part.plannedRanges)) {
+            part.plannedRanges = List.copyOf(ranges);
+            List<ByteRange> retainedRanges = new ArrayList<>(ranges);
+            readers.forEach(reader -> reader.addIndexRanges(retainedRanges));
+            Objects.requireNonNull(input).retainRanges(retainedRanges);
+        }
+        ranges.add(missedRange);
+        return new ReadPlan(ranges, isFirstPlan);
+    }
+
+    private IntStream streamFilterIndexes() {
+        return activeSteps.stream().flatMapToInt(step -> Arrays.stream(step.predicate.columnIndexes()));
+    }
+
+    private List<ColumnReader> listReaders(IntStream columnIndexes) {
+        return columnIndexes
+                .distinct()
+                .mapToObj(index -> columns[index].findReader())
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private double getPlannedFraction(List<ColumnReader> readers, RowGroup rowGroup) {
+        long byteCount = readers.stream()
+                .mapToLong(reader -> reader.getChunkBytes(rowGroup))
+                .sum();
+        return (double) maxPlannedBytes / (double) Math.max(1, byteCount);
+    }
+
+    private static RowSelection getRows(RowGroupPart part) {
+        return Objects.requireNonNull(part.rows);
+    }
+
+    private static int countStepRows(RowGroupPart part, int firstRow, int stepRowCount) {
+        return Math.min(stepRowCount - firstRow % stepRowCount, getRows(part).getRangeEnd(firstRow) - firstRow);
+    }
+
+    /** Leaves the passing rows in selectedRows, and returns their count. */
+    private int filterRows(Vector[] vectors, int firstRow, int rowCount) {
+        int[] rows = RowRanges.getSequence(rowCount);
+        int selectedCount = rowCount;
+        for (int stepIndex = 0; stepIndex < activeSteps.size() && selectedCount > 0; stepIndex++) {
+            int passedCount = applyStep(activeSteps.get(stepIndex), vectors, firstRow, rows, selectedCount);
+            if (passedCount < selectedCount && passedCount > 0) {
+                rows = compactRows(vectors, rows, passedCount, stepIndex);
+            }
+            selectedCount = passedCount;
+        }
+        isSelective = selectedCount <= rowCount / 4;
+        selectedRows = rows;
+        return selectedCount;
+    }
+
+    private @Nullable Batch decodeRows(int firstRow, int rowCount, int groupRowCount) {
+        Vector[] vectors = new Vector[columns.length];
+        int selectedCount = filterRows(vectors, firstRow, rowCount);
+        if (selectedCount == 0) {
+            return null;
+        }
+        loadColumns(program.outputIndexes, vectors, firstRow, selectedRows, selectedCount);
+        long maxEntryCount = Math.max(
+                MAX_NUMBER_DICTIONARY_SIZE,
+                (long) groupRowCount * selectedCount / rowCount / MIN_ROWS_PER_NUMBER_ENTRY);
+        Vector[] outputs = new Vector[program.outputIndexes.length];
+        for (int index = 0; index < outputs.length; index++) {
+            outputs[index] = flattenLargeDictionary(vectors[program.outputIndexes[index]], maxEntryCount);
+        }
+        return new Batch(outputs, selectedCount);
     }
 
     /** Leaves the indexes, among the selected rows, of those that pass in passedIndexes, and returns their count. */
-    private int applyStep(Step step, Vector[] vectors, int firstRow, int[] rows, int selectedCount) {
+    private int applyStep(FilterStep step, Vector[] vectors, int firstRow, int[] rows, int selectedCount) {
         if (passedIndexes.length < selectedCount) {
             passedIndexes = new int[selectedCount];
             survivingRows = new int[selectedCount];
@@ -307,32 +362,16 @@ final class RowGroupScanner {
                 RowRanges.getSequence(selectedCount),
                 selectedCount,
                 passedIndexes);
-        step.inputRowCount += selectedCount;
-        step.outputRowCount += passedCount;
+        step.recordRows(selectedCount, passedCount);
         return passedCount;
     }
 
     private void loadColumns(int[] columnIndexes, Vector[] vectors, int firstRow, int[] rows, int selectedCount) {
-        try {
-            for (int index : columnIndexes) {
-                if (vectors[index] == null) {
-                    vectors[index] = columns[index].readRows(firstRow, rows, selectedCount);
-                }
+        for (int index : columnIndexes) {
+            if (vectors[index] == null) {
+                vectors[index] = columns[index].readRows(firstRow, rows, selectedCount);
             }
-        } catch (PendingReadException e) {
-            throw restartAfterFetch(columnIndexes, e.getFuture());
         }
-    }
-
-    /** Fetches the columns in parallel, and rewinds all readers, since some have advanced past the step's first row. */
-    private PendingReadException restartAfterFetch(int[] columnIndexes, CompletableFuture<?> missedRead) {
-        CompletableFuture<?> fetches = CompletableFuture.allOf(Arrays.stream(columnIndexes)
-                .mapToObj(index -> columns[index].fetchNextPages())
-                .toArray(CompletableFuture<?>[]::new));
-        for (ScanColumnSource column : columns) {
-            column.openRowGroup(Objects.requireNonNull(input), Objects.requireNonNull(openRowGroup));
-        }
-        return new PendingReadException(CompletableFuture.allOf(fetches, missedRead));
     }
 
     /** Narrows the decoded columns that are still needed to the passed rows, and returns the new selection. */

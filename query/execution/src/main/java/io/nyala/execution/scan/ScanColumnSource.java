@@ -1,6 +1,5 @@
 package io.nyala.execution.scan;
 
-import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.parquet.ParquetFormatException;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.FileColumn;
@@ -19,7 +18,6 @@ import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One scan column in the current file: a stored column, a partition value, or NULL if the file predates the column. */
@@ -100,13 +98,17 @@ final class ScanColumnSource {
         return constant != null || getReader().mayContainAny(input, rowGroup, keys);
     }
 
-    CompletableFuture<?> fetchNextPages() {
-        return constant == null ? getReader().fetchNextPages() : Pipeline.READY;
+    /** Returns null unless the current file stores the column. */
+    @Nullable
+    ColumnReader findReader() {
+        return constant == null ? reader : null;
     }
 
-    void openRowGroup(ParquetInput input, RowGroup rowGroup) {
-        if (constant == null) {
+    void openRowGroup(ParquetInput input, RowGroup rowGroup, boolean readsAllRows) {
+        if (constant == null && readsAllRows) {
             getReader().openRowGroup(input, rowGroup, false);
+        } else if (constant == null) {
+            getReader().openRowGroupPart(input, rowGroup);
         }
     }
 

@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 record ScanPredicate(
         int[] columnIndexes, Expression condition, @Nullable ColumnFilter runtimeFilter, boolean isReorderable) {
+    /** Whether it is a runtime filter that becomes stricter during the scan. */
+    boolean isDynamic() {
+        return runtimeFilter != null && runtimeFilter.filter().isDynamic();
+    }
+
     RowFilter compileFilter(List<Column> columns, EvaluationContext context) {
         return runtimeFilter == null
                 ? ExpressionCompiler.compileFilter(condition, columns, context)

@@ -57,6 +57,14 @@ final class ScanProgram {
         return scanColumns.get(columnIndex).partitionKeyIndex() >= 0;
     }
 
+    boolean hasDynamicFilter() {
+        return rowPredicates.stream().anyMatch(ScanPredicate::isDynamic);
+    }
+
+    boolean hasVolatileFilter() {
+        return rowPredicates.stream().anyMatch(predicate -> FunctionRegistry.isVolatile(predicate.condition()));
+    }
+
     /** Returns the splits whose partition values pass. Their rows need no further test against those predicates. */
     List<ScanSplit> selectSplits(List<ScanSplit> splits, EvaluationContext context) {
         if (partitionPredicates.isEmpty() || splits.isEmpty()) {

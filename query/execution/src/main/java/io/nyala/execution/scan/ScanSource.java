@@ -1,19 +1,22 @@
 package io.nyala.execution.scan;
 
 import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.memory.PageAllowance;
 import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.Source;
-import io.nyala.execution.scan.ScanQueue.Piece;
+import io.nyala.execution.scan.RowGroupScanner.ReadPlan;
 import io.nyala.execution.task.TaskGroup;
-import io.nyala.parquet.PendingReadException;
+import io.nyala.parquet.UncachedRangeException;
 import io.nyala.parquet.footer.RowGroup;
-import io.nyala.storage.FileStore;
+import io.nyala.storage.FileReadAccess;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.vector.Batch;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,18 +29,21 @@ final class ScanSource implements Source {
     private static final long ALLOWANCE_STEP_BYTES = 128 << 10;
 
     private final ScanQueue queue;
-    private final FileStore store;
+    private final FileReadAccess store;
     private final ScanProgram program;
     private final OperatorContext context;
-    private final Queue<RowGroup> rowGroups = new ArrayDeque<>(2);
     private @Nullable RowGroupScanner scanner;
     private @Nullable MemoryReservation reservation;
-    private @Nullable Piece piece;
-    private @Nullable CompletableFuture<OpenFile> pendingFile;
+    private @Nullable ScanPiece piece;
+    /** The parts of piece, once the scanner has opened its file. */
+    private @Nullable Queue<RowGroupPart> parts;
+
     private @Nullable OpenFile file;
-    private CompletableFuture<?> pendingRead = Pipeline.READY;
-    /** The index in the file of the first row of rowGroups. */
-    private long nextRowIndex;
+    /** Its file stays open until the next piece is known, which may belong to the same split. */
+    private @Nullable ScanPiece finishedPiece;
+
+    private CompletableFuture<?> readyFuture = Pipeline.READY;
+    private boolean prefersNewPiece;
 
     private long grantedBytes = MIN_GRANTED_BYTES;
     private long allowanceBytes;
@@ -45,7 +51,7 @@ final class ScanSource implements Source {
     private boolean wasDeferred;
     private boolean isFinished;
 
-    ScanSource(ScanQueue queue, FileStore store, ScanProgram program, OperatorContext context) {
+    ScanSource(ScanQueue queue, FileReadAccess store, ScanProgram program, OperatorContext context) {
         this.queue = queue;
         this.store = store;
         this.program = program;
@@ -54,33 +60,22 @@ final class ScanSource implements Source {
 
     @Override
     public @Nullable Batch pollBatch() {
-        if (!pendingRead.isDone()) {
+        if (!readyFuture.isDone()) {
             return null;
         }
-        pendingRead = Pipeline.READY;
-        try {
-            if (scanner == null || !scanner.hasRows()) {
-                if (rowGroups.isEmpty() && !openNextPiece()) {
-                    return null;
-                } else if (shouldDefer()) {
-                    wasDeferred = true;
-                    pendingRead = TaskGroup.DEFERRED;
-                    return null;
-                } else if (!rowGroups.isEmpty()) {
-                    getScanner().setFirstRowIndex(nextRowIndex);
-                    getScanner().openRowGroup(rowGroups.element());
-                    nextRowIndex += rowGroups.remove().rowCount();
-                }
+        readyFuture = Pipeline.READY;
+        if (piece == null) {
+            boolean followsFinishedPiece = finishedPiece != null;
+            piece = takePiece();
+            if (piece == null) {
+                return null;
+            } else if (queue.readsFiles() && (reservation == null || followsFinishedPiece)) {
+                reservePageMemory();
             }
-            Batch batch = getScanner().hasRows() ? getScanner().readBatch() : null;
-            requestPageMemory();
-            return batch;
-        } catch (PendingReadException e) {
-            pendingRead = e.getFuture();
-            diskWaitCount++;
-            requestPageMemory();
-            return null;
         }
+        Batch batch = advancePiece(piece);
+        requestPageMemory();
+        return batch;
     }
 
     @Override
@@ -90,14 +85,17 @@ final class ScanSource implements Source {
 
     @Override
     public CompletableFuture<?> getReadyFuture() {
-        return pendingFile == null ? pendingRead : pendingFile;
+        return readyFuture;
     }
 
     @Override
     public void close() {
-        closeFile();
-        if (pendingFile != null) {
-            pendingFile.thenAccept(OpenFile::close);
+        if (piece != null) {
+            piece.closeFile();
+        }
+        closeFinishedPiece();
+        if (!isFinished) {
+            queue.removeReader();
         }
         if (reservation != null) {
             reservation.close();
@@ -111,50 +109,108 @@ final class ScanSource implements Source {
         }
     }
 
-    /** Returns false if there is none, or if its file has yet to arrive. */
-    private boolean openNextPiece() {
-        Piece next = pendingFile == null ? takePiece() : piece;
-        if (next == null) {
-            isFinished = true;
-            return false;
-        }
-        boolean isSameFile = file != null && piece != null && piece.split() == next.split();
-        piece = next;
-        if (!queue.readsFiles()) {
-            getScanner().setFirstRowIndex(next.firstRow());
-            getScanner().openPartitionRows(next.split(), (int) (next.endRow() - next.firstRow()));
-            return true;
-        }
-        OpenFile current = isSameFile ? file : openFile(next.split());
-        if (current == null) {
-            return false;
-        }
-        long firstRow = 0;
-        for (RowGroup rowGroup : current.footer().rowGroups()) {
-            if (firstRow >= next.firstRow() && firstRow < next.endRow()) {
-                nextRowIndex = rowGroups.isEmpty() ? firstRow : nextRowIndex;
-                rowGroups.add(rowGroup);
+    private @Nullable Batch advancePiece(ScanPiece current) {
+        try {
+            parts = parts == null ? openParts(current) : parts;
+            return parts == null ? null : readParts(current, parts);
+        } catch (NyalaException e) {
+            if (!current.isAhead) {
+                throw e;
             }
-            firstRow += rowGroup.rowCount();
+            // Earlier pieces may satisfy the query. If they do not, this one is tried again.
+            parkBehindEarlierPieces(current);
+            return null;
         }
-        reservation = reservation == null ? context.createReservation() : reservation;
-        reservation.setBytes(getScanner().getRetainedBytes());
-        setAllowanceBytes(0);
-        return true;
     }
 
-    private @Nullable OpenFile openFile(ScanSplit split) {
-        closeFile();
-        if (pendingFile == null) {
-            pendingFile = split.openFile(store);
+    /** Returns null, and parks current, if its file has yet to be opened. */
+    private @Nullable Queue<RowGroupPart> openParts(ScanPiece current) {
+        if (!queue.readsFiles()) {
+            getScanner().openFile(current.cursor, null);
+            RowGroup rows = new RowGroup((int) (current.endRow - current.firstRow), List.of(), true);
+            return new ArrayDeque<>(List.of(new RowGroupPart(rows, current.firstRow, 0, rows.rowCount())));
         }
+        if (current.file == null) {
+            current.file =
+                    current.cursor.split.openFile(store, context.getReadBudget().getAccount());
+        }
+        CompletableFuture<OpenFile> pendingFile = current.file;
         if (!pendingFile.isDone()) {
+            detachPiece(current, true);
+            queue.parkUntil(current, pendingFile);
             return null;
         }
         file = Futures.awaitResult(pendingFile);
-        pendingFile = null;
-        getScanner().openFile(split, file);
-        return file;
+        getScanner().openFile(current.cursor, file);
+        if (current.parts == null) {
+            current.parts = current.listParts(
+                    file.footer(), rowGroup -> getScanner().choosePartRowCount(rowGroup, queue.getRowCountPerThread()));
+        }
+        return current.parts;
+    }
+
+    private @Nullable Batch readParts(ScanPiece current, Queue<RowGroupPart> remainingParts) {
+        RowGroupPart part = remainingParts.peek();
+        if (part == null) {
+            finishPiece(current);
+            return null;
+        } else if (shouldDefer()) {
+            wasDeferred = true;
+            readyFuture = TaskGroup.DEFERRED;
+            return null;
+        }
+        Batch batch;
+        try {
+            batch = getScanner().readBatch(part, current.mayReturnRows);
+        } catch (UncachedRangeException e) {
+            startReads(current, getScanner().planReads(part, e.getRange()));
+            return null;
+        }
+        if (batch != null && !current.mayReturnRows) {
+            parkBehindEarlierPieces(current);
+            return null;
+        } else if (part.isFinished()) {
+            remainingParts.remove();
+            if (file != null) {
+                file.input().retainRanges(List.of());
+            }
+            if (remainingParts.isEmpty()) {
+                finishPiece(current);
+            }
+        }
+        return batch;
+    }
+
+    private void startReads(ScanPiece current, ReadPlan plan) {
+        if (plan.ranges().isEmpty()) {
+            return;
+        }
+        diskWaitCount++;
+        if (plan.isParkable()) {
+            detachPiece(current, true);
+            queue.parkForReads(current, plan.ranges());
+        } else {
+            readyFuture = Objects.requireNonNull(file).input().readRanges(plan.ranges());
+        }
+    }
+
+    private void finishPiece(ScanPiece current) {
+        detachPiece(current, current.hasWaitedForDisk);
+        finishedPiece = current;
+    }
+
+    private void parkBehindEarlierPieces(ScanPiece current) {
+        current.awaitsEarlierPieces = true;
+        detachPiece(current, false);
+        queue.parkUntil(current, Pipeline.READY);
+    }
+
+    /** Call before the queue gets current back, since another instance may take it at once. */
+    private void detachPiece(ScanPiece current, boolean neededDisk) {
+        current.hasWaitedForDisk |= neededDisk;
+        prefersNewPiece = neededDisk;
+        piece = null;
+        parts = null;
     }
 
     /** Without it, pages would be charged only when the next piece is opened. */
@@ -180,26 +236,50 @@ final class ScanSource implements Source {
     /** Once the query's pages exceed their allowance, an instance without pages lets those that have some finish first. */
     private boolean shouldDefer() {
         return !wasDeferred
-                && !rowGroups.isEmpty()
+                && queue.readsFiles()
                 && getScanner().getRetainedBytes() < ALLOWANCE_STEP_BYTES
                 && context.getPageAllowance().isExhausted(context.getThreadCount());
     }
 
     /** An instance whose pages have not been granted leaves the remaining pieces to the others, and so frees its pages. */
-    private @Nullable Piece takePiece() {
+    private @Nullable ScanPiece takePiece() {
         boolean exceedsGrant = scanner != null && scanner.getRetainedBytes() > grantedBytes;
-        return exceedsGrant && queue.tryRemoveReader() ? null : queue.takePiece();
+        isFinished = isFinished || (exceedsGrant && queue.tryRemoveReader(finishedPiece));
+        ScanPiece next = isFinished ? null : queue.takePiece(finishedPiece, prefersNewPiece);
+        if (next != null && next.file == null && finishedPiece != null && finishedPiece.cursor == next.cursor) {
+            next.file = finishedPiece.file;
+            finishedPiece = null;
+        }
+        closeFinishedPiece();
+        if (next == null && !isFinished) {
+            CompletableFuture<?> future = queue.awaitPiece();
+            isFinished = future == null;
+            readyFuture = future == null ? Pipeline.READY : future;
+        }
+        return next;
     }
 
-    private void closeFile() {
-        if (file != null) {
-            file.close();
-            file = null;
+    private void reservePageMemory() {
+        reservation = reservation == null ? context.createReservation() : reservation;
+        reservation.setBytes(getScanner().getRetainedBytes());
+        setAllowanceBytes(0);
+    }
+
+    private void closeFinishedPiece() {
+        if (finishedPiece != null) {
+            finishedPiece.closeFile();
+            finishedPiece = null;
         }
     }
 
     private RowGroupScanner getScanner() {
-        scanner = scanner == null ? new RowGroupScanner(program, context.getEvaluationContext()) : scanner;
+        scanner = scanner == null
+                ? new RowGroupScanner(
+                        program,
+                        context.getEvaluationContext(),
+                        queue.getFileCount(),
+                        context.getReadBudget().getMaxPlannedBytes())
+                : scanner;
         return scanner;
     }
 }

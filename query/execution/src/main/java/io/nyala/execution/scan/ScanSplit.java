@@ -3,8 +3,9 @@ package io.nyala.execution.scan;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ScanFile;
-import io.nyala.storage.FileStore;
+import io.nyala.storage.FileReadAccess;
 import io.nyala.storage.local.OpenFile;
+import io.nyala.storage.read.ReadAccount;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,16 +16,16 @@ import java.util.concurrent.CompletableFuture;
  * @param remoteWorkerNames the workers to fetch the file from, or empty if this worker holds a replica
  */
 public record ScanSplit(ScanFile file, ColumnMapping mapping, List<String> remoteWorkerNames) {
-    CompletableFuture<OpenFile> openFile(FileStore store) {
+    CompletableFuture<OpenFile> openFile(FileReadAccess store, ReadAccount account) {
         return switch (file) {
             case DataFile data ->
                 remoteWorkerNames.isEmpty()
-                        ? store.openNonblocking(data)
+                        ? store.openNonblocking(data, account)
                         : store.openRemoteFile(data, remoteWorkerNames);
         };
     }
 
-    void prefetchRemoteFile(FileStore store) {
+    void prefetchRemoteFile(FileReadAccess store) {
         if (file instanceof DataFile data && !remoteWorkerNames.isEmpty()) {
             store.prefetchFile(data, remoteWorkerNames);
         }

@@ -10,10 +10,11 @@ import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.parquet.ByteRange;
 import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.MemoryInput;
 import io.nyala.parquet.ParquetInput;
-import io.nyala.parquet.PendingReadException;
+import io.nyala.parquet.UncachedRangeException;
 import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.parquet.footer.RowGroup;
@@ -31,7 +32,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -121,38 +121,31 @@ class RowGroupScannerTest {
                 .toList();
         RowGroupScanner scanner = new RowGroupScanner(
                 new ScanProgram(new PlanNode.TableScan(0, 0, "t", scanColumns, filter, COLUMNS, false), List.of()),
-                TestEngine.CONTEXT);
+                TestEngine.CONTEXT,
+                1,
+                1 << 20);
         ParquetFooter footer = FooterParser.readFooter(new MemoryInput(content));
         scanner.openFile(
-                new ScanSplit(
+                new SplitCursor(new ScanSplit(
                         new DataFile(0, content.length, ROW_COUNT, 0, 0, 0, List.of()),
                         new ColumnMapping(Map.of(0, "id", 1, "code", 2, "hash", 3, "tags")),
-                        List.of()),
+                        List.of())),
                 new OpenFile(new ColdInput(), footer));
         List<List<Object>> rows = new ArrayList<>();
         for (RowGroup rowGroup : footer.rowGroups()) {
-            runUntilRead(() -> scanner.openRowGroup(rowGroup));
-            while (scanner.hasRows()) {
-                runUntilRead(() -> {
-                    Batch batch = scanner.readBatch();
+            RowGroupPart part = new RowGroupPart(rowGroup, 0, 0, rowGroup.rowCount());
+            while (!part.isFinished()) {
+                try {
+                    Batch batch = scanner.readBatch(part, true);
                     for (int row = 0; batch != null && row < batch.rowCount(); row++) {
                         rows.add(batch.getRow(TYPES, row));
                     }
-                });
+                } catch (UncachedRangeException e) {
+                    scanner.planReads(part, e.getRange());
+                }
             }
         }
         return rows;
-    }
-
-    private static void runUntilRead(Runnable step) {
-        for (boolean isDone = false; !isDone; ) {
-            try {
-                step.run();
-                isDone = true;
-            } catch (PendingReadException e) {
-                e.getFuture().join();
-            }
-        }
     }
 
     private final class ColdInput implements ParquetInput {
@@ -164,7 +157,7 @@ class RowGroupScannerTest {
         @Override
         public void loadWindow(ByteWindow window, long position, int length) {
             if (fetchedRanges.add(List.of(position, (long) length))) {
-                throw new PendingReadException(CompletableFuture.completedFuture(null));
+                throw new UncachedRangeException(ByteRange.ofLength(position, length));
             }
             readByteCount += length;
             System.arraycopy(content, (int) position, window.prepareRange(position, length), 0, length);

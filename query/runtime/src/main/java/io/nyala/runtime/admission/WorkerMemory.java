@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param decoders the input that running COPY statements are decoding; beyond it they do not read ahead
  * @param senders the copies of long values that sessions make while they send a result; they wait for it
  * @param caches Parquet footers and the checksums of imported files; it is not enforced, since each cache bounds itself
+ * @param reads the buffers of disk reads; beyond it scans do not read ahead
  */
 public record WorkerMemory(
         MemoryQuota inboxes,
@@ -30,7 +31,8 @@ public record WorkerMemory(
         MemoryQuota transactions,
         MemoryQuota decoders,
         MemoryQuota senders,
-        MemoryQuota caches) {
+        MemoryQuota caches,
+        MemoryQuota reads) {
     public static WorkerMemory createQuotas(MemoryPool pool) {
         long poolBytes = pool.getLimitBytes();
         return new WorkerMemory(
@@ -42,12 +44,23 @@ public record WorkerMemory(
                 new MemoryQuota(pool, "transactions", poolBytes / 2),
                 new MemoryQuota(pool, "decoders", poolBytes / 8),
                 new MemoryQuota(pool, "senders", poolBytes / 2),
-                new MemoryQuota(pool, "caches", poolBytes));
+                new MemoryQuota(pool, "caches", poolBytes),
+                pool.getReadQuota());
     }
 
     /** Returns the bytes in use by quota name. */
     public Map<String, Long> getUsedBytes() {
-        return Stream.of(inboxes, results, messages, statements, sessions, transactions, decoders, senders, caches)
+        return Stream.of(
+                        inboxes,
+                        results,
+                        messages,
+                        statements,
+                        sessions,
+                        transactions,
+                        decoders,
+                        senders,
+                        caches,
+                        reads)
                 .collect(Collectors.toMap(MemoryQuota::getName, MemoryQuota::getUsedBytes));
     }
 

@@ -1,0 +1,43 @@
+package io.nyala.storage.read;
+
+/**
+ * The number of reads that a disk gets at once. It converges to the depth at which a read takes TARGET_NANOS: a few for one
+ * hard disk, dozens for an array, and the maximum for an SSD. More would only wait inside the device, where a short query
+ * cannot overtake them. See journal/cold-reads.md. Its DiskQueue's monitor guards it.
+ */
+final class DepthLimit {
+    static final int MIN_DEPTH = 2;
+    static final int MAX_DEPTH = 64;
+    static final long TARGET_NANOS = 80_000_000;
+
+    /** The target for this many reads after a short query has met another query's reads. It costs some throughput. */
+    static final int CONTENDED_READ_COUNT = 1000;
+
+    static final long CONTENDED_TARGET_NANOS = 40_000_000;
+
+    private static final int INITIAL_DEPTH = 16;
+    private static final double GAIN = 0.5;
+    /** Bounds the effect of one outlier, such as a pause of the process. */
+    private static final double MAX_LATENCY_RATIO = 4;
+
+    private double depth = INITIAL_DEPTH;
+    private int remainingContendedCount;
+
+    int getDepth() {
+        return (int) depth;
+    }
+
+    void recordContention() {
+        remainingContendedCount = CONTENDED_READ_COUNT;
+    }
+
+    /** @param runningCount the reads in progress, this one included. A fast read below the limit says nothing about it. */
+    void recordRead(long elapsedNanos, int runningCount) {
+        long targetNanos = remainingContendedCount > 0 ? CONTENDED_TARGET_NANOS : TARGET_NANOS;
+        remainingContendedCount = Math.max(0, remainingContendedCount - 1);
+        double change = GAIN * (1 - Math.min(MAX_LATENCY_RATIO, (double) elapsedNanos / targetNanos));
+        if (change < 0 || runningCount >= getDepth()) {
+            depth = Math.clamp(depth + change, MIN_DEPTH, MAX_DEPTH);
+        }
+    }
+}

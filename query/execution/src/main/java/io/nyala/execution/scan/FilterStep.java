@@ -1,0 +1,63 @@
+package io.nyala.execution.scan;
+
+import io.nyala.execution.filter.ColumnFilter;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.RowFilter;
+import io.nyala.function.bounds.BoundsEvaluator;
+import io.nyala.function.expression.Expression;
+import io.nyala.vector.Batch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One instance's compiled ScanPredicate, with its observed pass rate. Confined to one thread at a time. */
+final class FilterStep {
+    private static final double MAX_USEFUL_PASS_RATE = 0.9;
+    private static final int MIN_SAMPLE_ROW_COUNT = 16 * Batch.TARGET_ROW_COUNT;
+
+    final ScanPredicate predicate;
+    final RowFilter filter;
+    private final List<Expression.Column> columns;
+    private final EvaluationContext context;
+    private @Nullable Expression boundsCondition;
+    private @Nullable BoundsEvaluator boundsEvaluator;
+    private long inputRowCount;
+    private long outputRowCount;
+
+    FilterStep(ScanPredicate predicate, List<Expression.Column> columns, EvaluationContext context) {
+        this.predicate = predicate;
+        this.columns = columns;
+        this.context = context;
+        filter = predicate.compileFilter(columns, context);
+    }
+
+    void recordRows(int inputCount, int outputCount) {
+        inputRowCount += inputCount;
+        outputRowCount += outputCount;
+    }
+
+    double getRank() {
+        return predicate.isReorderable() ? getPassRate() : 2;
+    }
+
+    boolean isIneffectiveRuntimeFilter() {
+        return predicate.runtimeFilter() != null
+                && inputRowCount >= MIN_SAMPLE_ROW_COUNT
+                && getPassRate() > MAX_USEFUL_PASS_RATE;
+    }
+
+    /** A runtime filter may have become stricter since the last call. */
+    BoundsEvaluator getBoundsEvaluator() {
+        ColumnFilter runtimeFilter = predicate.runtimeFilter();
+        Expression condition =
+                runtimeFilter != null && predicate.isDynamic() ? runtimeFilter.getCondition() : predicate.condition();
+        if (boundsEvaluator == null || !condition.equals(boundsCondition)) {
+            boundsCondition = condition;
+            boundsEvaluator = new BoundsEvaluator(condition, columns, context);
+        }
+        return boundsEvaluator;
+    }
+
+    private double getPassRate() {
+        return (outputRowCount + 1.0) / (inputRowCount + 2.0);
+    }
+}
