@@ -25,7 +25,8 @@ A refusal is not logged and aborts no write, so no statement is executed again, 
 
 Two leases trade exactness for progress. Under continuous writes every probe is overtaken, so the second covers 100 ms, and each later one twice as much. A client that closes within that time, and writes, sends the
 same bytes as a client that waits beside one more loader, whose `TRUNCATE` must succeed. A commit that only writes rows gets 1 s, so that short loads beside a `DELETE` do not wait 20 ms each. It removes only
-files of its own snapshot.
+files of its own snapshot. A model tester showed that this was not enough (commit-192): a `DELETE` that arrived late, with its close, took its snapshot after the later write. A commit that removes rows
+now has the lease only if a read of 1 ms finds nothing behind its request. A probe instead would keep the locks of each contended `UPDATE` for 20 ms more.
 
 **What stays.** The close may never arrive. No fix covers every client. Take a client behind a relay, such as a load balancer, and two runs:
 

@@ -150,6 +150,23 @@ final class MessageQueue {
         return readDirectly(timeout);
     }
 
+    /** Whether the client has sent anything, or its close, after the last message taken. Blocks for up to 1 ms. */
+    boolean hasFurtherInput() {
+        lock.lock();
+        try {
+            boolean hasInput = !arrivals.isEmpty()
+                    || failure != null
+                    || receiver.hasInputEnded()
+                    || receiver.hasReceivedTerminate();
+            if (hasInput || owner != Owner.NOBODY) {
+                return hasInput;
+            }
+            return receiver.awaitInput(Duration.ofMillis(1));
+        } finally {
+            lock.unlock();
+        }
+    }
+
     void wakeConsumer() {
         runLocked(consumerCondition::signal);
     }

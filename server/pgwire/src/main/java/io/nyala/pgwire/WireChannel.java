@@ -76,6 +76,11 @@ final class WireChannel implements ClientChannel {
     }
 
     @Override
+    public boolean mayHaveDisconnected() {
+        return messages.hasFurtherInput();
+    }
+
+    @Override
     public long getConnectedNanos() {
         return Math.max(lastProbeStartNanos, messages.getEarliestSendNanos());
     }

@@ -20,6 +20,11 @@ public interface ClientChannel {
     /** Throws if the client has closed the connection. For any thread; it blocks briefly. */
     default void verifyConnection() {}
 
+    /** Returns false if no close of the connection has arrived. Cheaper than verifyConnection. */
+    default boolean mayHaveDisconnected() {
+        return false;
+    }
+
     /** Returns a System.nanoTime value at which the client had not closed the connection. */
     default long getConnectedNanos() {
         return System.nanoTime();

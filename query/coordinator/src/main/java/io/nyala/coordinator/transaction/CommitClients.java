@@ -60,13 +60,15 @@ public final class CommitClients {
                         || change instanceof Change.RecordImport
                         || change instanceof Change.DeleteFiles
                         || change instanceof Change.OverwritePartitions);
+        // Such a commit removes only rows of its snapshot, which precedes a close that has not arrived yet.
+        boolean hasLease = writesOnlyRows && (exclusiveKeys.isEmpty() || !channel.mayHaveDisconnected());
         return new CommitClient(
                 ClientOrder.newBuilder()
                         .setSessionId(sessionId)
                         .addAllSharedKeys(sharedKeys)
                         .addAllExclusiveKeys(exclusiveKeys)
                         .build(),
-                channel.getConnectedNanos() + (writesOnlyRows ? ROW_WRITE_LEASE_NANOS : 0),
+                channel.getConnectedNanos() + (hasLease ? ROW_WRITE_LEASE_NANOS : 0),
                 () -> CompletableFuture.runAsync(channel::verifyConnection, Thread::startVirtualThread),
                 cancellationCheck);
     }

@@ -33,6 +33,9 @@ class LostConnectionTest extends ClientTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             TRUNCATE t | INSERT INTO t VALUES (1)
+            DELETE FROM t | INSERT INTO t VALUES (1)
+            UPDATE t SET id = 2 | INSERT INTO t VALUES (1)
+            INSERT OVERWRITE t VALUES (2) | INSERT INTO t VALUES (1)
             DROP TABLE t | INSERT INTO t VALUES (1)
             ALTER TABLE t DROP COLUMN id | INSERT INTO t VALUES (1)
             GRANT SELECT ON t TO PUBLIC | REVOKE SELECT ON t FROM PUBLIC; INSERT INTO t VALUES (1)
