@@ -7,7 +7,7 @@ import io.nyala.common.PortReservation;
 import io.nyala.health.FixedMembership;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
-import io.nyala.metadata.state.WitnessSet;
+import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.metadata.worker.MetadataConfig;
 import io.nyala.metadata.worker.WorkerMetadataService;
 import io.nyala.rpc.NodeAddress;

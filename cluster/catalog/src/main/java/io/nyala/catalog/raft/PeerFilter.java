@@ -2,7 +2,7 @@ package io.nyala.catalog.raft;
 
 import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.catalog.service.ClusterEvidence;
-import io.nyala.metadata.state.WitnessSet;
+import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.rpc.ClusterIdentity;
 import io.nyala.rpc.Connection;
 import java.io.IOException;

@@ -2,6 +2,8 @@ package io.nyala.catalog.service;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.codec.Delta;
+import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.format.Feature;
@@ -14,9 +16,7 @@ import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.BlobServer;
 import io.nyala.metadata.protocol.MetadataMessages;
-import io.nyala.metadata.state.Delta;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.state.WitnessSet;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.InboundMessage;

@@ -1,6 +1,6 @@
 package io.nyala.catalog.service;
 
-import io.nyala.metadata.state.WitnessSet;
+import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.rpc.ClusterIdentity;
 import java.util.Collections;
 import java.util.Comparator;

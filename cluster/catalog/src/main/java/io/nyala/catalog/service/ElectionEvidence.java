@@ -1,11 +1,11 @@
 package io.nyala.catalog.service;
 
+import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.metadata.fence.RecoveryRule;
 import io.nyala.metadata.fence.RecoveryState;
+import io.nyala.metadata.history.Histories;
 import io.nyala.metadata.proto.WorkerReport;
-import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.state.WitnessSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;

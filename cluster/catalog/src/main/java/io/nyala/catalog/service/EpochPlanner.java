@@ -2,8 +2,8 @@ package io.nyala.catalog.service;
 
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
+import io.nyala.metadata.epoch.Lineage;
 import io.nyala.metadata.file.FileIds;
-import io.nyala.metadata.state.Lineage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;

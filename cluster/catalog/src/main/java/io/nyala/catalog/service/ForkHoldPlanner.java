@@ -2,8 +2,8 @@ package io.nyala.catalog.service;
 
 import io.nyala.metadata.Change;
 import io.nyala.metadata.WorkerLifecycle;
-import io.nyala.metadata.state.ForkHolds;
-import io.nyala.metadata.state.Histories;
+import io.nyala.metadata.history.ForkHolds;
+import io.nyala.metadata.history.Histories;
 import io.nyala.metadata.state.MetadataState;
 import java.util.List;
 import java.util.Optional;

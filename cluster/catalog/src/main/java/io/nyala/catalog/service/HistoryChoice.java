@@ -1,14 +1,14 @@
 package io.nyala.catalog.service;
 
+import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.fence.RecoveryRule;
 import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.fence.Standbys;
+import io.nyala.metadata.history.Histories;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
-import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.state.WitnessSet;
 import io.nyala.rpc.ClusterIdentity;
 import java.util.Collections;
 import java.util.Comparator;

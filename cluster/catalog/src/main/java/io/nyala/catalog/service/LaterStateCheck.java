@@ -2,11 +2,11 @@ package io.nyala.catalog.service;
 
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.history.Histories;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.FileSearch;
 import io.nyala.metadata.relation.TableMetadata;
-import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.NodeIdentity;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;

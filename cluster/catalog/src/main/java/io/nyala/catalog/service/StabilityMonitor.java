@@ -2,11 +2,11 @@ package io.nyala.catalog.service;
 
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.history.Histories;
+import io.nyala.metadata.history.ProvisionalCommits;
 import io.nyala.metadata.proto.StablePositionResponse;
 import io.nyala.metadata.proto.WorkerReport;
-import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.state.ProvisionalCommits;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;

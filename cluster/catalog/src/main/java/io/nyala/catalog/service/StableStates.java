@@ -1,8 +1,8 @@
 package io.nyala.catalog.service;
 
 import io.nyala.metadata.fence.StablePositions;
+import io.nyala.metadata.history.Histories;
 import io.nyala.metadata.proto.LogPosition;
-import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
 import java.util.ArrayDeque;
 import java.util.Deque;

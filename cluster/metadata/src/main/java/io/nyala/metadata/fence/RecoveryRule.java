@@ -1,6 +1,6 @@
 package io.nyala.metadata.fence;
 
-import io.nyala.metadata.state.WitnessSet;
+import io.nyala.metadata.epoch.WitnessSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

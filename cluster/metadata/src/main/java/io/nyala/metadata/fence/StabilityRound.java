@@ -1,7 +1,7 @@
 package io.nyala.metadata.fence;
 
+import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.state.WitnessSet;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.Registration;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.nyala.metadata.fence;
 
+import io.nyala.metadata.history.Histories;
 import io.nyala.metadata.proto.LogPosition;
-import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;

@@ -5,9 +5,9 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.state.WitnessSet;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -7,6 +7,7 @@ import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.metadata.table.TableState;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -38,28 +39,41 @@ public final class DefinitionSizes {
 
     /** Returns how much newState exceeds oldState in what every node holds on its heap and in its root. */
     public static long measureRootGrowth(MetadataState oldState, MetadataState newState) {
-        return measureGrowth(oldState.relations, newState.relations, DefinitionSizes::measureRelation)
-                + measureGrowth(oldState.schemas, newState.schemas, _ -> OBJECT_BYTES)
-                + measureGrowth(oldState.roles, newState.roles, DefinitionSizes::measureRole)
-                + measureGrowth(oldState.grants, newState.grants, grants -> (long) grants.size() * ID_BYTES)
-                + (oldState.clusterExtensions == newState.clusterExtensions
+        return measureGrowth(
+                        oldState.content.definitions.relations,
+                        newState.content.definitions.relations,
+                        DefinitionSizes::measureRelation)
+                + measureGrowth(
+                        oldState.content.definitions.schemas, newState.content.definitions.schemas, _ -> OBJECT_BYTES)
+                + measureGrowth(
+                        oldState.content.definitions.roles,
+                        newState.content.definitions.roles,
+                        DefinitionSizes::measureRole)
+                + measureGrowth(
+                        oldState.content.definitions.grants,
+                        newState.content.definitions.grants,
+                        grants -> (long) grants.size() * ID_BYTES)
+                + (oldState.content.clusterExtensions == newState.content.clusterExtensions
                         ? 0
-                        : measureExtensions(newState.clusterExtensions)
-                                - measureExtensions(oldState.clusterExtensions));
+                        : measureExtensions(newState.content.clusterExtensions)
+                                - measureExtensions(oldState.content.clusterExtensions));
     }
 
     /** Returns the tables of newState whose definition is not that of oldState. */
     public static List<TableChange> listTableChanges(MetadataState oldState, MetadataState newState) {
         List<TableChange> changes = new ArrayList<>();
-        forEachDifference(oldState.relations, newState.relations, (oldRelation, newRelation) -> {
-            if (newRelation instanceof TableState table
-                    && !(oldRelation instanceof TableState old && old.definitionBlob == table.definitionBlob)) {
-                changes.add(new TableChange(
-                        table.getName(),
-                        oldRelation instanceof TableState old ? measureTable(old) : 0,
-                        measureTable(table)));
-            }
-        });
+        forEachDifference(
+                oldState.content.definitions.relations,
+                newState.content.definitions.relations,
+                (oldRelation, newRelation) -> {
+                    if (newRelation instanceof TableState table
+                            && !(oldRelation instanceof TableState old && old.definitionBlob == table.definitionBlob)) {
+                        changes.add(new TableChange(
+                                table.getName(),
+                                oldRelation instanceof TableState old ? measureTable(old) : 0,
+                                measureTable(table)));
+                    }
+                });
         return changes;
     }
 

@@ -2,7 +2,6 @@ package io.nyala.metadata.state;
 
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
@@ -12,6 +11,7 @@ import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
@@ -26,7 +26,6 @@ import java.util.stream.Stream;
 
 /** Creates and decides the changes that verify the definitions from which a transaction derived its other changes. */
 public final class DefinitionVerifier {
-    private static final String CONFLICT_PREFIX = "could not serialize access due to a concurrent change to ";
     private static final long OWNERSHIP_BIT = 1L << 32;
 
     private DefinitionVerifier() {}
@@ -38,8 +37,7 @@ public final class DefinitionVerifier {
 
     /** Whether error is the serialization failure of a Change.VerifyDefinition or a Change.VerifyAppend. */
     public static boolean isConflict(NyalaException error) {
-        return error.getSqlState() == SqlState.SERIALIZATION_FAILURE
-                && String.valueOf(error.getMessage()).startsWith(CONFLICT_PREFIX);
+        return Conflicts.isDefinitionConflict(error);
     }
 
     public static int getMigrationCount(TableMetadata table) {
@@ -64,33 +62,34 @@ public final class DefinitionVerifier {
         if (key.aspect() == DefinitionKey.Aspect.RIGHTS ? (expectedValue & ~value) == 0 : expectedValue == value) {
             return;
         }
-        if (key.aspect() == DefinitionKey.Aspect.LAST_DROP && state.relations.containsKey(key.objectId())) {
+        if (key.aspect() == DefinitionKey.Aspect.LAST_DROP
+                && state.content.definitions.relations.containsKey(key.objectId())) {
             return; // Change.UndropTable reports that the table has been restored.
         } else if (value == 0 && key.aspect() == DefinitionKey.Aspect.RELATION_NAME) {
-            state.requireRelation((int) expectedValue);
+            state.content.definitions.requireRelation((int) expectedValue);
         } else if (value == 0 && key.aspect() == DefinitionKey.Aspect.SCHEMA_NAME) {
-            state.requireSchema((int) expectedValue);
+            state.content.definitions.requireSchema((int) expectedValue);
         }
-        throw createConflict(describeKey(state, key));
+        throw Conflicts.createDefinitionConflict(describeKey(state, key));
     }
 
     static void verifyAppend(MetadataState state, Change.VerifyAppend change) {
         Optional<Relation> namedRelation = state.findRelation(change.schemaName(), change.tableName());
         String tableDescription = "table \"" + change.tableName() + "\"";
         if (namedRelation.filter(named -> named.getId() != change.tableId()).isPresent()) {
-            throw createConflict("the name of " + tableDescription);
+            throw Conflicts.createDefinitionConflict("the name of " + tableDescription);
         }
-        TableMetadata table = state.requireTable(change.tableId());
+        TableMetadata table = state.content.definitions.requireTable(change.tableId());
         boolean isMigrated = getMigrationCount(table) != change.migrationCount();
         if (isMigrated && namedRelation.isEmpty()) {
-            throw createConflict("the name of " + tableDescription);
+            throw Conflicts.createDefinitionConflict("the name of " + tableDescription);
         }
         Map<String, Integer> columnIdsByName =
                 table.getColumns().stream().collect(Collectors.toMap(Column::name, Column::id));
         change.columnNamesById().forEach((columnId, name) -> {
             Integer namedId = columnIdsByName.get(name);
             if (namedId == null ? isMigrated : !namedId.equals(columnId)) {
-                throw createConflict("column \"" + name + "\" of " + tableDescription);
+                throw Conflicts.createDefinitionConflict("column \"" + name + "\" of " + tableDescription);
             }
         });
     }
@@ -185,10 +184,5 @@ public final class DefinitionVerifier {
             case DEFAULT_PRIVILEGES -> "the default privileges of " + object;
             case LAST_DROP -> "the dropped table \"" + key.name() + "\"";
         };
-    }
-
-    static NyalaException createConflict(String subject) {
-        return new NyalaException(SqlState.SERIALIZATION_FAILURE, CONFLICT_PREFIX + subject)
-                .withHint("The transaction might succeed if retried.");
     }
 }

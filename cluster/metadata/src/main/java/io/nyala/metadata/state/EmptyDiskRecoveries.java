@@ -19,7 +19,7 @@ public final class EmptyDiskRecoveries {
 
     /** Returns the change that adds the last epoch of state, for the version that starts the next one. */
     public static Change createChange(MetadataState state) {
-        List<Long> epochIds = Stream.concat(Stream.of(state.lineage.getEpochId()), readEpochIds(state).stream())
+        List<Long> epochIds = Stream.concat(Stream.of(state.content.lineage.getEpochId()), readEpochIds(state).stream())
                 .limit(MAX_EPOCH_COUNT)
                 .toList();
         return new Change.SetExtension(
@@ -28,7 +28,7 @@ public final class EmptyDiskRecoveries {
                 new BinaryWriter().writeFields(epochIds).toBytes());
     }
 
-    static List<Long> readEpochIds(MetadataState state) {
+    public static List<Long> readEpochIds(MetadataState state) {
         ByteString value = state.getClusterExtensions().getValue(Extension.CLUSTER_EMPTY_DISK_RECOVERIES);
         BinaryReader in = new BinaryReader(value);
         return value.isEmpty() ? List.of() : in.readList(in::readLong);

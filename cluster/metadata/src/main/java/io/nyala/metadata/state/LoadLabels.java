@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.blob.BlobId;
+import io.nyala.metadata.editing.MutableState;
 import io.nyala.metadata.format.Feature;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -105,6 +106,7 @@ public final class LoadLabels {
     /** Whether the table's label was recorded without Feature.PERMANENT_LABELS, as every label of an earlier release was. */
     public static boolean hasEarlierLabel(MetadataSnapshot snapshot, int tableId, String label) {
         return ((MetadataState) snapshot)
+                .content
                 .labels
                 .findValue(computeKey(tableId, label), _ -> true)
                 .isPresent();
@@ -146,7 +148,7 @@ public final class LoadLabels {
                         "Nothing was changed. To apply the statements again, use a new load_label, or RESET load_label.");
     }
 
-    static void recordLabel(MetadataState state, Change.RecordLabel change) {
+    static void recordLabel(MutableState state, Change.RecordLabel change) {
         long key = computeKey(change.tableId(), change.label());
         long value = change.contentDigest() == 0 ? state.version : encodeDigest(change);
         if (state.hasFeature(Feature.PERMANENT_LABELS)) {
@@ -158,8 +160,8 @@ public final class LoadLabels {
 
     static OptionalLong findValue(MetadataState state, int tableId, String label) {
         long key = computeKey(tableId, label);
-        OptionalLong value = state.labelIndex.findValue(key);
-        return value.isPresent() ? value : state.labels.findValue(key, _ -> true);
+        OptionalLong value = state.content.labelIndex.findValue(key);
+        return value.isPresent() ? value : state.content.labels.findValue(key, _ -> true);
     }
 
     private static boolean isMismatch(OptionalLong value, Change.RecordLabel change) {

@@ -9,10 +9,23 @@ import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
+import io.nyala.metadata.codec.Delta;
+import io.nyala.metadata.editing.ColumnEditor;
+import io.nyala.metadata.editing.ConflictDetector;
+import io.nyala.metadata.editing.ExtensionEditor;
+import io.nyala.metadata.editing.FileEditor;
+import io.nyala.metadata.editing.FileResolver;
+import io.nyala.metadata.editing.MutableState;
+import io.nyala.metadata.editing.RelationEditor;
+import io.nyala.metadata.editing.RoleEditor;
+import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.ImportedFiles;
+import io.nyala.metadata.legacy.LegacyUndo;
+import io.nyala.metadata.legacy.UnrecordedImports;
 import io.nyala.metadata.manifest.FileSelector;
 import io.nyala.metadata.relation.PartitionSelection;
+import io.nyala.metadata.undo.UndoLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +40,11 @@ public final class MetadataEditor {
     /** Ids that a lost suffix of the log may have handed out are skipped when an epoch begins. */
     private static final int EPOCH_ID_GAP = 1024;
 
-    private final MetadataState state;
+    private final MutableState state;
+
+    /** The read-only view of state. */
+    private final MetadataState snapshot;
+
     private final int featureLevel;
     private final List<Change> operations = new ArrayList<>();
     private final List<FileDeletion> deletions = new ArrayList<>();
@@ -38,21 +55,23 @@ public final class MetadataEditor {
 
     /** Starts the version after base. */
     public MetadataEditor(MetadataState base) {
-        this(base, base.featureLevel);
+        this(base, base.content.featureLevel);
     }
 
     /** @param featureLevel the semantics by which changes are decided */
     public MetadataEditor(MetadataState base, int featureLevel) {
         this.featureLevel = featureLevel;
-        state = new MetadataState(base);
+        state = new MutableState(base.content);
+        snapshot = new MetadataState(state);
         state.version++;
     }
 
     /** @param blobs has each blob of Delta.readBlobIds */
     public static Result applyDelta(MetadataState base, ByteString encodedDelta, Map<BlobId, Blob> blobs) {
-        if (Delta.readPreviousHash(encodedDelta) != base.chainHash) {
+        if (Delta.readPreviousHash(encodedDelta) != base.content.chainHash) {
             throw new NyalaException(
-                    SqlState.DATA_CORRUPTED, "the metadata log has forked at or before version " + base.version);
+                    SqlState.DATA_CORRUPTED,
+                    "the metadata log has forked at or before version " + base.content.version);
         }
         MetadataEditor editor = new MetadataEditor(base);
         Delta.readOperations(encodedDelta, blobs).forEach(editor::applyOperation);
@@ -66,13 +85,13 @@ public final class MetadataEditor {
     static MetadataState applyUncommitted(MetadataState base, List<? extends Change> changes) {
         MetadataEditor editor = new MetadataEditor(base);
         changes.forEach(editor::applyChange);
-        editor.state.version = base.version;
-        return editor.state;
+        editor.state.version = base.content.version;
+        return editor.snapshot;
     }
 
     /** Returns the state so far. It is valid until the next change. */
     public MetadataState getState() {
-        return state;
+        return snapshot;
     }
 
     public void applyChange(Change change) {
@@ -82,10 +101,10 @@ public final class MetadataEditor {
             case Change.AddFiles add -> resolver.addFiles(add.tableId(), add.files(), false);
             case Change.OverwritePartitions overwrite -> resolver.overwritePartitions(overwrite);
             case Change.VerifyRows verify -> detector.verifyRows(verify);
-            case Change.VerifyReplicas verify -> ReplicaVerifier.verifyReplicas(state, verify);
+            case Change.VerifyReplicas verify -> ReplicaVerifier.verifyReplicas(snapshot, verify);
             case Change.VerifyTables verify -> detector.verifyTables(verify);
-            case Change.VerifyDefinition verify -> DefinitionVerifier.verifyDefinition(state, verify);
-            case Change.VerifyAppend verify -> DefinitionVerifier.verifyAppend(state, verify);
+            case Change.VerifyDefinition verify -> DefinitionVerifier.verifyDefinition(snapshot, verify);
+            case Change.VerifyAppend verify -> DefinitionVerifier.verifyAppend(snapshot, verify);
             case Change.FingerprintedRequest.Verify verify ->
                 detector.verifyFingerprint(
                         verify.tableId(),
@@ -94,7 +113,7 @@ public final class MetadataEditor {
             case Change.FingerprintedRequest.Overwrite(Change.OverwritePartitions overwrite, long baseFingerprint) -> {
                 detector.verifyFingerprint(
                         overwrite.tableId(),
-                        overwrite.getSelection(state.requireTable(overwrite.tableId())),
+                        overwrite.getSelection(state.definitions.requireTable(overwrite.tableId())),
                         baseFingerprint);
                 resolver.overwritePartitions(overwrite);
             }
@@ -131,19 +150,20 @@ public final class MetadataEditor {
 
     private Result finish(Delta delta) {
         state.chainHash = Delta.computeHash(delta.bytes());
-        return new Result(state, delta, deletions);
+        return new Result(snapshot, delta, deletions);
     }
 
     private void applyOperation(Change change) {
         operations.add(change);
         RelationEditor relations = new RelationEditor(state);
-        RoleEditor roles = new RoleEditor(state);
+        RoleEditor roles = new RoleEditor(state.definitions);
         switch (change) {
             case Operation operation -> applyCatalogOperation(operation);
             case Change.AddColumn add -> new ColumnEditor(state, add.tableId()).addColumn(add);
             case Change.DropColumn drop -> new ColumnEditor(state, drop.tableId()).dropColumn(drop);
             case Change.RenameColumn rename
-            when state.views.containsKey(rename.tableId()) -> new RelationEditor(state).renameViewColumn(rename);
+            when state.definitions.views.containsKey(rename.tableId()) ->
+                new RelationEditor(state).renameViewColumn(rename);
             case Change.RenameColumn rename -> new ColumnEditor(state, rename.tableId()).renameColumn(rename);
             case Change.AlterColumnType alter -> new ColumnEditor(state, alter.tableId()).alterColumnType(alter);
             case Change.DropNotNull drop -> new ColumnEditor(state, drop.tableId()).dropNotNull(drop);
@@ -160,7 +180,9 @@ public final class MetadataEditor {
             case Change.RenameRelation rename -> relations.renameRelation(rename);
             case Change.UndropTable undrop -> relations.undropTable(undrop);
             case Change.RecordTime time ->
-                state.undoLog = state.undoLog.addCommitTime(state.version, time.timeMicros(), state.featureLevel);
+                state.undoLog = state.undoLog.addCommitTime(
+                        state.version,
+                        LegacyUndo.adjustCommitTime(state.undoLog, time.timeMicros(), state.featureLevel));
             case Change.SetOwner setOwner -> relations.setOwner(setOwner);
             case Change.CreateRole create -> roles.createRole(create.role());
             case Change.AlterRole alter -> roles.alterRole(alter.role(), alter.baseRole());
@@ -172,7 +194,7 @@ public final class MetadataEditor {
             case Change.RecordImport record ->
                 state.importedFiles = state.importedFiles.plus(
                         record.tableId(),
-                        state.getImportedFiles(record.tableId()).appendEntries(record.entries()));
+                        snapshot.getImportedFiles(record.tableId()).appendEntries(record.entries()));
             case Change.SetExtension set -> new ExtensionEditor(state).setExtension(set);
             case Change.LockFiles lock -> state.fileLocks = state.fileLocks.addLock(lock);
             case Change.QueueLock queue -> state.fileLocks = state.fileLocks.addToQueue(queue.request());
@@ -206,7 +228,7 @@ public final class MetadataEditor {
             case Operation.RecordCommitId commit ->
                 state.commitIds = state.commitIds.appendKey(commit.commitId(), state.version);
             case Operation.AllocateObjectIds allocate ->
-                state.nextObjectId = Math.addExact(state.nextObjectId, allocate.count());
+                state.definitions.nextObjectId = Math.addExact(state.definitions.nextObjectId, allocate.count());
             case Operation.BeginWrite begin ->
                 state.openWrites = state.openWrites.plus(state.nextWriteId++, begin.coordinator());
             case Operation.CloseWrite close -> closeWrite(close.writeId());
@@ -227,7 +249,7 @@ public final class MetadataEditor {
         if (state.lineage.epochs().isEmpty()) {
             // Nodes have replayed different parts of an earlier release's log.
             state.undoLog = UndoLog.startAt(state.version);
-            new ExtensionEditor(state).markUnrecordedImports();
+            UnrecordedImports.listMarks(snapshot).forEach(new ExtensionEditor(state)::setExtension);
         }
         long firstOpenWriteId = state.openWrites.isEmpty() ? state.nextWriteId : state.openWrites.firstKey();
         state.lineage = state.lineage.appendEpoch(
@@ -244,8 +266,8 @@ public final class MetadataEditor {
         if (change.tableId() == ImportedFiles.MOVED_WRITES_ID) {
             return change;
         }
-        String tableName = state.requireTable(change.tableId()).getName();
-        ByteString newEntries = state.getImportedFiles(change.tableId()).findNewEntries(change.entries());
+        String tableName = state.definitions.requireTable(change.tableId()).getName();
+        ByteString newEntries = snapshot.getImportedFiles(change.tableId()).findNewEntries(change.entries());
         if (change.requiresNew() && newEntries.size() < change.entries().size()) {
             throw new NyalaException(
                             SqlState.SERIALIZATION_FAILURE,

@@ -5,12 +5,17 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.editing.Definitions;
+import io.nyala.metadata.editing.MutableState;
+import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.manifest.ManifestEntry;
 import io.nyala.metadata.manifest.ManifestList;
 import io.nyala.metadata.manifest.ManifestWriter;
 import io.nyala.metadata.manifest.PackedManifest;
+import io.nyala.metadata.table.TableState;
+import io.nyala.metadata.undo.UndoLog;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.random.RandomGenerator;
@@ -35,7 +40,8 @@ public final class RestoredState {
     /** Whether release 6b86ebf restored state as a new cluster, which kept the id of its source. */
     public static boolean isCopyWithSourceId(MetadataState state) {
         return state.getWorkerLifecycle(BACKUP_MEMBER_NAME) == WorkerLifecycle.REMOVED
-                && state.clusterExtensions
+                && state.content
+                        .clusterExtensions
                         .getValue(Extension.CLUSTER_RESTORED_WITH_OWN_ID)
                         .isEmpty();
     }
@@ -53,9 +59,10 @@ public final class RestoredState {
     /** @param changes are applied in the same version */
     public static MetadataState createState(
             MetadataState backup, List<? extends Change> changes, RandomGenerator random) {
-        MetadataState base = new MetadataState(backup);
-        base.lineage = backup.lineage.startCluster(random.nextLong(1, Long.MAX_VALUE));
-        base.clusterExtensions = backup.clusterExtensions.withValue(Extension.CLUSTER_FORK_HOLDS, ByteString.EMPTY);
+        MutableState base = new MutableState(backup.content);
+        base.lineage = backup.content.lineage.startCluster(random.nextLong(1, Long.MAX_VALUE));
+        base.clusterExtensions =
+                backup.content.clusterExtensions.withValue(Extension.CLUSTER_FORK_HOLDS, ByteString.EMPTY);
         base.witnesses = WitnessSet.NONE;
         base.workerLifecycles = TreePMap.empty();
         base.retirements = TreePMap.empty();
@@ -67,13 +74,13 @@ public final class RestoredState {
                 .sum();
         if (setCount < Math.min(MIN_SET_COUNT, fileCount)) {
             setCount = (int) Math.min(MIN_SET_COUNT, fileCount);
-            distributeFiles(base, setCount);
+            distributeFiles(backup, base.definitions, setCount);
         }
         for (int setId = 0; setId < setCount; setId++) {
             base.replicaSets = base.replicaSets.plus(
                     setId, new ReplicaSet(setId, List.of(BACKUP_MEMBER_NAME), backup.getVersion()));
         }
-        MetadataEditor editor = new MetadataEditor(base);
+        MetadataEditor editor = new MetadataEditor(new MetadataState(base));
         editor.applyChange(new Operation.StartEpoch(random.nextLong(1, Long.MAX_VALUE), true));
         registerBackupMember().forEach(editor::applyChange);
         changes.forEach(editor::applyChange);
@@ -81,10 +88,10 @@ public final class RestoredState {
     }
 
     /** Assigns the files to the replica sets in turn. */
-    private static void distributeFiles(MetadataState state, int setCount) {
+    private static void distributeFiles(MetadataState backup, Definitions definitions, int setCount) {
         PrimitiveIterator.OfInt setIds =
                 IntStream.iterate(0, setId -> (setId + 1) % setCount).iterator();
-        for (TableState table : state.getTables().map(TableState.class::cast).toList()) {
+        for (TableState table : backup.getTables().map(TableState.class::cast).toList()) {
             List<Blob> manifests = table.manifestList.blobs().stream()
                     .flatMap(blob -> ManifestWriter.writeEntries(new PackedManifest(blob)
                                     .getEntries().stream()
@@ -94,7 +101,7 @@ public final class RestoredState {
                                             .toList())
                             .stream())
                     .toList();
-            state.putRelation(table.withFiles(table.mappingBlobs, ManifestList.EMPTY.appendManifests(manifests)));
+            definitions.putRelation(table.withFiles(table.mappingBlobs, ManifestList.EMPTY.appendManifests(manifests)));
         }
     }
 }

@@ -7,8 +7,15 @@ import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.codec.ChangeReader;
+import io.nyala.metadata.codec.ChangeWriter;
+import io.nyala.metadata.editing.ExtensionEditor;
+import io.nyala.metadata.editing.MutableState;
+import io.nyala.metadata.epoch.Lineage;
 import io.nyala.metadata.file.ImportedFiles;
 import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.index.LabelIndex;
+import io.nyala.metadata.undo.UndoLog;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,7 +40,7 @@ final class RootSections {
 
     private RootSections() {}
 
-    static Map<Integer, ByteString> encodeSections(MetadataState state) {
+    static Map<Integer, ByteString> encodeSections(MutableState state) {
         Map<Integer, ByteString> sections = new TreeMap<>(Map.of(
                 FEATURE_LEVEL,
                 encodeField(state.featureLevel),
@@ -59,7 +66,7 @@ final class RootSections {
         return sections;
     }
 
-    static void decodeSection(int tag, ByteString section, MetadataState state, Map<BlobId, Blob> blobs) {
+    static void decodeSection(int tag, ByteString section, MutableState state, Map<BlobId, Blob> blobs) {
         BinaryReader in = new BinaryReader(section);
         FileLocks locks = state.fileLocks;
         switch (tag) {
@@ -89,7 +96,7 @@ final class RootSections {
         }
     }
 
-    private static Map<Integer, List<BlobId>> collectImportChunkIds(MetadataState state) {
+    private static Map<Integer, List<BlobId>> collectImportChunkIds(MutableState state) {
         Map<Integer, List<BlobId>> idsByTableId = new TreeMap<>();
         state.importedFiles.forEach((tableId, files) -> idsByTableId.put(
                 tableId, files.chunks().stream().map(Blob::getId).toList()));
@@ -97,15 +104,15 @@ final class RootSections {
     }
 
     /** Covers roles and views. The extensions of a table are in its definition blob. */
-    private static Map<Integer, Extensions> collectObjectExtensions(MetadataState state) {
+    private static Map<Integer, Extensions> collectObjectExtensions(MutableState state) {
         Map<Integer, Extensions> extensionsByObjectId = new TreeMap<>();
-        state.roles.forEach((roleId, role) -> extensionsByObjectId.put(roleId, role.extensions()));
-        state.views.forEach((viewId, view) -> extensionsByObjectId.put(viewId, view.getExtensions()));
+        state.definitions.roles.forEach((roleId, role) -> extensionsByObjectId.put(roleId, role.extensions()));
+        state.definitions.views.forEach((viewId, view) -> extensionsByObjectId.put(viewId, view.getExtensions()));
         extensionsByObjectId.values().removeIf(Extensions::isEmpty);
         return extensionsByObjectId;
     }
 
-    private static void restoreExtensions(MetadataState state, int objectId, Extensions extensions) {
+    private static void restoreExtensions(MutableState state, int objectId, Extensions extensions) {
         ExtensionEditor editor = new ExtensionEditor(state);
         extensions
                 .valuesByTag()

@@ -7,6 +7,7 @@ import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.manifest.ManifestWriter;
 import io.nyala.metadata.manifest.PackedManifest;
+import io.nyala.metadata.table.TableState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -47,12 +48,12 @@ public final class SkippedDeletions {
                                 deletions.add(new FileDeletion.RemovedFiles(List.of(new PackedManifest(purged)))));
             }
         });
-        oldState.openWrites.keySet().stream()
+        oldState.content.openWrites.keySet().stream()
                 .filter(newState::isWriteClosed)
                 .forEach(writeId -> deletions.add(new FileDeletion.ClosedWrite(writeId, keptFileIds)));
         Set<Integer> heldSetIds = findHeldSetIds(newState, workerName);
         findHeldSetIds(oldState, workerName).stream()
-                .filter(setId -> newState.replicaSets.containsKey(setId) && !heldSetIds.contains(setId))
+                .filter(setId -> newState.content.replicaSets.containsKey(setId) && !heldSetIds.contains(setId))
                 .forEach(setId -> deletions.add(new FileDeletion.ReleasedReplicas(setId, workerName)));
         return deletions;
     }
@@ -63,12 +64,12 @@ public final class SkippedDeletions {
      * and a fork has been in service for too long to be abandoned.
      */
     private static boolean isSuccessor(MetadataState oldState, MetadataState newState, boolean sharesManifest) {
-        OptionalLong lastCommitId = oldState.commitIds.findLastKey();
-        return oldState.epoch == newState.epoch
+        OptionalLong lastCommitId = oldState.content.commitIds.findLastKey();
+        return oldState.content.epoch == newState.content.epoch
                 || (lastCommitId.isPresent()
                         && newState.findCommitVersion(lastCommitId.getAsLong(), 0)
                                 .isPresent())
-                || (sharesManifest && !newState.remembersCommitsAfter(oldState.version));
+                || (sharesManifest && !newState.remembersCommitsAfter(oldState.content.version));
     }
 
     /** Returns the sets that workerName is a member of, or has left within the grace period. */
@@ -77,7 +78,7 @@ public final class SkippedDeletions {
                         state.getReplicaSets().stream()
                                 .filter(set -> set.workerNames().contains(workerName))
                                 .map(ReplicaSet::id),
-                        state.retirements.values().stream()
+                        state.content.retirements.values().stream()
                                 .flatMap(retirement -> retirement.replicas().stream())
                                 .filter(released -> released.workerName().equals(workerName))
                                 .map(FileDeletion.ReleasedReplicas::replicaSetId))
@@ -88,7 +89,7 @@ public final class SkippedDeletions {
         Stream<Blob> liveManifests =
                 state.getTables().flatMap(table -> ((TableState) table).manifestList.blobs().stream());
         Stream<Blob> retiredManifests =
-                state.retirements.values().stream().flatMap(retirement -> retirement.manifests().stream());
+                state.content.retirements.values().stream().flatMap(retirement -> retirement.manifests().stream());
         return Blob.indexBlobs(Stream.concat(liveManifests, retiredManifests).toList());
     }
 }

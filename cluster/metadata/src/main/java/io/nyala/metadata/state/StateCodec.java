@@ -8,13 +8,14 @@ import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.editing.MutableState;
+import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.ReplicaSet;
-import io.nyala.metadata.manifest.ManifestList;
-import io.nyala.metadata.relation.Relation;
-import io.nyala.metadata.relation.RelationHeader;
+import io.nyala.metadata.legacy.LegacyUndo;
 import io.nyala.metadata.relation.Schema;
-import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.metadata.table.RelationCodec;
+import io.nyala.metadata.undo.UndoLog;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -33,15 +34,23 @@ public final class StateCodec {
 
     private StateCodec() {}
 
-    public static ByteString encodeRoot(MetadataState state) {
+    public static ByteString encodeRoot(MetadataState snapshot) {
+        MutableState state = snapshot.content;
         List<BlobId> blobIds = new ArrayList<>();
-        state.forEachBlob(blob -> blobIds.add(blob.getId()));
+        snapshot.forEachBlob(blob -> blobIds.add(blob.getId()));
         BinaryWriter out = new BinaryWriter().writeFields(FORMAT_VERSION, blobIds);
-        out.writeFields(state.version, state.chainHash, state.epoch, state.nextObjectId, state.nextWriteId);
+        out.writeFields(state.version, state.chainHash, state.epoch, state.definitions.nextObjectId, state.nextWriteId);
         out.writeFields(state.witnesses.names(), state.witnesses.sinceVersion(), state.witnesses.previousNames());
         out.writeFields(
-                state.roles.values(), state.grants, state.workerLifecycles, state.openWrites, state.schemas.size());
-        state.schemas.values().forEach(schema -> out.writeFields(schema.id(), schema.name(), schema.ownerId()));
+                state.definitions.roles.values(),
+                state.definitions.grants,
+                state.workerLifecycles,
+                state.openWrites,
+                state.definitions.schemas.size());
+        state.definitions
+                .schemas
+                .values()
+                .forEach(schema -> out.writeFields(schema.id(), schema.name(), schema.ownerId()));
         out.writeFields(state.replicaSets.size());
         state.replicaSets
                 .values()
@@ -49,8 +58,8 @@ public final class StateCodec {
                         set.workerNames(),
                         set.modifiedVersion(),
                         Objects.equals(state.replicaSetIdsByWorkers.get(set.workerNames()), set.id())));
-        out.writeFields(state.relations.size());
-        state.relations.values().forEach(relation -> writeRelation(out, relation));
+        out.writeFields(state.definitions.relations.size());
+        state.definitions.relations.values().forEach(relation -> RelationCodec.writeRelation(out, relation));
         out.writeFields(state.retirements.size());
         state.retirements.forEach((version, retirement) -> {
             out.writeFields(
@@ -81,12 +90,7 @@ public final class StateCodec {
                 .collect(Collectors.toSet());
         return missingIds.isEmpty()
                 ? Map.of()
-                : Blob.indexBlobs(base.undoLog.entriesByVersion().values().stream()
-                        .flatMap(List::stream)
-                        .filter(entry -> entry.kind() == UndoLog.Kind.COLUMNS_CHANGED)
-                        .map(entry -> TableDefinition.decode(entry.blobs().getFirst())
-                                .withoutComments()
-                                .encode())
+                : Blob.indexBlobs(LegacyUndo.streamCompactDefinitions(base.content.undoLog)
                         .filter(blob -> missingIds.contains(blob.getId()))
                         .toList());
     }
@@ -95,26 +99,28 @@ public final class StateCodec {
         BinaryReader in = new BinaryReader(root);
         Iterator<BlobId> blobIds = readBlobIds(in).iterator();
         Supplier<Blob> nextBlob = () -> Blob.requireBlob(blobs, blobIds.next());
-        MetadataState state = new MetadataState();
+        MutableState state = new MutableState();
         state.version = in.readLong();
         state.undoLog = UndoLog.startAt(state.version);
         state.chainHash = in.readLong();
         state.epoch = in.readLong();
-        state.nextObjectId = in.readInt();
+        state.definitions.nextObjectId = in.readInt();
         state.nextWriteId = in.readLong();
         state.witnesses = new WitnessSet(in.readStrings(), in.readLong(), in.readStrings());
-        in.readList(in::readRole).forEach(role -> state.roles = state.roles.plus(role.id(), role));
-        state.grants = state.grants.plusAll(in.readMap(in::readInt, () -> in.readList(in::readGrant)));
+        in.readList(in::readRole)
+                .forEach(role -> state.definitions.roles = state.definitions.roles.plus(role.id(), role));
+        state.definitions.grants =
+                state.definitions.grants.plusAll(in.readMap(in::readInt, () -> in.readList(in::readGrant)));
         state.workerLifecycles =
                 state.workerLifecycles.plusAll(in.readMap(in::readString, () -> in.readEnum(WorkerLifecycle.class)));
         state.openWrites = state.openWrites.plusAll(in.readMap(in::readLong, in::readNodeIdentity));
         in.readList(() -> new Schema(in.readInt(), in.readString(), in.readInt()))
-                .forEach(state::putSchema);
+                .forEach(state.definitions::putSchema);
         readReplicaSets(in, state);
-        in.readList(() -> readRelation(in, nextBlob)).forEach(state::putRelation);
+        in.readList(() -> RelationCodec.readRelation(in, nextBlob)).forEach(state.definitions::putRelation);
         state.retirements = state.retirements.plusAll(in.readMap(
                 in::readLong,
-                () -> new MetadataState.Retirement(
+                () -> new MutableState.Retirement(
                         in.readList(nextBlob),
                         in.readList(() -> new FileDeletion.ReleasedReplicas(in.readInt(), in.readString())))));
         state.commitIds = state.commitIds.withChunks(in.readList(nextBlob));
@@ -123,7 +129,7 @@ public final class StateCodec {
             in.readMap(in::readInt, in::readBytes)
                     .forEach((tag, section) -> RootSections.decodeSection(tag, section, state, blobs));
         }
-        return state;
+        return new MetadataState(state);
     }
 
     private static List<BlobId> readBlobIds(BinaryReader in) {
@@ -137,7 +143,7 @@ public final class StateCodec {
         return in.readList(in::readBlobId);
     }
 
-    private static void readReplicaSets(BinaryReader in, MetadataState state) {
+    private static void readReplicaSets(BinaryReader in, MutableState state) {
         int setCount = in.readInt();
         for (int id = 0; id < setCount; id++) {
             ReplicaSet set = new ReplicaSet(id, in.readStrings(), in.readLong());
@@ -146,33 +152,5 @@ public final class StateCodec {
                 state.replicaSetIdsByWorkers = state.replicaSetIdsByWorkers.plus(set.workerNames(), id);
             }
         }
-    }
-
-    static void writeRelation(BinaryWriter out, Relation relation) {
-        out.writeFields(relation.getId(), relation.getSchemaId(), relation.getName(), relation.getOwnerId());
-        if (relation instanceof TableState table) {
-            ManifestList manifests = table.manifestList;
-            out.writeFields(
-                    true,
-                    table.mappingBlobs.size(),
-                    manifests.blobs().size(),
-                    manifests.fileCount(),
-                    manifests.rowCount(),
-                    manifests.sizeBytes());
-        } else {
-            out.writeFields(false, ((ViewMetadata) relation).getDefinition());
-        }
-    }
-
-    static Relation readRelation(BinaryReader in, Supplier<Blob> nextBlob) {
-        RelationHeader header = new RelationHeader(in.readInt(), in.readInt(), in.readString(), in.readInt());
-        boolean isTable = in.readBoolean();
-        return isTable
-                ? new TableState(
-                        header,
-                        nextBlob.get(),
-                        in.readList(nextBlob),
-                        new ManifestList(in.readList(nextBlob), in.readLong(), in.readLong(), in.readLong()))
-                : new ViewMetadata(header, in.readViewDefinition());
     }
 }

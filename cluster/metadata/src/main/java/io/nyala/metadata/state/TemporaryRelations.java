@@ -10,6 +10,9 @@ import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.editing.Definitions;
+import io.nyala.metadata.editing.MutableState;
+import io.nyala.metadata.editing.RelationEditor;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ImportedFiles;
@@ -22,6 +25,7 @@ import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.metadata.table.TableState;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,28 +80,31 @@ public final class TemporaryRelations {
      * @param holderSource as MetadataService.findHolders
      */
     public MetadataSnapshot addTo(MetadataSnapshot snapshot, LongFunction<Optional<List<String>>> holderSource) {
-        MetadataState state = new MetadataState((MetadataState) snapshot);
-        state.putSchema(Schema.TEMPORARY);
-        state.schemaIdsByName = state.schemaIdsByName.plus(Schema.TEMPORARY_ALIAS, Schema.TEMPORARY.id());
-        state.grants = state.grants.plus(Schema.TEMPORARY.id(), SCHEMA_GRANTS);
+        MutableState content = new MutableState(((MetadataState) snapshot).content);
+        Definitions definitions = content.definitions;
+        MetadataState state = new MetadataState(content);
+        definitions.putSchema(Schema.TEMPORARY);
+        definitions.schemaIdsByName = definitions.schemaIdsByName.plus(Schema.TEMPORARY_ALIAS, Schema.TEMPORARY.id());
+        definitions.grants = definitions.grants.plus(Schema.TEMPORARY.id(), SCHEMA_GRANTS);
         for (FileGroup group : groups.values()) {
             ReplicaSet set = group.set;
             List<String> names = holderSource.apply(group.fileId).orElse(set.workerNames());
-            state.replicaSets = state.replicaSets.plus(
+            content.replicaSets = content.replicaSets.plus(
                     set.id(), new ReplicaSet(set.id(), names.stream().sorted().toList(), set.modifiedVersion()));
         }
         entries.forEach((relationId, entry) -> {
-            state.putRelation(entry.relation);
+            definitions.putRelation(entry.relation);
             if (!entry.importedFiles.chunks().isEmpty()) {
-                state.importedFiles = state.importedFiles.plus(relationId, entry.importedFiles);
+                content.importedFiles = content.importedFiles.plus(relationId, entry.importedFiles);
             }
             if (!entry.grants.isEmpty()) {
-                state.grants = state.grants.plus(relationId, entry.grants);
+                definitions.grants = definitions.grants.plus(relationId, entry.grants);
             }
         });
         entries.forEach((relationId, entry) -> {
-            if (state.views.containsKey(relationId) && !entry.usedTypes.equals(findUsedTypes(state, entry.relation))) {
-                new RelationEditor(state).dropRelation(new Change.DropRelation(relationId, true));
+            if (definitions.views.containsKey(relationId)
+                    && !entry.usedTypes.equals(findUsedTypes(state, entry.relation))) {
+                new RelationEditor(content).dropRelation(new Change.DropRelation(relationId, true));
             }
         });
         return state;
@@ -110,8 +117,10 @@ public final class TemporaryRelations {
         result.groups.putAll(groups);
         result.nextSetId = nextSetId;
         int schemaId = Schema.TEMPORARY.id();
-        state.relationsByName
-                .subMap(new MetadataState.RelationName(schemaId, ""), new MetadataState.RelationName(schemaId + 1, ""))
+        state.content
+                .definitions
+                .relationsByName
+                .subMap(new Definitions.RelationName(schemaId, ""), new Definitions.RelationName(schemaId + 1, ""))
                 .values()
                 .forEach(relation -> result.addEntry(state, relation, entries.get(relation.getId())));
         Set<Long> writeIds = result.getWriteIds();
@@ -212,7 +221,7 @@ public final class TemporaryRelations {
         List<String> names = state.getReplicaSet(file.replicaSetId()).workerNames();
         ReplicaSet set = groups.computeIfAbsent(
                         new GroupKey(FileIds.getWriteId(file.fileId()), names),
-                        _ -> new FileGroup(new ReplicaSet(nextSetId++, names, state.version), file.fileId()))
+                        _ -> new FileGroup(new ReplicaSet(nextSetId++, names, state.content.version), file.fileId()))
                 .set();
         return new DataFile(
                 file.fileId(),
@@ -229,7 +238,7 @@ public final class TemporaryRelations {
         List<DataType> types = new ArrayList<>();
         if (relation instanceof ViewMetadata view) {
             for (ViewDefinition.Dependency dependency : view.getDefinition().dependencies()) {
-                Relation used = state.relations.get(dependency.relationId());
+                Relation used = state.content.definitions.relations.get(dependency.relationId());
                 if (used == null) {
                     return Optional.empty();
                 }

@@ -4,10 +4,16 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.epoch.Lineage;
 import io.nyala.metadata.file.WriteHorizon;
+import io.nyala.metadata.index.KeyLog;
 import io.nyala.metadata.manifest.FileSelector;
 import io.nyala.metadata.relation.TableHistory;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.TableState;
+import io.nyala.metadata.undo.CommitTimes;
+import io.nyala.metadata.undo.DropIndex;
+import io.nyala.metadata.undo.UndoLog;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -22,16 +28,17 @@ import java.util.stream.Stream;
 record UndoReader(MetadataState state) implements TableHistory {
     @Override
     public void checkRetained(long version) {
-        if (version < state.undoLog.oldestVersion()) {
+        if (version < state.content.undoLog.oldestVersion()) {
             throw createExpiredError("metadata version " + version + " has expired");
         }
     }
 
     @Override
     public long findVersion(long timeMicros, long nowMicros) {
-        KeyLog times = state.undoLog.commitTimes();
-        long version = CommitTimes.findVersion(times, state.version, timeMicros, nowMicros);
-        if (times.chunks().isEmpty() || version < Math.max(times.getFirstVersion(), state.undoLog.oldestVersion())) {
+        KeyLog times = state.content.undoLog.commitTimes();
+        long version = CommitTimes.findVersion(times, state.content.version, timeMicros, nowMicros);
+        if (times.chunks().isEmpty()
+                || version < Math.max(times.getFirstVersion(), state.content.undoLog.oldestVersion())) {
             throw createExpiredError("that time is before the retained history");
         }
         if (mayLackCommits(version)) {
@@ -48,7 +55,8 @@ record UndoReader(MetadataState state) implements TableHistory {
      * recovery that relied only on empty disks loses no acknowledged commit.
      */
     private boolean mayLackCommits(long version) {
-        long commitVersion = state.undoLog
+        long commitVersion = state.content
+                .undoLog
                 .commitTimes()
                 .streamNewestFirst()
                 .mapToLong(KeyLog.Entry::version)
@@ -56,10 +64,10 @@ record UndoReader(MetadataState state) implements TableHistory {
                 .findFirst()
                 .orElse(version);
         Set<Long> losslessVersions = EmptyDiskRecoveries.readEpochIds(state).stream()
-                .flatMap(epochId -> state.lineage.findSuccessor(epochId).stream())
+                .flatMap(epochId -> state.content.lineage.findSuccessor(epochId).stream())
                 .map(Lineage.Epoch::startVersion)
                 .collect(Collectors.toSet());
-        return state.lineage.epochs().stream()
+        return state.content.lineage.epochs().stream()
                 .filter(Lineage.Epoch::isForced)
                 .map(Lineage.Epoch::startVersion)
                 .anyMatch(startVersion -> startVersion > commitVersion
@@ -69,17 +77,18 @@ record UndoReader(MetadataState state) implements TableHistory {
 
     @Override
     public TableMetadata getTable(int tableId, long version) {
-        if (version < 0 || version > state.version) {
+        if (version < 0 || version > state.content.version) {
             throw new NyalaException(
                     SqlState.INVALID_PARAMETER_VALUE,
-                    "metadata version %d does not exist; the current one is %d".formatted(version, state.version));
+                    "metadata version %d does not exist; the current one is %d"
+                            .formatted(version, state.content.version));
         }
         checkRetained(version);
-        TableState table = state.requireTable(tableId);
+        TableState table = state.content.definitions.requireTable(tableId);
         boolean hasExisted = true;
         Blob definition = table.definitionBlob;
         List<Blob> removedManifests = new ArrayList<>();
-        for (UndoLog.Entry entry : state.undoLog.entriesByVersion().tailMap(version, false).values().stream()
+        for (UndoLog.Entry entry : state.content.undoLog.entriesByVersion().tailMap(version, false).values().stream()
                 .flatMap(List::stream)
                 .filter(entry -> entry.tableId() == tableId)
                 .toList()
@@ -109,12 +118,12 @@ record UndoReader(MetadataState state) implements TableHistory {
 
     @Override
     public List<DroppedTable> listDroppedTables() {
-        return listTables(state.undoLog.drops().dropsByTableId().values().stream());
+        return listTables(state.content.undoLog.drops().dropsByTableId().values().stream());
     }
 
     @Override
     public List<DroppedTable> listDroppedTables(String name) {
-        return listTables(state.undoLog.drops().streamDrops(name));
+        return listTables(state.content.undoLog.drops().streamDrops(name));
     }
 
     @Override
@@ -127,8 +136,9 @@ record UndoReader(MetadataState state) implements TableHistory {
         Set<Long> currentIds = new HashSet<>(fileIds);
         List<Long> otherSourceIds = new ArrayList<>();
         Set<Long> mergeVersions = new LinkedHashSet<>();
-        state.merges
-                .tailMap(Math.max(baseVersion, state.undoLog.oldestVersion()), false)
+        state.content
+                .merges
+                .tailMap(Math.max(baseVersion, state.content.undoLog.oldestVersion()), false)
                 .forEach((version, merges) -> {
                     for (Operation.RecordMerge merge : merges) {
                         if (merge.sourceFileIds().stream().anyMatch(currentIds::contains)) {
@@ -146,15 +156,17 @@ record UndoReader(MetadataState state) implements TableHistory {
                 currentIds,
                 otherSourceIds,
                 mergeVersions.stream()
-                        .flatMap(version -> state.undoLog.entriesByVersion().getOrDefault(version, List.of()).stream())
+                        .flatMap(version ->
+                                state.content.undoLog.entriesByVersion().getOrDefault(version, List.of()).stream())
                         .filter(entry -> entry.kind() == UndoLog.Kind.FILES_REMOVED && entry.tableId() == tableId)
                         .flatMap(entry -> entry.blobs().stream())
                         .toList());
     }
 
     /** Returns the last drop of a table that is still dropped. */
-    Optional<DropIndex.Drop> findDrop(int tableId) {
-        return Optional.ofNullable(state.undoLog.drops().dropsByTableId().get(tableId))
+    private Optional<DropIndex.Drop> findDrop(int tableId) {
+        return Optional.ofNullable(
+                        state.content.undoLog.drops().dropsByTableId().get(tableId))
                 .filter(this::isStillDropped);
     }
 
@@ -166,18 +178,19 @@ record UndoReader(MetadataState state) implements TableHistory {
     }
 
     private boolean isStillDropped(DropIndex.Drop drop) {
-        return !state.relations.containsKey(drop.entry().tableId());
+        return !state.content.definitions.relations.containsKey(drop.entry().tableId());
     }
 
     /** Also selects the files of an open transaction. */
     private FileSelector selectFilesAfter(long version) {
-        Set<Long> laterWriteIds = new HashSet<>(state.openWrites.keySet());
-        state.undoLog
+        Set<Long> laterWriteIds = new HashSet<>(state.content.openWrites.keySet());
+        state.content
+                .undoLog
                 .closedWrites()
                 .streamNewestFirst()
                 .takeWhile(write -> write.version() > version)
                 .forEach(write -> laterWriteIds.add(write.key()));
-        WriteHorizon horizon = new WriteHorizon(state.nextWriteId, laterWriteIds);
+        WriteHorizon horizon = new WriteHorizon(state.content.nextWriteId, laterWriteIds);
         return manifest -> IntStream.range(0, manifest.getFileCount())
                 .filter(index -> !horizon.includesFile(manifest.getFileId(index)))
                 .toArray();
@@ -186,6 +199,6 @@ record UndoReader(MetadataState state) implements TableHistory {
     private NyalaException createExpiredError(String cause) {
         return new NyalaException(SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: " + cause)
                 .withHint("The oldest retained version is %d. The catalog's deletion-grace-period sets the retention."
-                        .formatted(state.undoLog.oldestVersion()));
+                        .formatted(state.content.undoLog.oldestVersion()));
     }
 }

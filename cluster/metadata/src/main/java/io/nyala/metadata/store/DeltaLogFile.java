@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.metadata.state.Delta;
+import io.nyala.metadata.codec.Delta;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import io.nyala.common.FileTrees;
 import io.nyala.common.RepeatedErrors;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
-import io.nyala.metadata.state.Delta;
+import io.nyala.metadata.codec.Delta;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.StateCodec;

@@ -1,12 +1,12 @@
 package io.nyala.metadata.worker;
 
 import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.codec.ChangeWriter;
+import io.nyala.metadata.history.Histories;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.protocol.MetadataMessages;
-import io.nyala.metadata.state.ChangeWriter;
-import io.nyala.metadata.state.Histories;
 import io.nyala.metadata.state.MetadataState;
 import java.util.ArrayList;
 import java.util.List;

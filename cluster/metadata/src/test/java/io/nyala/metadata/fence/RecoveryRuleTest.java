@@ -2,7 +2,7 @@ package io.nyala.metadata.fence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.metadata.state.WitnessSet;
+import io.nyala.metadata.epoch.WitnessSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

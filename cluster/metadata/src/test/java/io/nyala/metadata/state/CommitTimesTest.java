@@ -79,7 +79,8 @@ class CommitTimesTest {
         earlierLog.commit(new Change.RecordTime(20));
         earlierLog.commit(new Change.RecordTime(10));
 
-        assertThat(earlierLog.getState().undoLog.commitTimes().findLastKey()).hasValue(20);
+        assertThat(earlierLog.getState().content.undoLog.commitTimes().findLastKey())
+                .hasValue(20);
     }
 
     @Test

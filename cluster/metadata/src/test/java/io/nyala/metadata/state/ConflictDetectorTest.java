@@ -8,6 +8,8 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.TestLog;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.codec.ChangeReader;
+import io.nyala.metadata.codec.ChangeWriter;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FileIds;
@@ -103,11 +105,11 @@ class ConflictDetectorTest {
         log.commit(
                 new Change.AddFiles(TABLE_ID, List.of(createFile(beginWrite(), 0, Set.of(1L))), WriteStatistics.EMPTY));
         mergeFiles(beginWrite(), List.of(0L));
-        assertThat(log.getState().merges).hasSize(1);
+        assertThat(log.getState().content.merges).hasSize(1);
 
         log.commit(new Operation.PurgeRetired(log.getState().getVersion()));
 
-        assertThat(log.getState().merges).isEmpty();
+        assertThat(log.getState().content.merges).isEmpty();
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.nyala.metadata.Operation;
 import io.nyala.metadata.TestLog;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.editing.MutableState;
 import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.Schema;
@@ -77,19 +78,19 @@ class ExtensionsTest {
     void unknownRootSectionIsSkippedAndUnsupportedFeatureLevelIsRefused() {
         MetadataState state = log.getState();
         ByteString root = StateCodec.encodeRoot(state);
-        Map<Integer, ByteString> sections = new HashMap<>(RootSections.encodeSections(state));
+        Map<Integer, ByteString> sections = new HashMap<>(RootSections.encodeSections(state.content));
         ByteString prefix = root.substring(
                 0,
                 root.size() - new BinaryWriter().writeFields(sections).toBytes().size());
         sections.put(UNKNOWN_TAG, VALUE);
         ByteString extendedRoot =
                 prefix.concat(new BinaryWriter().writeFields(sections).toBytes());
-        MetadataState laterState = new MetadataState(state);
-        laterState.featureLevel = FeatureLevel.SUPPORTED + 1;
+        MetadataState laterState = new MetadataState(new MutableState(state.content));
+        laterState.content.featureLevel = FeatureLevel.SUPPORTED + 1;
 
         assertThat(StateCodec.encodeRoot(StateCodec.decodeRoot(extendedRoot, state.indexBlobs())))
                 .isEqualTo(root);
         assertThatThrownBy(() -> StateCodec.decodeRoot(StateCodec.encodeRoot(laterState), state.indexBlobs()))
-                .hasMessageContaining("feature level " + laterState.featureLevel);
+                .hasMessageContaining("feature level " + laterState.content.featureLevel);
     }
 }

@@ -49,7 +49,7 @@ class LargeDefinitionsTest {
 
         log.commit(drop);
 
-        assertThat(log.getState().views).isEmpty();
+        assertThat(log.getState().content.definitions.views).isEmpty();
     }
 
     @Test
@@ -96,7 +96,11 @@ class LargeDefinitionsTest {
                 .toArray(Change[]::new));
 
         assertThat(log.getState().indexBlobs())
-                .containsKey(base.requireTable(TABLE_ID).definitionBlob.getId());
+                .containsKey(base.content
+                        .definitions
+                        .requireTable(TABLE_ID)
+                        .definitionBlob
+                        .getId());
         assertThat(log.getState().indexBlobs().values().stream()
                         .mapToLong(Blob::getSizeBytes)
                         .sum())

@@ -7,8 +7,10 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.TestLog;
 import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.editing.MutableState;
 import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.format.FeatureLevel;
+import io.nyala.metadata.index.KeyLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,14 +35,15 @@ class LoadLabelsTest {
 
     @Test
     void labelOfAnEarlierFeatureLevelOutlastsTheLabelsOfOtherTables() {
-        MetadataState state = new MetadataState(
-                MetadataState.INITIAL.withUncommitted(List.of(new Change.RecordLabel(TestLog.TABLE_ID, "monday"))));
-        KeyLog labels = state.labels;
+        MetadataState state = new MetadataState(new MutableState(
+                MetadataState.INITIAL.withUncommitted(List.of(new Change.RecordLabel(TestLog.TABLE_ID, "monday")))
+                        .content));
+        KeyLog labels = state.content.labels;
         // Stands for a million labelled commits, which would take too long.
         Blob fullChunk = new Blob(ByteString.copyFrom(new byte[labels.chunkKeyCount() * 2 * Long.BYTES]));
         List<Blob> chunks = new ArrayList<>(labels.chunks());
         chunks.addAll(Collections.nCopies(labels.maxChunkCount() - 1, fullChunk));
-        state.labels = labels.withChunks(chunks);
+        state.content.labels = labels.withChunks(chunks);
 
         MetadataState laterState =
                 state.withUncommitted(List.of(UPGRADE, new Change.RecordLabel(TestLog.TABLE_ID + 1, "tuesday")));
@@ -60,7 +63,7 @@ class LoadLabelsTest {
 
         MetadataState restored = StateCodec.decodeRoot(StateCodec.encodeRoot(state), state.indexBlobs());
 
-        assertThat(restored.labelIndex.bucketsByMinKey()).hasSizeGreaterThan(9);
+        assertThat(restored.content.labelIndex.bucketsByMinKey()).hasSizeGreaterThan(9);
         assertThat(labels)
                 .allMatch(label -> LoadLabels.hasDigest(restored, label))
                 .noneMatch(label -> restored.hasLabel(label.tableId(), "other " + label.label()));

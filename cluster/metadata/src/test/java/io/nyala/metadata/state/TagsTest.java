@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.codec.ChangeTag;
 import io.nyala.metadata.format.Tagged;
 import io.nyala.metadata.format.Tags;
 import io.nyala.metadata.relation.KeyCondition;
+import io.nyala.metadata.undo.UndoLog;
 import org.junit.jupiter.api.Test;
 
 class TagsTest {

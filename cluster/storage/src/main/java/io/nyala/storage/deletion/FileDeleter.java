@@ -7,7 +7,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ReplicaSet;
-import io.nyala.metadata.state.ForkHolds;
+import io.nyala.metadata.history.ForkHolds;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.LocalReplicas;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.Futures;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.state.ForkHolds;
+import io.nyala.metadata.history.ForkHolds;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.FileIdentity;

@@ -2,8 +2,8 @@ package io.nyala.coordinator.change;
 
 import io.nyala.function.ValueLimits;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.codec.ChangeWriter;
 import io.nyala.metadata.file.NewFile;
-import io.nyala.metadata.state.ChangeWriter;
 import io.nyala.metadata.statistics.WriteStatistics;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -3,7 +3,7 @@ package io.nyala.cli.backup;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.state.Histories;
+import io.nyala.metadata.history.Histories;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.metadata.store.StateArchive;

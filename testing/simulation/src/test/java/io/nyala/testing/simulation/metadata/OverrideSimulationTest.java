@@ -2,8 +2,8 @@ package io.nyala.testing.simulation.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.metadata.fence.FenceRule;
-import io.nyala.metadata.state.WitnessSet;
 import io.nyala.testing.simulation.metadata.RecoveryRun.Disk;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.nyala.testing.simulation.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.metadata.state.WitnessSet;
+import io.nyala.metadata.epoch.WitnessSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

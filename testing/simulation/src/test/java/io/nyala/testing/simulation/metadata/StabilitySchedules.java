@@ -3,7 +3,7 @@ package io.nyala.testing.simulation.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.state.ForkHolds;
+import io.nyala.metadata.history.ForkHolds;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.testing.simulation.metadata.RecoveryRun.Disk;
 import java.time.Duration;

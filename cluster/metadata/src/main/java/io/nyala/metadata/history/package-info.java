@@ -1,0 +1,2 @@
+/** Compares metadata histories, to tell successors from forks. */
+package io.nyala.metadata.history;
