@@ -10,4 +10,7 @@
 
 **Test.** `LoadExactnessTest.excludesAFieldOfAFileWithoutAHeader`, which failed first.
 
-**Cost.** None.
+**The first fix was incomplete.** `--no-header --exclude-column secret` into an existing table named no field, was ignored, and stored the second field in the
+next column. Only the original script showed that. Such a name is now refused, unless it is a directory of the file.
+
+**Cost.** A load that passed a name without effect must drop it.

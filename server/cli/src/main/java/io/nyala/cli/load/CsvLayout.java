@@ -6,7 +6,9 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.column.Column;
 import io.nyala.storage.importing.ColumnCoverage;
 import io.nyala.storage.importing.ColumnMatcher;
+import io.nyala.storage.importing.PartitionPath;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Names;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -14,8 +16,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,13 +128,27 @@ record CsvLayout(
     }
 
     /** Returns the fields of a file without a header: columns, and each other columnN that coverage lists, as field N. */
-    static List<Column> insertExcludedFields(List<Column> columns, ColumnCoverage coverage) {
+    static List<Column> insertExcludedFields(InputFile file, List<Column> columns, ColumnCoverage coverage) {
         List<Column> fields = new ArrayList<>(columns);
         for (int index = 0; index <= fields.size(); index++) {
             String name = getDefaultName(index + 1);
             if (coverage.isListed(name)
                     && ColumnMatcher.matchNames(List.of(name), columns).isEmpty()) {
                 fields.add(index, new Column(fields.size(), name, DataType.TEXT, false));
+            }
+        }
+        Set<String> knownNames = Stream.concat(
+                        fields.stream().map(Column::name),
+                        PartitionPath.parseAssignments(file.name()).stream().map(PartitionPath.Assignment::name))
+                .map(Names::normalizeName)
+                .collect(Collectors.toSet());
+        for (String name : coverage.excludedNames()) {
+            // The field that the user means by another name would be stored in a column.
+            if (!name.equals(ColumnCoverage.ALL_NAMES) && !knownNames.contains(Names.normalizeName(name))) {
+                throw new NyalaException(
+                                SqlState.UNDEFINED_COLUMN,
+                                "it has no header, so --exclude-column \"" + name + "\" names none of its fields")
+                        .withHint("Name a field by its position, such as --exclude-column column2.");
             }
         }
         return fields;

@@ -76,7 +76,9 @@ final class CsvUpload {
                     .toList();
             CsvLayout layout = CsvLayout.detectLayout(
                     file,
-                    options.hasNoHeader ? CsvLayout.insertExcludedFields(fieldColumns, table.coverage()) : fieldColumns,
+                    options.hasNoHeader
+                            ? CsvLayout.insertExcludedFields(file, fieldColumns, table.coverage())
+                            : fieldColumns,
                     options);
             OpenFile source = new OpenFile(file, layout, new CsvRowEncoder(layout, table, directoryTexts, options));
             return CsvChunks.streamChunks(file, progress.openFile(file.path()), layout.delimiter(), options)

@@ -106,6 +106,15 @@ class LoadExactnessTest extends LoadTestBase {
     }
 
     @Test
+    void refusesToExcludeAFieldByANameThatAFileWithoutAHeaderLacks() throws Exception {
+        execute("CREATE TABLE t (id bigint, note text)");
+        writeText("batch=1/a.csv", "1,secret,\n");
+        assertLoadFails(directory, "names none of its fields", "--no-header", "--exclude-column", "batch,secret");
+        assertLoadSucceeds(directory, "--no-header", "--exclude-column", "batch,column2");
+        assertThat(query("SELECT * FROM t")).containsExactly("1|null");
+    }
+
+    @Test
     void refusesToMergeColumnsWhoseTruncatedNamesAreEqual() throws Exception {
         String prefix = "x".repeat(63);
         writeText("a.csv", "id," + prefix + "_min\n1,1\n");
