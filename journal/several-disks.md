@@ -23,7 +23,7 @@ A disk goes offline only if another works. So a worker with one disk behaves as 
 | Question | Chosen | Rejected |
 |---|---|---|
 | A system call that never returns | Calls run on the disk's own threads, and their callers are released when it goes offline. The two encoding pools call the disk directly, and grow by their size for each blocked disk | Only avoiding the disk: stuck calls keep the permits of repair and replication, and the carriers of virtual threads |
-| Placement | Random, weighted by free space, with a check that the chosen disk is writable | The emptiest disk, which gets every concurrent write after a replacement. A hash of the file id, which moves files whenever the disks change |
+| Placement | Round-robin, weighted by free space, with a check that the chosen disk is writable | A weighted random choice: 97 files gave 2 to 17 per disk on 12 emulated disks, and a cold scan of 24 was bound by the 5 on one disk. The emptiest disk, which gets every concurrent write after a replacement. A hash of the file id, which moves files whenever the disks change |
 | Unmounted or replaced? | The stored mount point. An empty directory is adopted unless its mount point has moved up | An id on each disk, which makes every replacement need a command |
 | Source of a restoration | Peers, and then the failed disk if it can be read | The failed disk first: its reads may take minutes |
 | A file on two disks | It is suspect until one copy is verified and fsynced; then the others are deleted | Keeping the first, which may be the corrupt one |
@@ -39,5 +39,8 @@ Three further faults by `chmod` had no effect, since the nodes ran as root.
 
 In `SeveralDisksTest`, a query that was spilling to a disk when its writes blocked took 33 s, and an `INSERT` through another worker 10 s. That test also found that
 the duplicates of temporary files stayed after a disk's return, since only committed files were verified; a duplicate now fails every confirmation.
+
+With three workers and alternating statements (load average 14; random placement), the median one-row `INSERT` took 23.4 ms with one directory and 24.8 ms with 12 (200 each).
+One of 3 million rows took 0.90 and 1.07 s (3 each).
 
 Not measured: real disks, a real `umount`, blocked reads, power loss, and the throughput of several devices.

@@ -1,5 +1,7 @@
 package io.nyala.storage.local;
 
+import java.util.stream.Collectors;
+
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -48,7 +50,7 @@ public final class DiskSet {
     private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(30);
 
     private final List<Disk> disks;
-    private final long reservedBytes;
+    private final long reservedBytes; private final WeightedRoundRobin<Disk> roundRobin = new WeightedRoundRobin<>();
     private final AtomicLong changeCount = new AtomicLong();
     private final Map<ThreadPoolExecutor, Integer> threadCountsByPool = new ConcurrentHashMap<>();
 
@@ -153,8 +155,7 @@ public final class DiskSet {
     public Disk chooseDisk(long byteCount) {
         return disks.size() == 1
                 ? disks.getFirst()
-                : findDiskWithSpace(byteCount)
-                        .or(() -> streamOnlineDisks().max(Comparator.comparingLong(Disk::getUsableBytes)))
+                : takeNextDisk().filter(disk -> hasFreeSpace(disk, byteCount)).or(() -> findDiskWithSpace(byteCount)).or(() -> streamOnlineDisks().max(Comparator.comparingLong(Disk::getUsableBytes)))
                         .orElseThrow();
     }
 
@@ -171,16 +172,19 @@ public final class DiskSet {
                 : findDiskWithSpace(byteCount).isPresent();
     }
 
-    /** Suspect disks come last. The others have chances in proportion to their free space, so all become full together. */
+    /** Consecutive files, which a scan reads together, get different disks. Weights make all disks become full together. */
+private Optional<Disk> takeNextDisk() {
+return roundRobin.chooseItem(streamOnlineDisks().filter(disk -> !disk.getHealth().isSuspect()).collect(Collectors.toMap(disk -> disk, disk -> Math.max(1, disk.getUsableBytes() - reservedBytes)))); }
+
+/** Tries the emptiest disk first, and suspect disks last. */
     private Optional<Disk> findDiskWithSpace(long byteCount) {
-        record Candidate(Disk disk, boolean isSuspect, double rank) {}
+        record Candidate(Disk disk, boolean isSuspect, long usableBytes) {}
         return streamOnlineDisks()
                 .map(disk -> new Candidate(
                         disk,
                         disk.getHealth().isSuspect(),
-                        ThreadLocalRandom.current().nextExponential()
-                                / Math.max(1, disk.getUsableBytes() - reservedBytes)))
-                .sorted(Comparator.comparing(Candidate::isSuspect).thenComparingDouble(Candidate::rank))
+                        disk.getUsableBytes()))
+                .sorted(Comparator.comparing(Candidate::isSuspect).thenComparingLong(candidate -> -candidate.usableBytes))
                 .map(Candidate::disk)
                 .filter(disk -> hasFreeSpace(disk, byteCount))
                 .findFirst();

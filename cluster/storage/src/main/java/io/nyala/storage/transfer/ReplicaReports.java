@@ -1,5 +1,7 @@
 package io.nyala.storage.transfer;
 
+import java.util.Set;
+
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
@@ -60,7 +62,11 @@ public final class ReplicaReports {
     private final ClusterServices services;
     private final SuspectReplicas suspects;
     private final Map<String, Subscription> subscriptionsByName = new ConcurrentHashMap<>();
-    private final ReportPublisher publisher;
+    
+/** The workers whose last report named a failed disk, so that repair need not examine all workers each second. */
+private final Set<String> failedDiskNames = ConcurrentHashMap.newKeySet();
+
+private final ReportPublisher publisher;
     private volatile long diskChangeCount;
     private volatile boolean isDiskChecked;
     private volatile boolean hasFailedDisk;
@@ -114,7 +120,7 @@ public final class ReplicaReports {
     /** Returns the membership view for repair, in which a worker with a failed disk is dead. */
     public MembershipView getRepairView() {
         MembershipView view = services.membership().getView();
-        return view.getWorkers().stream().noneMatch(this::hasFailedDisk)
+        return !hasFailedDisk && failedDiskNames.isEmpty()
                 ? view
                 : new MembershipView(view.getWorkers().stream()
                         .map(worker -> hasFailedDisk(worker) ? markDead(worker) : worker)
@@ -195,7 +201,7 @@ public final class ReplicaReports {
     private void handleReport(InboundMessage message) {
         ReplicaReport report = message.parsePayload(ReplicaReport.parser());
 
-        subscriptionsByName.computeIfPresent(
+        if (report.getHasFailedDisk()) { failedDiskNames.add(message.getSender().name()); } else { failedDiskNames.remove(message.getSender().name()); } subscriptionsByName.computeIfPresent(
                 message.getSender().name(),
                 (_, existing) ->
                         existing.connection.equals(message.getConnection()) ? existing.applyReport(report) : existing);

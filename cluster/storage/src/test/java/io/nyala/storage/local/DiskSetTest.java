@@ -65,7 +65,7 @@ class DiskSetTest {
         assertThat(replicas.hasIntactCopy(file, _ -> {})).isTrue();
         assertThat(replicas.getFileCount()).isEqualTo(100);
         assertThat(replicas.getDisks().getDisks())
-                .allMatch(disk -> disk.getDirectory().getFileCount() > 1);
+                .allMatch(disk -> Math.abs(disk.getDirectory().getFileCount() - 33) <= 2);
     }
 
     @Test
