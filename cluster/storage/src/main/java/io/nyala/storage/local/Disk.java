@@ -49,6 +49,7 @@ public final class Disk {
         this.mountCheck = mountCheck;
         this.executor = executor;
         this.probeExecutor = probeExecutor;
+        executor.addBlockListener(() -> readQueue.failPendingReads(DiskExecutor.createBlockedError()));
         directory = new ReplicaDirectory(getReplicaRoot(path));
         health = new DiskHealth(workerName, this::probeDisk, directory.getProbes()::probeBufferedWrite, probeExecutor);
     }

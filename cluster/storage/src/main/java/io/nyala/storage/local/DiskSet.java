@@ -1,7 +1,5 @@
 package io.nyala.storage.local;
 
-import java.util.stream.Collectors;
-
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -25,12 +23,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +48,8 @@ public final class DiskSet {
     private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(30);
 
     private final List<Disk> disks;
-    private final long reservedBytes; private final WeightedRoundRobin<Disk> roundRobin = new WeightedRoundRobin<>();
+    private final long reservedBytes;
+    private final WeightedRoundRobin<Disk> roundRobin = new WeightedRoundRobin<>();
     private final AtomicLong changeCount = new AtomicLong();
     private final Map<ThreadPoolExecutor, Integer> threadCountsByPool = new ConcurrentHashMap<>();
 
@@ -155,7 +154,10 @@ public final class DiskSet {
     public Disk chooseDisk(long byteCount) {
         return disks.size() == 1
                 ? disks.getFirst()
-                : takeNextDisk().filter(disk -> hasFreeSpace(disk, byteCount)).or(() -> findDiskWithSpace(byteCount)).or(() -> streamOnlineDisks().max(Comparator.comparingLong(Disk::getUsableBytes)))
+                : takeNextDisk()
+                        .filter(disk -> hasFreeSpace(disk, byteCount))
+                        .or(() -> findDiskWithSpace(byteCount))
+                        .or(() -> streamOnlineDisks().max(Comparator.comparingLong(Disk::getUsableBytes)))
                         .orElseThrow();
     }
 
@@ -173,18 +175,19 @@ public final class DiskSet {
     }
 
     /** Consecutive files, which a scan reads together, get different disks. Weights make all disks become full together. */
-private Optional<Disk> takeNextDisk() {
-return roundRobin.chooseItem(streamOnlineDisks().filter(disk -> !disk.getHealth().isSuspect()).collect(Collectors.toMap(disk -> disk, disk -> Math.max(1, disk.getUsableBytes() - reservedBytes)))); }
+    private Optional<Disk> takeNextDisk() {
+        return roundRobin.chooseItem(streamOnlineDisks()
+                .filter(disk -> !disk.getHealth().isSuspect())
+                .collect(Collectors.toMap(disk -> disk, disk -> Math.max(1, disk.getUsableBytes() - reservedBytes))));
+    }
 
-/** Tries the emptiest disk first, and suspect disks last. */
+    /** Tries the emptiest disk first, and suspect disks last. */
     private Optional<Disk> findDiskWithSpace(long byteCount) {
         record Candidate(Disk disk, boolean isSuspect, long usableBytes) {}
         return streamOnlineDisks()
-                .map(disk -> new Candidate(
-                        disk,
-                        disk.getHealth().isSuspect(),
-                        disk.getUsableBytes()))
-                .sorted(Comparator.comparing(Candidate::isSuspect).thenComparingLong(candidate -> -candidate.usableBytes))
+                .map(disk -> new Candidate(disk, disk.getHealth().isSuspect(), disk.getUsableBytes()))
+                .sorted(Comparator.comparing(Candidate::isSuspect)
+                        .thenComparingLong(candidate -> -candidate.usableBytes))
                 .map(Candidate::disk)
                 .filter(disk -> hasFreeSpace(disk, byteCount))
                 .findFirst();

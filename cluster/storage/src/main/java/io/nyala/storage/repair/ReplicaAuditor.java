@@ -4,6 +4,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.read.DiskQueue;
 import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.Throttle;
@@ -91,7 +92,11 @@ public final class ReplicaAuditor {
     public void scrubReplicas() {
         checkAllReplicas(file -> {
             scrubbedCount.increment();
-            return replicas.hasIntactCopy(file, throttle::acquireBytes);
+            DiskQueue queue = replicas.getDisk(file.fileId()).getReadQueue();
+            return replicas.hasIntactCopy(file, byteCount -> {
+                throttle.acquireBytes(byteCount);
+                queue.awaitMaintenanceSlot();
+            });
         });
     }
 

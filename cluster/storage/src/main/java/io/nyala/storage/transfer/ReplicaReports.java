@@ -1,7 +1,5 @@
 package io.nyala.storage.transfer;
 
-import java.util.Set;
-
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
@@ -19,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -62,11 +61,11 @@ public final class ReplicaReports {
     private final ClusterServices services;
     private final SuspectReplicas suspects;
     private final Map<String, Subscription> subscriptionsByName = new ConcurrentHashMap<>();
-    
-/** The workers whose last report named a failed disk, so that repair need not examine all workers each second. */
-private final Set<String> failedDiskNames = ConcurrentHashMap.newKeySet();
 
-private final ReportPublisher publisher;
+    /** The workers whose last report named a failed disk, so that repair need not examine all workers each second. */
+    private final Set<String> failedDiskNames = ConcurrentHashMap.newKeySet();
+
+    private final ReportPublisher publisher;
     private volatile long diskChangeCount;
     private volatile boolean isDiskChecked;
     private volatile boolean hasFailedDisk;
@@ -201,7 +200,12 @@ private final ReportPublisher publisher;
     private void handleReport(InboundMessage message) {
         ReplicaReport report = message.parsePayload(ReplicaReport.parser());
 
-        if (report.getHasFailedDisk()) { failedDiskNames.add(message.getSender().name()); } else { failedDiskNames.remove(message.getSender().name()); } subscriptionsByName.computeIfPresent(
+        if (report.getHasFailedDisk()) {
+            failedDiskNames.add(message.getSender().name());
+        } else {
+            failedDiskNames.remove(message.getSender().name());
+        }
+        subscriptionsByName.computeIfPresent(
                 message.getSender().name(),
                 (_, existing) ->
                         existing.connection.equals(message.getConnection()) ? existing.applyReport(report) : existing);

@@ -7,6 +7,7 @@ import io.nyala.common.FileTrees;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.storage.disk.DiskExecutor;
 import io.nyala.storage.disk.DiskWatchdog;
+import io.nyala.storage.read.ReadAccount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -147,6 +148,8 @@ class DiskSetTest {
                 return systemCall.join();
             }));
             callStarted.await();
+            CompletableFuture<Boolean> blockedRead =
+                    disk.getReadQueue().submitRead(ReadAccount.MAINTENANCE, 1, systemCall::join);
             CompletableFuture<?> blockedWrite =
                     disks.watchTemporaryFile(disk.getDirectory().createTemporaryPath(), new CompletableFuture<>());
             CompletableFuture<?> otherWrite = disks.watchBufferedWrites(new CompletableFuture<>());
@@ -156,6 +159,7 @@ class DiskSetTest {
                 assertThatThrownBy(caller::get).hasCauseInstanceOf(DiskExecutor.BlockedDiskException.class);
                 assertThat(queuedTask.get()).isEqualTo(7);
                 assertThat(blockedWrite).isCompletedExceptionally();
+                assertThat(blockedRead).isCompletedExceptionally();
                 assertThat(otherWrite).isNotDone();
                 assertThat(disks.chooseDisk(0)).isNotSameAs(disk);
             }
