@@ -1,5 +1,7 @@
 package io.nyala.topic;
 
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.rpc.Connection;
@@ -21,24 +23,33 @@ import java.util.Set;
  * Pushes a topic to subscribers and answers fetches. A subscriber is a cursor and a send window, so a frozen one costs
  * one window and delays nobody. Current subscribers are served in slices, between which the control loop handles other
  * messages. Subscribers that lag are served after the current ones, from a shared byte budget.
- * State is confined to the control loop; public methods other than prioritizeSubscriber are thread-safe.
+ * The first slice and the expedited subscribers get each version at once. The others get it with the next round, and rounds are
+ * paced, so that frequent versions share messages. State is confined to the control loop; publishChanges and setAvailable are thread-safe.
  */
 public final class TopicPublisher {
     static final int WINDOW_BYTES = 256 << 10;
-    static final int BATCH_BYTES = 64 << 10;
+    
+/** Limits the rounds to 20,000 messages a second, which is one round per 50 ms for 1,000 subscribers. */
+private static final long ROUND_NANOS_PER_SUBSCRIBER = 50_000;
+
     private static final int SLICE_SUBSCRIBER_COUNT = 12;
     private static final int CATCH_UP_BYTES_PER_INTERVAL = 512 << 10;
     private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(10);
 
     private final Topic topic;
     private final TopicSource source;
-    private final ControlLoop controlLoop;
+    private final UpdateEncoder encoder;
+private final ControlLoop controlLoop;
     private final SequencedMap<Connection, Subscription> subscriptions = new LinkedHashMap<>();
     /** The current subscribers that wait for their slice. */
     private final Set<Subscription> waitingSubscriptions = new LinkedHashSet<>();
 
     private final Set<Subscription> laggards = new LinkedHashSet<>();
-    private long publishedVersion;
+    private final List<Subscription> expeditedSubscriptions = new ArrayList<>();
+private long publishedVersion;
+private long roundVersion;
+private long nextRoundNanos;
+private boolean roundScheduled;
     private boolean sliceScheduled;
     private boolean catchUpScheduled;
     private volatile boolean available = true;
@@ -63,7 +74,9 @@ public final class TopicPublisher {
     public TopicPublisher(RpcTransport transport, Topic topic, TopicSource source) {
         this.topic = topic;
         this.source = source;
-        this.controlLoop = transport.getControlLoop();
+        this.encoder = new UpdateEncoder(source);
+this.controlLoop = transport.getControlLoop();
+this.nextRoundNanos = controlLoop.getNanos();
         transport.registerHandler(topic.subscribeType, this::handleSubscribe);
         transport.registerHandler(topic.acknowledgeType, this::handleAcknowledgement);
         transport.registerHandler(topic.unsubscribeType, this::handleUnsubscribe);
@@ -73,23 +86,25 @@ public final class TopicPublisher {
     /** Call after the source has gained versions. */
     public void publishChanges() {
         controlLoop.execute(() -> {
-            long previousVersion = publishedVersion;
             publishedVersion = source.getLog().getLastVersion();
-            int servedCount = 0;
-            for (Subscription subscription : subscriptions.values()) {
-                boolean isCurrent = waitingSubscriptions.contains(subscription)
-                        || (subscription.version >= previousVersion && !laggards.contains(subscription));
-                if (!isCurrent) {
-                    enqueueIfLagging(subscription);
-                } else if (servedCount++ < SLICE_SUBSCRIBER_COUNT) {
-                    serveCurrentSubscriber(subscription);
-                } else {
-                    waitingSubscriptions.add(subscription);
-                }
-            }
-            scheduleSlice();
-        });
-    }
+encoder.clearCache();
+subscriptions.values().stream().limit(SLICE_SUBSCRIBER_COUNT).forEach(this::serveIfCurrent);
+expeditedSubscriptions.forEach(this::serveIfCurrent);
+long delayNanos = nextRoundNanos - controlLoop.getNanos();
+if (roundScheduled) { return; } else if (delayNanos <= 0) { startRound(); } else {
+roundScheduled = true;
+controlLoop.schedule(Duration.ofNanos(delayNanos), this::startRound);
+}
+}); }
+
+/** Sends each version at once to the subscriber on connection, if any, until the result is closed. Call on the control loop. */
+public Registration expediteSubscriber(Connection connection) {
+controlLoop.checkInLoop();
+Subscription subscription = subscriptions.get(connection);
+if (subscription == null) { return () -> {}; }
+expeditedSubscriptions.add(subscription);
+return () -> controlLoop.execute(() -> expeditedSubscriptions.remove(subscription));
+}
 
     /** Moves the subscriber on connection, if any, to the start of the first slice. Call on the control loop. */
     public void prioritizeSubscriber(Connection connection) {
@@ -144,7 +159,7 @@ public final class TopicPublisher {
             throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "topic " + topic + " is not available on this node");
         }
         TopicCursor cursor = message.parsePayload(TopicCursor.parser());
-        message.respond(buildUpdate(cursor.getEpoch(), cursor.getVersion()).build());
+        message.respond(encoder.buildUpdate(cursor.getEpoch(), cursor.getVersion()));
     }
 
     private void sendRefusal(Connection connection, int subscriptionId) {
@@ -161,8 +176,7 @@ public final class TopicPublisher {
         Subscription subscription = subscriptions.remove(connection);
         if (subscription != null) {
             waitingSubscriptions.remove(subscription);
-            laggards.remove(subscription);
-            subscription.closeListener.close();
+            laggards.remove(subscription); expeditedSubscriptions.removeIf(subscription::equals); subscription.closeListener.close();
         }
     }
 
@@ -182,7 +196,24 @@ public final class TopicPublisher {
         }
     }
 
-    private void serveCurrentSubscriber(Subscription subscription) {
+    private boolean isCurrent(Subscription subscription) {
+return waitingSubscriptions.contains(subscription) || (subscription.version >= roundVersion && !laggards.contains(subscription));
+}
+
+private void serveIfCurrent(Subscription subscription) { if (isCurrent(subscription)) { serveCurrentSubscriber(subscription); } }
+
+private void startRound() {
+roundScheduled = false;
+for (Subscription subscription : subscriptions.values()) {
+if (!isCurrent(subscription)) { enqueueIfLagging(subscription); }
+else if (canSend(subscription)) { waitingSubscriptions.add(subscription); }
+}
+roundVersion = publishedVersion;
+nextRoundNanos = controlLoop.getNanos() + waitingSubscriptions.size() * ROUND_NANOS_PER_SUBSCRIBER;
+scheduleSlice();
+}
+
+private void serveCurrentSubscriber(Subscription subscription) {
         waitingSubscriptions.remove(subscription);
         sendUpdate(subscription);
         enqueueIfLagging(subscription);
@@ -205,7 +236,8 @@ public final class TopicPublisher {
 
     /** Sends one batch to each lagging subscriber in turn until the interval's budget is spent. */
     private void serveLaggards() {
-        long budgetBytes = CATCH_UP_BYTES_PER_INTERVAL;
+        encoder.clearCache();
+long budgetBytes = CATCH_UP_BYTES_PER_INTERVAL;
         while (budgetBytes > 0 && !laggards.isEmpty()) {
             Subscription subscription = laggards.iterator().next();
             laggards.remove(subscription);
@@ -224,28 +256,12 @@ public final class TopicPublisher {
         if (!canSend(subscription)) {
             return 0;
         }
-        TopicUpdate update = buildUpdate(subscription.epoch, subscription.version)
-                .setSubscriptionId(subscription.id)
-                .build();
-        subscription.epoch = update.getEpoch();
-        subscription.version = update.getVersion() + update.getDeltasCount();
-        subscription.unacknowledgedBytes += update.getSerializedSize();
-        subscription.connection.send(topic.updateType, update);
-        return update.getSerializedSize();
-    }
-
-    private TopicUpdate.Builder buildUpdate(long epoch, long version) {
-        long lastVersion = source.getLog().getLastVersion();
-        TopicUpdate.Builder update =
-                TopicUpdate.newBuilder().setEpoch(source.getEpoch()).setVersion(version);
-        boolean sameEpoch = epoch == update.getEpoch();
-        if (sameEpoch && version < lastVersion) {
-            update.addAllDeltas(source.getLog().readDeltasAfter(version, BATCH_BYTES));
-        }
-        if (!sameEpoch || (version < lastVersion && update.getDeltasCount() == 0)) {
-            TopicSnapshot snapshot = source.getSnapshot();
-            update.setVersion(snapshot.version()).setSnapshot(snapshot.payload());
-        }
-        return update.setRemainingCount(Math.max(0, lastVersion - update.getVersion() - update.getDeltasCount()));
-    }
+        UpdateEncoder.EncodedUpdate update = encoder.encodeUpdate(subscription.epoch, subscription.version);
+ByteBuf payload = update.createPayload(subscription.id);
+int sizeBytes = payload.readableBytes();
+subscription.epoch = update.epoch();
+subscription.version = update.endVersion();
+subscription.unacknowledgedBytes += sizeBytes;
+subscription.connection.send(topic.updateType, payload);
+return sizeBytes; }
 }

@@ -45,6 +45,7 @@ class TopicSimulationTest {
         final TopicPublisher publisher;
         final TopicSubscriber subscriber;
         int snapshotCount;
+int batchCount;
 
         Replica(String name, long version, long retainedBytes) {
             process = network.startProcess(name);
@@ -71,7 +72,8 @@ class TopicSimulationTest {
 
         @Override
         public void applyDeltas(List<ByteString> deltas) {
-            deltas.forEach(
+            batchCount++;
+deltas.forEach(
                     delta -> assertThat(delta.asReadOnlyByteBuffer().getLong()).isEqualTo(log.appendDelta(delta)));
         }
 
@@ -146,7 +148,24 @@ class TopicSimulationTest {
     }
 
     @Test
-    void unavailablePublisherServesNothingUntilItIsAvailable() {
+void frequentVersionsShareMessagesExceptForAnExpeditedSubscriber() {
+startCluster(0, 1000, 1 << 20);
+Replica expedited = replicas.get("subscriber-999");
+source.process.registerHandler(PRIORITY_MESSAGE, message -> source.publisher.expediteSubscriber(message.getConnection()));
+expedited.process.getConnection(SimulatedNetwork.getAddress(PUBLISHER), Lane.CONTROL).send(PRIORITY_MESSAGE, Unpooled.EMPTY_BUFFER);
+simulator.runFor(Duration.ofSeconds(1));
+
+for (int index = 0; index < 200; index++) {
+publishDelta();
+simulator.runFor(Duration.ofMillis(5));
+assertThat(isCurrent(expedited)).isTrue();
+}
+
+awaitAllCurrent(Duration.ofMillis(60));
+assertThat(replicas.values().stream().mapToInt(replica -> replica.batchCount).sum()).isLessThan(25_000);
+}
+
+@Test void unavailablePublisherServesNothingUntilItIsAvailable() {
         startCluster(0, 2, 1 << 20);
         source.publisher.setAvailable(false);
         publishDelta();
