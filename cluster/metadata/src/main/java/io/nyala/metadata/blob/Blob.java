@@ -1,5 +1,6 @@
 package io.nyala.metadata.blob;
 
+import java.util.function.ToIntFunction;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nyala.common.NyalaException;
@@ -28,6 +29,7 @@ public final class Blob {
     private volatile Content content;
 
     private volatile @Nullable BlobId id;
+private volatile byte @Nullable [] header;
 
     private sealed interface Content {}
 
@@ -116,7 +118,18 @@ public final class Blob {
         return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    /** Like getContent. */
+    /**
+ * Returns the start of getContent, which stays on the heap, so that later calls read no file.
+ *
+ * @param lengthReader finds the length of the header in the content. It must be the same for all calls
+ */
+public ByteBuffer getHeader(ToIntFunction<ByteBuffer> lengthReader) {
+byte[] bytes = header;
+if (bytes == null) { ByteBuffer buffer = getContent(); bytes = new byte[lengthReader.applyAsInt(buffer)]; buffer.get(0, bytes); header = bytes; }
+return ByteBuffer.wrap(bytes);
+}
+
+/** Like getContent. */
     public ByteString getBytes() {
         return UnsafeByteOperations.unsafeWrap(getContent());
     }

@@ -43,7 +43,8 @@ public interface FileSelector {
         TreeSet<List<Object>> sortedPartitions = new TreeSet<>(Values::compareLists);
         sortedPartitions.addAll(partitions);
         return manifest -> {
-            int fileCount = manifest.getFileCount();
+            if (!manifest.mayContainPartitions(sortedPartitions)) { return new int[0]; }
+int fileCount = manifest.getFileCount();
             IntArrayList indexes = new IntArrayList();
             int index = 0;
             for (List<Object> partition : sortedPartitions.subSet(
@@ -60,7 +61,7 @@ public interface FileSelector {
     /** fileIds must not be empty. */
     static FileSelector ofFileIds(List<Long> fileIds) {
         long[] sortedIds = fileIds.stream().mapToLong(Long::longValue).sorted().toArray();
-        return manifest -> manifest.mayContainFileIds(sortedIds[0], sortedIds[sortedIds.length - 1])
+        return manifest -> manifest.mayContainFileIds(sortedIds)
                 ? IntStream.range(0, manifest.getFileCount())
                         .filter(index -> Arrays.binarySearch(sortedIds, manifest.getFileId(index)) >= 0)
                         .toArray()

@@ -31,9 +31,9 @@ record PackedAttribute(int tag, PackedColumn packed, long range, boolean isCompl
         }
     }
 
-    static PackedAttribute readAttribute(BinaryReader header, ByteBuffer buffer, int offset, int fileCount) {
+    static PackedAttribute readAttribute(BinaryReader header, ManifestContent content, int offset, int fileCount) {
         int flaggedTag = header.readInt();
-        PackedColumn packed = new PackedColumn(buffer, offset, header.readLong(), header.readInt());
+        PackedColumn packed = new PackedColumn(content, offset, header.readLong(), header.readInt());
         return new PackedAttribute(
                 flaggedTag >>> 1,
                 packed,
@@ -73,7 +73,7 @@ record PackedAttribute(int tag, PackedColumn packed, long range, boolean isCompl
     @Override
     public boolean hasValue(int fileIndex) {
         return isComplete
-                || (packed.buffer().get(getBitmapOffset() + fileIndex / Byte.SIZE) >> (fileIndex % Byte.SIZE) & 1) != 0;
+                || (packed.content().getBuffer().get(getBitmapOffset() + fileIndex / Byte.SIZE) >> (fileIndex % Byte.SIZE) & 1) != 0;
     }
 
     @Override

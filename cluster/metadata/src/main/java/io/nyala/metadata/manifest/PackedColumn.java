@@ -4,7 +4,7 @@ import io.nyala.metadata.codec.BinaryWriter;
 import java.nio.ByteBuffer;
 
 /** Integers stored as their distance from the least one, each in the same number of little-endian bytes, from 0 to 8. */
-record PackedColumn(ByteBuffer buffer, int offset, long base, int width) {
+record PackedColumn(ManifestContent content, int offset, long base, int width) {
     /** Appends the base and width of values to header, and their distances to body. Returns their maximum. */
     static long writeColumn(long[] values, BinaryWriter header, ByteBuffer body) {
         long minimum = Long.MAX_VALUE;
@@ -28,7 +28,7 @@ record PackedColumn(ByteBuffer buffer, int offset, long base, int width) {
         return width == 0
                 ? base
                 : base
-                        + (buffer.getLong(offset + (index + 1) * width - Long.BYTES)
+                        + (content.getBuffer().getLong(offset + (index + 1) * width - Long.BYTES)
                                 >>> (Long.SIZE - width * Byte.SIZE));
     }
 

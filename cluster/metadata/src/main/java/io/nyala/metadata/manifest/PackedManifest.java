@@ -1,5 +1,7 @@
 package io.nyala.metadata.manifest;
 
+import java.util.NavigableSet;
+import io.nyala.vector.Values;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.file.AttributeColumn;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class PackedManifest implements Manifest {
     private static final int MAX_VARINT_BYTES = 10;
 
-    private final ByteBuffer buffer;
+    private final ByteBuffer headerBuffer;
+private final ManifestContent content;
     private final int fileCount;
     private final long totalRowCount;
     private final long totalSizeBytes;
@@ -43,11 +46,10 @@ public final class PackedManifest implements Manifest {
     private int dictionaryBytes;
 
     public PackedManifest(Blob blob) {
-        buffer = blob.getContent();
-        BinaryReader prefix = new BinaryReader(buffer.slice(0, Math.min(MAX_VARINT_BYTES, buffer.limit())));
-        int headerBytes = prefix.readInt();
-        BinaryReader header = new BinaryReader(buffer.slice(prefix.getPosition(), headerBytes));
-        headerEnd = prefix.getPosition() + headerBytes;
+        headerBuffer = blob.getHeader(PackedManifest::readHeaderEnd);
+content = new ManifestContent(blob);
+BinaryReader header = new BinaryReader(headerBuffer.slice());
+headerEnd = header.readInt() + header.getPosition();
         columnsEnd = headerEnd;
         fileCount = header.readInt();
         totalRowCount = header.readLong();
@@ -62,7 +64,7 @@ public final class PackedManifest implements Manifest {
         for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
             keys[keyIndex] = new KeyColumn(header);
         }
-        attributeHeaderOffset = prefix.getPosition() + header.getPosition();
+        attributeHeaderOffset = header.getPosition();
     }
 
     @Override
@@ -224,19 +226,33 @@ public final class PackedManifest implements Manifest {
         return new ManifestColumns(fileColumns, selectedKeys, attributesByTag);
     }
 
-    boolean mayContainFileIds(long minimum, long maximum) {
-        int rangeBits = Math.min(fileIds.width() * Byte.SIZE, Long.SIZE - 2);
-        return maximum >= fileIds.base() && minimum - fileIds.base() < 1L << rangeBits;
-    }
+    /** Reads only the header. */
+boolean mayContainFileIds(long[] sortedIds) {
+int rangeBits = Math.min(fileIds.width() * Byte.SIZE, Long.SIZE - 2);
+int index = Arrays.binarySearch(sortedIds, fileIds.base());
+return index >= 0 || (~index < sortedIds.length && sortedIds[~index] - fileIds.base() < 1L << rangeBits);
+}
+
+/** Reads only the header, which has the range of the first key. */
+boolean mayContainPartitions(NavigableSet<List<Object>> partitions) {
+if (keys.length == 0 || keys[0].hasNull) { return true; }
+List<Object> partition = partitions.ceiling(Collections.singletonList(keys[0].minimum));
+return partition != null && Values.compareValues(partition.getFirst(), keys[0].maximum) <= 0;
+}
+
+private static int readHeaderEnd(ByteBuffer buffer) {
+BinaryReader prefix = new BinaryReader(buffer.slice(0, Math.min(MAX_VARINT_BYTES, buffer.limit())));
+return prefix.readInt() + prefix.getPosition();
+}
 
     /** Returns the columns whose tag is below endTag. */
     private List<PackedAttribute> readAttributeColumns(int endTag) {
         List<PackedAttribute> columns = new ArrayList<>();
-        BinaryReader header = new BinaryReader(buffer.slice(attributeHeaderOffset, headerEnd - attributeHeaderOffset));
+        BinaryReader header = new BinaryReader(headerBuffer.slice(attributeHeaderOffset, headerEnd - attributeHeaderOffset));
         for (int offset = columnsEnd + dictionaryBytes;
                 !header.isAtEnd();
                 offset = columns.getLast().getEndOffset()) {
-            PackedAttribute column = PackedAttribute.readAttribute(header, buffer, offset, fileCount);
+            PackedAttribute column = PackedAttribute.readAttribute(header, content, offset, fileCount);
             if (column.tag() >= endTag) {
                 break;
             }
@@ -246,7 +262,7 @@ public final class PackedManifest implements Manifest {
     }
 
     private PackedColumn readColumn(BinaryReader header) {
-        PackedColumn column = new PackedColumn(buffer, columnsEnd, header.readLong(), header.readInt());
+        PackedColumn column = new PackedColumn(content, columnsEnd, header.readLong(), header.readInt());
         columnsEnd += column.width() * fileCount;
         return column;
     }
@@ -281,7 +297,7 @@ public final class PackedManifest implements Manifest {
                 values = dictionarySize == 1
                         ? Collections.singletonList(minimum)
                         : new BinaryReader(
-                                        buffer.slice(columnsEnd + dictionaryOffset, dictionaryBytes - dictionaryOffset))
+                                        content.getBuffer().slice(columnsEnd + dictionaryOffset, dictionaryBytes - dictionaryOffset))
                                 .readValues();
                 dictionary = values;
             }
