@@ -87,25 +87,25 @@ final class MemberRecords {
                 .toList();
     }
 
-    /**
-     * @param localMember null on a node that is no worker
-     * @param figures null if they are outdated
-     */
-    MembershipView buildView(
-            @Nullable Member localMember, @Nullable WorkerFigures figures, Predicate<String> isReachable) {
-        Set<String> publishedNames = publishedMembers.keySet();
-        Map<String, Integer> loads = figures == null ? Map.of() : figures.decodeLoads(publishedNames);
+    Set<String> getPublishedNames() { return publishedMembers.keySet(); }
+
+/**
+ * Returns a view without loads and calibrations.
+ *
+ * @param localMember null on a node that is no worker
+ */
+MembershipView buildView(@Nullable Member localMember, Predicate<String> isReachable) {
         List<WorkerInfo> workers = new ArrayList<>(peers.size() + 1);
         peers.forEach((name, member) ->
-                workers.add(WorkerInfo.createFrom(member, loads.getOrDefault(name, 0), isReachable.test(name))));
+                workers.add(WorkerInfo.createFrom(member, 0, isReachable.test(name))));
         if (localMember != null) {
             Member published = findPublishedLocalMember();
             Member member = localMember.toBuilder()
                     .setSlow(published != null && published.getSlow())
                     .build();
-            workers.add(WorkerInfo.createFrom(member, loads.getOrDefault(localName, 0), true));
+            workers.add(WorkerInfo.createFrom(member, 0, true));
         }
-        return new MembershipView(workers, figures == null ? Map.of() : figures.decodeCalibrations(publishedNames));
+        return new MembershipView(workers);
     }
 
     private void putPeer(Member member) {

@@ -71,7 +71,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
                 new SilenceReporter(transport, name -> sendReport(HealthMessageTypes.SILENCE_REPORT, name));
         this.nameGuard = new NameGuard(transport);
         this.controlLoop = transport.getControlLoop();
-        this.figures = new WorkerFigures(controlLoop, () -> view = buildView());
+        this.figures = new WorkerFigures(controlLoop, this::updateFigures);
         this.config = config;
         this.store = store;
         this.localName = transport.getLocalIdentity().name();
@@ -337,11 +337,10 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     }
 
     private MembershipView buildView() {
-        // The last digest before an outage may show congestion, for which queries would be refused until it ends.
-        return records.buildView(
-                config.rack() == null ? null : getLocalMember(),
-                link.isConnected() ? figures : null,
-                peerMonitor::isReachable);
+        MembershipView baseView = records.buildView(config.rack() == null ? null : getLocalMember(), peerMonitor::isReachable);
+// The last digest before an outage may show congestion, for which queries would be refused until it ends.
+figures.setBaseView(baseView, link.isConnected() ? records.getPublishedNames() : List.of());
+return figures.getView();
     }
 
     private void applySnapshot(MemberList list) {
@@ -355,11 +354,9 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private void applyDeltas(List<MemberList> lists) {
         lists.forEach(this::applyMemberList);
         if (lists.stream().anyMatch(list -> list.getMembersCount() > 0)) {
-            updateView();
-        } else {
-            view = buildView();
-        }
-    }
+            updateView(); } else { updateFigures(); } }
+
+private void updateFigures() { view = figures.getView(); }
 
     private void applyMemberList(MemberList list) {
         for (Member member : list.getMembersList()) {

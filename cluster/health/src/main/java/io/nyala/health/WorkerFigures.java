@@ -1,5 +1,6 @@
 package io.nyala.health;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.nyala.health.proto.MemberList;
 import io.nyala.rpc.ControlLoop;
@@ -18,7 +19,14 @@ final class WorkerFigures {
     private final Runnable expiryListener;
     private ByteString loadCodes = ByteString.EMPTY;
     private ByteString calibrationCodes = ByteString.EMPTY;
-    private Registration loadExpiry = () -> {};
+    private MembershipView view = new MembershipView(List.of());
+private ByteString appliedLoadCodes = ByteString.EMPTY;
+private ByteString appliedCalibrationCodes = ByteString.EMPTY;
+
+/** For each code, the index of its worker in view. */
+private int[] viewIndexes = new int[0];
+
+private Registration loadExpiry = () -> {};
 
     WorkerFigures(ControlLoop controlLoop, Runnable expiryListener) {
         this.controlLoop = controlLoop;
@@ -39,22 +47,36 @@ final class WorkerFigures {
         }
     }
 
-    /** @param names the workers in the order of the service's list */
-    Map<String, Integer> decodeLoads(Collection<String> names) {
-        return decodeFigures(loadCodes, names);
-    }
+    /**
+ * Sets the view to which getView adds the figures.
+ *
+ * @param publishedNames the workers of the service's list, in name order. All are in newBaseView
+ */
+void setBaseView(MembershipView newBaseView, Collection<String> publishedNames) {
+view = newBaseView;
+appliedLoadCodes = ByteString.EMPTY;
+appliedCalibrationCodes = ByteString.EMPTY;
+viewIndexes = new int[publishedNames.size()];
+int codeIndex = 0;
+int viewIndex = 0;
+for (String name : publishedNames) {
+while (!view.getWorkers().get(viewIndex).name().equals(name)) { viewIndex++; }
+viewIndexes[codeIndex++] = viewIndex++;
+}
+}
 
-    Map<String, Integer> decodeCalibrations(Collection<String> names) {
-        return decodeFigures(calibrationCodes, names);
-    }
+/** Shares all that has not changed with the previous result, since every worker calls this every second. */
+MembershipView getView() {
+if (!loadCodes.equals(appliedLoadCodes)) { view = view.withLoads(decodeFigures(loadCodes)); appliedLoadCodes = loadCodes; }
+if (!calibrationCodes.equals(appliedCalibrationCodes)) { view = view.withCalibrations(decodeFigures(calibrationCodes)); appliedCalibrationCodes = calibrationCodes; }
+return view;
+}
 
-    private static Map<String, Integer> decodeFigures(ByteString codes, Collection<String> names) {
-        Map<String, Integer> figures = HashMap.newHashMap(names.size());
-        if (codes.size() == names.size()) {
-            for (String name : names) {
-                figures.put(name, Members.decodeLoad(codes.byteAt(figures.size())));
-            }
-        }
-        return figures;
-    }
+private int[] decodeFigures(ByteString codes) {
+int[] figures = new int[view.getWorkers().size()];
+if (codes.size() == viewIndexes.length) {
+for (int index = 0; index < viewIndexes.length; index++) { figures[viewIndexes[index]] = Members.decodeLoad(codes.byteAt(index)); }
+}
+return figures;
+}
 }
