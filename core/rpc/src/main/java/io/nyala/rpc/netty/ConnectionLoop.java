@@ -30,7 +30,9 @@ final class ConnectionLoop {
         connections.add(connection);
     }
 
-    void removeConnection(NettyConnection connection) {
+    int getConnectionCount() { return connections.size(); }
+
+void removeConnection(NettyConnection connection) {
         connections.remove(connection);
     }
 

@@ -1,5 +1,7 @@
 package io.nyala.rpc.netty;
 
+import io.nyala.rpc.protocol.PooledConnection;
+import io.nyala.rpc.protocol.ConnectionUsage;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -37,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * flush, so the messages of a burst share one wake-up and one system call. Fields that are not thread-safe are confined
  * to the event loop.
  */
-final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+final class NettyConnection extends ChannelInboundHandlerAdapter implements PooledConnection {
     private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
 
     private static final String HANDSHAKE_ADVICE =
@@ -50,7 +52,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private final Queue<WireFrame> outboundFrames = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final Runnable writeTask = this::writeFrames;
-    private final AtomicInteger watchCount = new AtomicInteger();
+    private final ConnectionUsage usage = new ConnectionUsage();
     private final AtomicBoolean ticking = new AtomicBoolean();
     private final PendingRequests pendingRequests = new PendingRequests();
     private final CloseListeners closeListeners = new CloseListeners();
@@ -179,15 +181,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public Registration watch() {
-        watchCount.incrementAndGet();
-        requestTicks();
-        AtomicBoolean released = new AtomicBoolean();
-        return () -> {
-            if (!released.getAndSet(true)) {
-                watchCount.decrementAndGet();
-            }
-        };
-    }
+        Registration watch = usage.addWatch(); requestTicks(); return watch; }
+
+@Override public ConnectionUsage getUsage() { return usage; }
 
     @Override
     public void close(String reason) {
@@ -218,10 +214,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         if (!isOpen()) {
             return false;
         }
-        if (peer != null && watchCount.get() == 0) {
+        if (peer != null && !usage.isWatched()) {
             silenceTimer.resetSilence();
             ticking.set(false);
-            return watchCount.get() > 0 && !ticking.getAndSet(true);
+            return usage.isWatched() && !ticking.getAndSet(true);
         }
         SilenceTimer.Action action = silenceTimer.addSilence(waitingToConnect ? 0 : stepNanos);
         if (action == SilenceTimer.Action.CLOSE) {
@@ -306,7 +302,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
 
     private void enqueueFrame(WireFrame frame) {
-        outboundFrames.add(frame);
+        usage.recordUse(); outboundFrames.add(frame);
         if (!isOpen()) {
             discardFrames();
         } else if (!writeScheduled.getAndSet(true)) {

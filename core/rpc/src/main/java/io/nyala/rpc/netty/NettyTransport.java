@@ -1,5 +1,6 @@
 package io.nyala.rpc.netty;
 
+import io.nyala.rpc.protocol.PooledConnection;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -50,7 +51,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NettyTransport.class);
 
     final ProtocolRange protocolRange;
-    final UnverifiedChannels unverifiedChannels = new UnverifiedChannels();
+    final UnverifiedChannels unverifiedChannels;
     private final ClusterIdentity clusterIdentity = new ClusterIdentity();
     private final Set<String> loggedRefusals = ConcurrentHashMap.newKeySet();
     private final TransportConfig config;
@@ -70,7 +71,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
             1,
             10,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(2 * UnverifiedChannels.MAX_CHANNEL_COUNT),
+            new LinkedBlockingQueue<>(2 * UnverifiedChannels.BASE_CHANNEL_COUNT),
             Thread.ofPlatform().daemon().name("tls-handshake").factory());
 
     private volatile boolean isClosing;
@@ -91,7 +92,9 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
         controlLoop = new ConnectionLoop(controlGroup.next(), config.silenceTimeout());
         bulkHandshakeLimiter = new HandshakeLimiter(controlLoop.executor);
         dataGroup.forEach(loop -> dataLoops.add(new ConnectionLoop((EventLoop) loop, config.silenceTimeout())));
-        controlGroup.forEach(this::exitOnTermination);
+        unverifiedChannels = new UnverifiedChannels(controlLoop::getConnectionCount);
+controlLoop.executor.scheduleRepeating(ConnectionPool.SWEEP_INTERVAL, pool::closeIdleConnections);
+controlGroup.forEach(this::exitOnTermination);
         dataGroup.forEach(this::exitOnTermination);
     }
 
@@ -149,8 +152,9 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
         return pool.getConnection(new ConnectionPool.Target(address, incarnation, lane));
     }
 
-    @Override
-    public ControlLoop getControlLoop() {
+    @Override public boolean hasConnection(NodeAddress address, long incarnation, Lane lane) { return pool.hasConnection(new ConnectionPool.Target(address, incarnation, lane)); }
+
+@Override public ControlLoop getControlLoop() {
         return controlLoop.executor;
     }
 
@@ -256,7 +260,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
         dataLoops.forEach(loop -> loop.forEachConnection(action));
     }
 
-    private Connection openConnection(ConnectionPool.Target target) {
+    private PooledConnection openConnection(ConnectionPool.Target target) {
         ConnectionLoop loop = selectLoop(target.lane());
         NettyConnection connection = createConnection(loop, target.address().toString());
         // Workers open their other lanes at start, at a limited rate, and queries must not wait for a frozen peer.

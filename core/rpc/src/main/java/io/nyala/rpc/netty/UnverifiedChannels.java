@@ -1,5 +1,6 @@
 package io.nyala.rpc.netty;
 
+import java.util.function.IntSupplier;
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -9,17 +10,21 @@ import org.slf4j.LoggerFactory;
 
 /** Bounds the memory and the log lines of accepted connections that have not proved the secret. Confined to the control loop. */
 final class UnverifiedChannels {
-    static final int MAX_CHANNEL_COUNT = 1024;
+    static final int BASE_CHANNEL_COUNT = 1024;
     private static final Logger LOG = LoggerFactory.getLogger(UnverifiedChannels.class);
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final SequencedSet<Channel> channels = new LinkedHashSet<>();
-    private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
+    private final IntSupplier controlConnectionCount;
+private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
+
+/** @param controlConnectionCount raises the limit, since all peers may open their other lanes at once */
+UnverifiedChannels(IntSupplier controlConnectionCount) { this.controlConnectionCount = controlConnectionCount; }
 
     /** Closes the oldest channel at the limit. Refusing the newest would let silent connections exclude every peer. */
     void addChannel(Channel channel) {
         channels.add(channel);
-        if (channels.size() > MAX_CHANNEL_COUNT) {
+        if (channels.size() > BASE_CHANNEL_COUNT + controlConnectionCount.getAsInt()) {
             channels.removeFirst().close();
         }
     }

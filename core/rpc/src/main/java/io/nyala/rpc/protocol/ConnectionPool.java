@@ -1,5 +1,9 @@
 package io.nyala.rpc.protocol;
 
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.ConnectionClosedException;
 import io.nyala.rpc.Lane;
@@ -13,12 +17,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The outbound connections of a transport, one per address, incarnation and lane. Thread-safe. */
 public final class ConnectionPool {
-    private final Map<Target, Connection> connections = new ConcurrentHashMap<>();
-    private final Function<Target, Connection> connector;
+public static final Duration SWEEP_INTERVAL = Duration.ofSeconds(30);
+
+/** Counting sweeps excludes the pauses of this process from the idle time. */
+private static final int MAX_IDLE_SWEEP_COUNT = 4;
+
+
+    private final Map<Target, PooledConnection> connections = new ConcurrentHashMap<>();
+    private final Function<Target, PooledConnection> connector;
 
     /** What a connection is opened to. The incarnation may be RpcTransport.ANY_INCARNATION. */
     public record Target(NodeAddress address, long incarnation, Lane lane) {
-        /** Returns the reason to close the connection if peer is not the addressed incarnation, or else null. */
+/** The hash of an enum differs between processes, and would make the order of a simulation's closes random. */
+@Override public int hashCode() { return 31 * (31 * address.hashCode() + Long.hashCode(incarnation)) + lane.name().hashCode(); }
+
+/** Returns the reason to close the connection if peer is not the addressed incarnation, or else null. */
         public @Nullable ConnectionClosedException checkPeer(NodeIdentity peer) {
             return incarnation == RpcTransport.ANY_INCARNATION || incarnation == peer.incarnation()
                     ? null
@@ -30,21 +43,38 @@ public final class ConnectionPool {
     }
 
     /** The connector starts to open a connection, and must not call back into the pool before it returns. */
-    public ConnectionPool(Function<Target, Connection> connector) {
+    public ConnectionPool(Function<Target, PooledConnection> connector) {
         this.connector = connector;
     }
 
     public Connection getConnection(Target target) {
-        Connection connection = connections.get(target);
-        if (connection != null && connection.isOpen()) {
-            return connection;
-        }
-        return connections.compute(
-                target, (_, existing) -> existing != null && existing.isOpen() ? existing : connector.apply(target));
-    }
+        PooledConnection connection = connections.get(target);
+if (connection != null && tryUse(connection)) { return connection; }
+return connections.compute(target, (_, existing) -> existing != null && tryUse(existing) ? existing : connector.apply(target));
+}
+
+public boolean hasConnection(Target target) {
+Connection connection = connections.get(target);
+return connection != null && connection.isOpen();
+}
+
+/** Closes the connections that have been idle for two minutes, as far as their lane has too many. Call once per SWEEP_INTERVAL. */
+public void closeIdleConnections() {
+Map<Lane, Set<PooledConnection>> connectionsByLane = new EnumMap<>(Lane.class);
+connections.forEach((target, connection) -> { if (target.lane() != Lane.CONTROL) { connectionsByLane.computeIfAbsent(target.lane(), _ -> new LinkedHashSet<>()).add(connection); } });
+connectionsByLane.forEach((lane, laneConnections) -> {
+int excessCount = laneConnections.size() - lane.getMaxIdleConnectionCount();
+for (PooledConnection connection : laneConnections) {
+if (connection.getUsage().recordSweep(excessCount > 0 ? MAX_IDLE_SWEEP_COUNT : Integer.MAX_VALUE)) {
+connection.close("it was idle");
+excessCount--;
+} } });
+}
+
+private static boolean tryUse(PooledConnection connection) { return connection.isOpen() && connection.getUsage().recordUse(); }
 
     /** Call after the handshake, so that callers who name the peer's incarnation and those who do not can share it. */
-    public void shareConnection(Target target, Connection connection) {
+    public void shareConnection(Target target, PooledConnection connection) {
         for (long incarnation :
                 new long[] {RpcTransport.ANY_INCARNATION, connection.getPeer().incarnation()}) {
             Target alias = new Target(target.address(), incarnation, target.lane());
@@ -54,7 +84,7 @@ public final class ConnectionPool {
     }
 
     /** Call when connection has closed. */
-    public void removeConnection(Target target, Connection connection) {
+    public void removeConnection(Target target, PooledConnection connection) {
         connections.remove(target, connection);
     }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RemoteStream extends OutboundStream {
     static final int FRAME_BYTES = 64 << 10;
+
     /** The first frame binds its receiver to this sender, so a scan that may be replaced holds it back for longer. */
     private static final int REPLACEABLE_FRAME_BYTES = 512 << 10;
 
@@ -99,7 +100,7 @@ final class RemoteStream extends OutboundStream {
     }
 
     private Connection openConnection() {
-        Connection opened = service.getDataConnection(receiver);
+        Connection opened = service.getStreamConnection(receiver, frame.getIsLast() ? bufferedBytes : Long.MAX_VALUE);
         Registration route =
                 service.routeCredits(frame.getAttemptId(), frame.getFragmentId(), frame.getReceiverIndex(), this);
         Registration watch = opened.watch();

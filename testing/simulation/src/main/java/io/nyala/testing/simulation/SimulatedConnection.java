@@ -1,5 +1,7 @@
 package io.nyala.testing.simulation;
 
+import io.nyala.rpc.protocol.PooledConnection;
+import io.nyala.rpc.protocol.ConnectionUsage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -28,17 +30,18 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a connection in a SimulatedNetwork. An exception other than a NyalaException in a handler ends the run. */
-final class SimulatedConnection implements Connection {
+final class SimulatedConnection implements PooledConnection {
     private final SimulatedTransport process;
     private final String peerName;
     private final SimulatedNetwork.Link link;
     private final CloseListeners closeListeners = new CloseListeners();
+private final ConnectionUsage usage = new ConnectionUsage();
     private final SilenceTimer silenceTimer = new SilenceTimer(TransportConfig.DEFAULT_SILENCE_TIMEOUT);
     private final List<Consumer<SimulatedConnection>> queuedFrames = new ArrayList<>();
     private @Nullable SimulatedConnection peerEnd;
     private @Nullable NodeIdentity peer;
     private long peerClusterId;
-    private int watchCount;
+    
 
     private SimulatedConnection(SimulatedTransport process, String peerName) {
         this.process = process;
@@ -125,11 +128,9 @@ final class SimulatedConnection implements Connection {
 
     @Override
     public Registration watch() {
-        watchCount++;
-        process.watchedConnections.add(this);
-        AtomicBoolean released = new AtomicBoolean();
-        return () -> watchCount -= released.getAndSet(true) ? 0 : 1;
-    }
+        process.watchedConnections.add(this); return usage.addWatch(); }
+
+@Override public ConnectionUsage getUsage() { return usage; }
 
     @Override
     public void close(String reason) {
@@ -137,7 +138,7 @@ final class SimulatedConnection implements Connection {
     }
 
     void handleTick(long stepNanos) {
-        if (!isOpen() || (peer != null && watchCount == 0)) {
+        if (!isOpen() || (peer != null && !usage.isWatched())) {
             silenceTimer.resetSilence();
             process.watchedConnections.remove(this);
             return;
@@ -206,7 +207,8 @@ final class SimulatedConnection implements Connection {
         if (!isOpen()) {
             return;
         }
-        int frameBytes = RpcTransport.FRAME_HEADER_BYTES + payloadBytes;
+        usage.recordUse();
+int frameBytes = RpcTransport.FRAME_HEADER_BYTES + payloadBytes;
         process.sentBytes += frameBytes;
         Consumer<SimulatedConnection> countedFrame = frame.andThen(end -> end.process.receivedBytes += frameBytes);
         if (peer == null) {

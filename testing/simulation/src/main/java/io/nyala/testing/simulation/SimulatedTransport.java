@@ -1,5 +1,7 @@
 package io.nyala.testing.simulation;
 
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import io.nyala.rpc.ClusterIdentity;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.ControlLoop;
@@ -48,7 +50,8 @@ public final class SimulatedTransport implements RpcTransport, ControlLoop {
         this.simulator = network.getSimulator();
         this.identity = identity;
         clusterIdentity.addListener(() -> List.copyOf(connections).forEach(SimulatedConnection::checkCluster));
-        RunningTime runningTime = new RunningTime(simulator, TICK_INTERVAL.multipliedBy(2));
+        scheduleRepeating(ConnectionPool.SWEEP_INTERVAL, pool::closeIdleConnections);
+RunningTime runningTime = new RunningTime(simulator, TICK_INTERVAL.multipliedBy(2));
         scheduleRepeating(TICK_INTERVAL, () -> {
             long stepNanos = runningTime.takeStepNanos();
             List.copyOf(watchedConnections).forEach(connection -> connection.handleTick(stepNanos));
@@ -135,8 +138,9 @@ public final class SimulatedTransport implements RpcTransport, ControlLoop {
         return pool.getConnection(new ConnectionPool.Target(address, incarnation, lane));
     }
 
-    @Override
-    public ControlLoop getControlLoop() {
+    @Override public boolean hasConnection(NodeAddress address, long incarnation, Lane lane) { return pool.hasConnection(new ConnectionPool.Target(address, incarnation, lane)); }
+
+@Override public ControlLoop getControlLoop() {
         return this;
     }
 
@@ -185,21 +189,16 @@ public final class SimulatedTransport implements RpcTransport, ControlLoop {
     }
 
     private Registration startTimer(Duration delay, Runnable task, boolean repeating) {
-        AtomicBoolean cancelled = new AtomicBoolean();
-        armTimer(delay, task, repeating, cancelled);
-        return () -> cancelled.set(true);
-    }
+        // A cancelled timer stays in the simulator's queue, and must not retain its task.
+AtomicReference<@Nullable Runnable> pendingTask = new AtomicReference<>(task);
+armTimer(delay, pendingTask, repeating);
+return () -> pendingTask.set(null);
+}
 
-    private void armTimer(Duration delay, Runnable task, boolean repeating, AtomicBoolean cancelled) {
-        Runnable expiry = () -> {
-            if (!cancelled.get()) {
-                task.run();
-                if (repeating) {
-                    armTimer(delay, task, true, cancelled);
-                }
-            }
-        };
-        simulator.schedule(delay, () -> runOrDefer(expiry, deferredTimers));
+private void armTimer(Duration delay, AtomicReference<@Nullable Runnable> pendingTask, boolean repeating) {
+Runnable expiry = () -> { Runnable task = pendingTask.get();
+if (task != null) { task.run(); if (repeating) { armTimer(delay, pendingTask, true); } } };
+simulator.schedule(delay, () -> runOrDefer(expiry, deferredTimers));
     }
 
     private void closeConnections(String reason) {

@@ -1,5 +1,7 @@
 package io.nyala.worker.exchange;
 
+import io.nyala.rpc.Lane;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.NyalaException;
@@ -87,8 +89,22 @@ class RemoteStreamTest {
         assertThat(pollBatchCount()).isEqualTo(receivedCount);
     }
 
-    @Test
-    void lostLastFrameFailsTheLink() {
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void onlyALargeStreamOpensADataConnection(boolean isLarge) {
+SimulatedTransport process = network.getProcess("sender");
+long incarnation = receiver.getLocalIdentity().incarnation();
+process.getConnection(receiver.getLocalAddress(), incarnation, Lane.CONTROL);
+Outbox outbox = openOutbox(false, false);
+outbox.sendBatch(0, isLarge ? LARGE_BATCH : SMALL_BATCH);
+outbox.finishOutput();
+deliverMessages();
+assertThat(pollBatchCount()).isOne();
+assertThat(outbox.getDeliveryFuture()).isDone();
+assertThat(process.hasConnection(receiver.getLocalAddress(), incarnation, Lane.DATA)).isEqualTo(isLarge);
+}
+
+@Test void lostLastFrameFailsTheLink() {
         Outbox outbox = openOutbox(false, false);
         outbox.sendBatch(0, LARGE_BATCH);
         deliverMessages();

@@ -43,7 +43,7 @@ final class MetadataCluster {
         this.rules = rules;
         simulator = new Simulator(seed);
         network = new SimulatedNetwork(simulator);
-        membership = new MembershipCluster(network, workerCount, FailureDetectorConfig.DEFAULT, workerCount <= 50);
+        membership = new MembershipCluster(network, workerCount, FailureDetectorConfig.DEFAULT, true);
         catalog = new SimulatedCatalog(network, replicaCount, rules);
         membership.startHealthService();
         catalog.names.forEach(catalog::startReplica);
