@@ -4,7 +4,6 @@ import io.nyala.health.proto.Member;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -87,17 +86,18 @@ final class MemberRecords {
                 .toList();
     }
 
-    Set<String> getPublishedNames() { return publishedMembers.keySet(); }
+    Set<String> getPublishedNames() {
+        return publishedMembers.keySet();
+    }
 
-/**
- * Returns a view without loads and calibrations.
- *
- * @param localMember null on a node that is no worker
- */
-MembershipView buildView(@Nullable Member localMember, Predicate<String> isReachable) {
+    /**
+     * Returns a view without loads and calibrations.
+     *
+     * @param localMember null on a node that is no worker
+     */
+    MembershipView buildView(@Nullable Member localMember, Predicate<String> isReachable) {
         List<WorkerInfo> workers = new ArrayList<>(peers.size() + 1);
-        peers.forEach((name, member) ->
-                workers.add(WorkerInfo.createFrom(member, 0, isReachable.test(name))));
+        peers.forEach((name, member) -> workers.add(WorkerInfo.createFrom(member, 0, isReachable.test(name))));
         if (localMember != null) {
             Member published = findPublishedLocalMember();
             Member member = localMember.toBuilder()

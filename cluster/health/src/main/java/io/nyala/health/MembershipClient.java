@@ -337,10 +337,11 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     }
 
     private MembershipView buildView() {
-        MembershipView baseView = records.buildView(config.rack() == null ? null : getLocalMember(), peerMonitor::isReachable);
-// The last digest before an outage may show congestion, for which queries would be refused until it ends.
-figures.setBaseView(baseView, link.isConnected() ? records.getPublishedNames() : List.of());
-return figures.getView();
+        MembershipView baseView =
+                records.buildView(config.rack() == null ? null : getLocalMember(), peerMonitor::isReachable);
+        // The last digest before an outage may show congestion, for which queries would be refused until it ends.
+        figures.setBaseView(baseView, link.isConnected() ? records.getPublishedNames() : List.of());
+        return figures.getView();
     }
 
     private void applySnapshot(MemberList list) {
@@ -354,9 +355,15 @@ return figures.getView();
     private void applyDeltas(List<MemberList> lists) {
         lists.forEach(this::applyMemberList);
         if (lists.stream().anyMatch(list -> list.getMembersCount() > 0)) {
-            updateView(); } else { updateFigures(); } }
+            updateView();
+        } else {
+            updateFigures();
+        }
+    }
 
-private void updateFigures() { view = figures.getView(); }
+    private void updateFigures() {
+        view = figures.getView();
+    }
 
     private void applyMemberList(MemberList list) {
         for (Member member : list.getMembersList()) {

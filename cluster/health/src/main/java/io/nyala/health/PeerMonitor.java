@@ -168,7 +168,9 @@ final class PeerMonitor {
         setReachable(peer, true);
         peer.closeListener = connection.addCloseListener(_ -> handleFailure(peer));
         // The first wide shuffle would otherwise wait for hundreds of handshakes on each of its receivers.
-        if (peers.size() <= Lane.DATA.getMaxIdleConnectionCount()) { transport.getConnection(Members.getAddress(peer.member), peer.member.getIncarnation(), Lane.DATA); }
+        if (peers.size() <= Lane.DATA.getMaxIdleConnectionCount()) {
+            transport.getConnection(Members.getAddress(peer.member), peer.member.getIncarnation(), Lane.DATA);
+        }
     }
 
     private void handleFailure(Peer peer) {

@@ -1,14 +1,12 @@
 package io.nyala.health;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.nyala.health.proto.MemberList;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.Registration;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 
 /** The loads and calibrations that the health service last published, one code per worker. Confined to the control loop. */
 final class WorkerFigures {
@@ -20,13 +18,13 @@ final class WorkerFigures {
     private ByteString loadCodes = ByteString.EMPTY;
     private ByteString calibrationCodes = ByteString.EMPTY;
     private MembershipView view = new MembershipView(List.of());
-private ByteString appliedLoadCodes = ByteString.EMPTY;
-private ByteString appliedCalibrationCodes = ByteString.EMPTY;
+    private ByteString appliedLoadCodes = ByteString.EMPTY;
+    private ByteString appliedCalibrationCodes = ByteString.EMPTY;
 
-/** For each code, the index of its worker in view. */
-private int[] viewIndexes = new int[0];
+    /** For each code, the index of its worker in view. */
+    private int[] viewIndexes = new int[0];
 
-private Registration loadExpiry = () -> {};
+    private Registration loadExpiry = () -> {};
 
     WorkerFigures(ControlLoop controlLoop, Runnable expiryListener) {
         this.controlLoop = controlLoop;
@@ -48,35 +46,45 @@ private Registration loadExpiry = () -> {};
     }
 
     /**
- * Sets the view to which getView adds the figures.
- *
- * @param publishedNames the workers of the service's list, in name order. All are in newBaseView
- */
-void setBaseView(MembershipView newBaseView, Collection<String> publishedNames) {
-view = newBaseView;
-appliedLoadCodes = ByteString.EMPTY;
-appliedCalibrationCodes = ByteString.EMPTY;
-viewIndexes = new int[publishedNames.size()];
-int codeIndex = 0;
-int viewIndex = 0;
-for (String name : publishedNames) {
-while (!view.getWorkers().get(viewIndex).name().equals(name)) { viewIndex++; }
-viewIndexes[codeIndex++] = viewIndex++;
-}
-}
+     * Sets the view to which getView adds the figures.
+     *
+     * @param publishedNames the workers of the service's list, in name order. All are in newBaseView
+     */
+    void setBaseView(MembershipView newBaseView, Collection<String> publishedNames) {
+        view = newBaseView;
+        appliedLoadCodes = ByteString.EMPTY;
+        appliedCalibrationCodes = ByteString.EMPTY;
+        viewIndexes = new int[publishedNames.size()];
+        int codeIndex = 0;
+        int viewIndex = 0;
+        for (String name : publishedNames) {
+            while (!view.getWorkers().get(viewIndex).name().equals(name)) {
+                viewIndex++;
+            }
+            viewIndexes[codeIndex++] = viewIndex++;
+        }
+    }
 
-/** Shares all that has not changed with the previous result, since every worker calls this every second. */
-MembershipView getView() {
-if (!loadCodes.equals(appliedLoadCodes)) { view = view.withLoads(decodeFigures(loadCodes)); appliedLoadCodes = loadCodes; }
-if (!calibrationCodes.equals(appliedCalibrationCodes)) { view = view.withCalibrations(decodeFigures(calibrationCodes)); appliedCalibrationCodes = calibrationCodes; }
-return view;
-}
+    /** Shares all that has not changed with the previous result, since every worker calls this every second. */
+    MembershipView getView() {
+        if (!loadCodes.equals(appliedLoadCodes)) {
+            view = view.withLoads(decodeFigures(loadCodes));
+            appliedLoadCodes = loadCodes;
+        }
+        if (!calibrationCodes.equals(appliedCalibrationCodes)) {
+            view = view.withCalibrations(decodeFigures(calibrationCodes));
+            appliedCalibrationCodes = calibrationCodes;
+        }
+        return view;
+    }
 
-private int[] decodeFigures(ByteString codes) {
-int[] figures = new int[view.getWorkers().size()];
-if (codes.size() == viewIndexes.length) {
-for (int index = 0; index < viewIndexes.length; index++) { figures[viewIndexes[index]] = Members.decodeLoad(codes.byteAt(index)); }
-}
-return figures;
-}
+    private int[] decodeFigures(ByteString codes) {
+        int[] figures = new int[view.getWorkers().size()];
+        if (codes.size() == viewIndexes.length) {
+            for (int index = 0; index < viewIndexes.length; index++) {
+                figures[viewIndexes[index]] = Members.decodeLoad(codes.byteAt(index));
+            }
+        }
+        return figures;
+    }
 }

@@ -46,9 +46,13 @@ public record WorkerInfo(
                 member.getDraining());
     }
 
-    WorkerInfo withLoad(int newLoad) { return newLoad == load ? this : new WorkerInfo(name, incarnation, address, rack, state, newLoad, slow, draining); }
+    WorkerInfo withLoad(int newLoad) {
+        return newLoad == load
+                ? this
+                : new WorkerInfo(name, incarnation, address, rack, state, newLoad, slow, draining);
+    }
 
-/** Returns true if it is ALIVE and not draining. */
+    /** Returns true if it is ALIVE and not draining. */
     public boolean isAvailable() {
         return state == WorkerState.ALIVE && !draining;
     }

@@ -32,7 +32,7 @@ public interface RpcTransport {
     /**
      * Returns the shared connection to that incarnation, and starts to open one if none is open. If another incarnation
      * answers, the connection closes and none of its messages is delivered. Connecting is bounded like a watch.
- * A DATA or BULK connection may be closed after two minutes in which it is neither returned here, nor watched, nor sent on.
+     * A DATA or BULK connection may be closed after two minutes in which it is neither returned here, nor watched, nor sent on.
      */
     Connection getConnection(NodeAddress address, long incarnation, Lane lane);
 
@@ -41,9 +41,9 @@ public interface RpcTransport {
     }
 
     /** Whether getConnection would return an existing connection. */
-boolean hasConnection(NodeAddress address, long incarnation, Lane lane);
+    boolean hasConnection(NodeAddress address, long incarnation, Lane lane);
 
-ControlLoop getControlLoop();
+    ControlLoop getControlLoop();
 
     /** Returns the bytes received in messages, requests and responses of messageType, with their frame headers. */
     long getReceivedBytes(int messageType);

@@ -1,7 +1,6 @@
 package io.nyala.topic;
 
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayList;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.rpc.Connection;
@@ -13,6 +12,7 @@ import io.nyala.topic.proto.TopicAcknowledgement;
 import io.nyala.topic.proto.TopicCursor;
 import io.nyala.topic.proto.TopicUpdate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,9 +28,9 @@ import java.util.Set;
  */
 public final class TopicPublisher {
     static final int WINDOW_BYTES = 256 << 10;
-    
-/** Limits the rounds to 20,000 messages a second, which is one round per 50 ms for 1,000 subscribers. */
-private static final long ROUND_NANOS_PER_SUBSCRIBER = 50_000;
+
+    /** Limits the rounds to 20,000 messages a second, which is one round per 50 ms for 1,000 subscribers. */
+    private static final long ROUND_NANOS_PER_SUBSCRIBER = 50_000;
 
     private static final int SLICE_SUBSCRIBER_COUNT = 12;
     private static final int CATCH_UP_BYTES_PER_INTERVAL = 512 << 10;
@@ -39,17 +39,17 @@ private static final long ROUND_NANOS_PER_SUBSCRIBER = 50_000;
     private final Topic topic;
     private final TopicSource source;
     private final UpdateEncoder encoder;
-private final ControlLoop controlLoop;
+    private final ControlLoop controlLoop;
     private final SequencedMap<Connection, Subscription> subscriptions = new LinkedHashMap<>();
     /** The current subscribers that wait for their slice. */
     private final Set<Subscription> waitingSubscriptions = new LinkedHashSet<>();
 
     private final Set<Subscription> laggards = new LinkedHashSet<>();
     private final List<Subscription> expeditedSubscriptions = new ArrayList<>();
-private long publishedVersion;
-private long roundVersion;
-private long nextRoundNanos;
-private boolean roundScheduled;
+    private long publishedVersion;
+    private long roundVersion;
+    private long nextRoundNanos;
+    private boolean roundScheduled;
     private boolean sliceScheduled;
     private boolean catchUpScheduled;
     private volatile boolean available = true;
@@ -75,8 +75,8 @@ private boolean roundScheduled;
         this.topic = topic;
         this.source = source;
         this.encoder = new UpdateEncoder(source);
-this.controlLoop = transport.getControlLoop();
-this.nextRoundNanos = controlLoop.getNanos();
+        this.controlLoop = transport.getControlLoop();
+        this.nextRoundNanos = controlLoop.getNanos();
         transport.registerHandler(topic.subscribeType, this::handleSubscribe);
         transport.registerHandler(topic.acknowledgeType, this::handleAcknowledgement);
         transport.registerHandler(topic.unsubscribeType, this::handleUnsubscribe);
@@ -87,24 +87,31 @@ this.nextRoundNanos = controlLoop.getNanos();
     public void publishChanges() {
         controlLoop.execute(() -> {
             publishedVersion = source.getLog().getLastVersion();
-encoder.clearCache();
-subscriptions.values().stream().limit(SLICE_SUBSCRIBER_COUNT).forEach(this::serveIfCurrent);
-expeditedSubscriptions.forEach(this::serveIfCurrent);
-long delayNanos = nextRoundNanos - controlLoop.getNanos();
-if (roundScheduled) { return; } else if (delayNanos <= 0) { startRound(); } else {
-roundScheduled = true;
-controlLoop.schedule(Duration.ofNanos(delayNanos), this::startRound);
-}
-}); }
+            encoder.clearCache();
+            subscriptions.values().stream().limit(SLICE_SUBSCRIBER_COUNT).forEach(this::serveIfCurrent);
+            expeditedSubscriptions.forEach(this::serveIfCurrent);
+            long delayNanos = nextRoundNanos - controlLoop.getNanos();
+            if (roundScheduled) {
+                return;
+            } else if (delayNanos <= 0) {
+                startRound();
+            } else {
+                roundScheduled = true;
+                controlLoop.schedule(Duration.ofNanos(delayNanos), this::startRound);
+            }
+        });
+    }
 
-/** Sends each version at once to the subscriber on connection, if any, until the result is closed. Call on the control loop. */
-public Registration expediteSubscriber(Connection connection) {
-controlLoop.checkInLoop();
-Subscription subscription = subscriptions.get(connection);
-if (subscription == null) { return () -> {}; }
-expeditedSubscriptions.add(subscription);
-return () -> controlLoop.execute(() -> expeditedSubscriptions.remove(subscription));
-}
+    /** Sends each version at once to the subscriber on connection, if any, until the result is closed. Call on the control loop. */
+    public Registration expediteSubscriber(Connection connection) {
+        controlLoop.checkInLoop();
+        Subscription subscription = subscriptions.get(connection);
+        if (subscription == null) {
+            return () -> {};
+        }
+        expeditedSubscriptions.add(subscription);
+        return () -> controlLoop.execute(() -> expeditedSubscriptions.remove(subscription));
+    }
 
     /** Moves the subscriber on connection, if any, to the start of the first slice. Call on the control loop. */
     public void prioritizeSubscriber(Connection connection) {
@@ -176,7 +183,9 @@ return () -> controlLoop.execute(() -> expeditedSubscriptions.remove(subscriptio
         Subscription subscription = subscriptions.remove(connection);
         if (subscription != null) {
             waitingSubscriptions.remove(subscription);
-            laggards.remove(subscription); expeditedSubscriptions.removeIf(subscription::equals); subscription.closeListener.close();
+            laggards.remove(subscription);
+            expeditedSubscriptions.removeIf(subscription::equals);
+            subscription.closeListener.close();
         }
     }
 
@@ -197,23 +206,31 @@ return () -> controlLoop.execute(() -> expeditedSubscriptions.remove(subscriptio
     }
 
     private boolean isCurrent(Subscription subscription) {
-return waitingSubscriptions.contains(subscription) || (subscription.version >= roundVersion && !laggards.contains(subscription));
-}
+        return waitingSubscriptions.contains(subscription)
+                || (subscription.version >= roundVersion && !laggards.contains(subscription));
+    }
 
-private void serveIfCurrent(Subscription subscription) { if (isCurrent(subscription)) { serveCurrentSubscriber(subscription); } }
+    private void serveIfCurrent(Subscription subscription) {
+        if (isCurrent(subscription)) {
+            serveCurrentSubscriber(subscription);
+        }
+    }
 
-private void startRound() {
-roundScheduled = false;
-for (Subscription subscription : subscriptions.values()) {
-if (!isCurrent(subscription)) { enqueueIfLagging(subscription); }
-else if (canSend(subscription)) { waitingSubscriptions.add(subscription); }
-}
-roundVersion = publishedVersion;
-nextRoundNanos = controlLoop.getNanos() + waitingSubscriptions.size() * ROUND_NANOS_PER_SUBSCRIBER;
-scheduleSlice();
-}
+    private void startRound() {
+        roundScheduled = false;
+        for (Subscription subscription : subscriptions.values()) {
+            if (!isCurrent(subscription)) {
+                enqueueIfLagging(subscription);
+            } else if (canSend(subscription)) {
+                waitingSubscriptions.add(subscription);
+            }
+        }
+        roundVersion = publishedVersion;
+        nextRoundNanos = controlLoop.getNanos() + waitingSubscriptions.size() * ROUND_NANOS_PER_SUBSCRIBER;
+        scheduleSlice();
+    }
 
-private void serveCurrentSubscriber(Subscription subscription) {
+    private void serveCurrentSubscriber(Subscription subscription) {
         waitingSubscriptions.remove(subscription);
         sendUpdate(subscription);
         enqueueIfLagging(subscription);
@@ -237,7 +254,7 @@ private void serveCurrentSubscriber(Subscription subscription) {
     /** Sends one batch to each lagging subscriber in turn until the interval's budget is spent. */
     private void serveLaggards() {
         encoder.clearCache();
-long budgetBytes = CATCH_UP_BYTES_PER_INTERVAL;
+        long budgetBytes = CATCH_UP_BYTES_PER_INTERVAL;
         while (budgetBytes > 0 && !laggards.isEmpty()) {
             Subscription subscription = laggards.iterator().next();
             laggards.remove(subscription);
@@ -257,11 +274,12 @@ long budgetBytes = CATCH_UP_BYTES_PER_INTERVAL;
             return 0;
         }
         UpdateEncoder.EncodedUpdate update = encoder.encodeUpdate(subscription.epoch, subscription.version);
-ByteBuf payload = update.createPayload(subscription.id);
-int sizeBytes = payload.readableBytes();
-subscription.epoch = update.epoch();
-subscription.version = update.endVersion();
-subscription.unacknowledgedBytes += sizeBytes;
-subscription.connection.send(topic.updateType, payload);
-return sizeBytes; }
+        ByteBuf payload = update.createPayload(subscription.id);
+        int sizeBytes = payload.readableBytes();
+        subscription.epoch = update.epoch();
+        subscription.version = update.endVersion();
+        subscription.unacknowledgedBytes += sizeBytes;
+        subscription.connection.send(topic.updateType, payload);
+        return sizeBytes;
+    }
 }

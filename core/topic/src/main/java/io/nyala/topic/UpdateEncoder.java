@@ -15,7 +15,11 @@ final class UpdateEncoder {
         /** Protocol Buffers merges concatenated messages. */
         ByteBuf createPayload(int subscriptionId) {
             return Unpooled.wrappedBuffer(
-                    TopicUpdate.newBuilder().setSubscriptionId(subscriptionId).build().toByteArray(), bytes);
+                    TopicUpdate.newBuilder()
+                            .setSubscriptionId(subscriptionId)
+                            .build()
+                            .toByteArray(),
+                    bytes);
         }
     }
 
@@ -30,7 +34,8 @@ final class UpdateEncoder {
     }
 
     EncodedUpdate encodeUpdate(long epoch, long version) {
-        CacheKey key = new CacheKey(epoch, version, source.getEpoch(), source.getLog().getLastVersion());
+        CacheKey key =
+                new CacheKey(epoch, version, source.getEpoch(), source.getLog().getLastVersion());
         if (cachedUpdate == null || !key.equals(cachedKey)) {
             TopicUpdate update = buildUpdate(epoch, version);
             cachedUpdate = new EncodedUpdate(
@@ -47,7 +52,8 @@ final class UpdateEncoder {
 
     TopicUpdate buildUpdate(long epoch, long version) {
         long lastVersion = source.getLog().getLastVersion();
-        TopicUpdate.Builder update = TopicUpdate.newBuilder().setEpoch(source.getEpoch()).setVersion(version);
+        TopicUpdate.Builder update =
+                TopicUpdate.newBuilder().setEpoch(source.getEpoch()).setVersion(version);
         boolean sameEpoch = epoch == update.getEpoch();
         if (sameEpoch && version < lastVersion) {
             update.addAllDeltas(source.getLog().readDeltasAfter(version, BATCH_BYTES));
@@ -56,6 +62,7 @@ final class UpdateEncoder {
             TopicSnapshot snapshot = source.getSnapshot();
             update.setVersion(snapshot.version()).setSnapshot(snapshot.payload());
         }
-        return update.setRemainingCount(Math.max(0, lastVersion - update.getVersion() - update.getDeltasCount())).build();
+        return update.setRemainingCount(Math.max(0, lastVersion - update.getVersion() - update.getDeltasCount()))
+                .build();
     }
 }

@@ -10,6 +10,7 @@ import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.proto.AdmissionRequest;
 import io.nyala.metadata.proto.AdmissionResponse;
 import io.nyala.metadata.proto.CommitRequest;
+import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.proto.RecoveryRequest;
 import io.nyala.metadata.proto.RecoveryResponse;
 import io.nyala.metadata.proto.RecoveryStatus;
@@ -330,11 +331,11 @@ public final class CatalogService implements AutoCloseable {
             message.respond(ServingLeader.createRefusal(NOT_SERVING));
         } else {
             // The sender applies the commit before it answers its client.
-            publisher.prioritizeSubscriber(message.getConnection());
-            message.respondWhenComplete(leader.commit(request)
-                    .thenApply(response -> response.toBuilder()
-                            .setReading(clock.createReading())
-                            .build()));
+            CompletableFuture<CommitResponse> outcome = leader.commit(request);
+            Registration priority = publisher.expediteSubscriber(message.getConnection());
+            outcome.whenComplete((_, _) -> priority.close());
+            message.respondWhenComplete(outcome.thenApply(response ->
+                    response.toBuilder().setReading(clock.createReading()).build()));
         }
     }
 

@@ -225,10 +225,6 @@ final class ServingLeader {
 
     /** The replica may lead a later term by the time of the append, whose log is not verified yet. */
     private CompletableFuture<CommitResponse> appendBeforeDeadline(CommitRequest request) {
-        // A refusal by the log is costly, and so is left to the rare races.
-        if (recentWrites.isOvertaken(request.getClientOrder())) {
-            return CompletableFuture.completedFuture(OVERTAKEN_REFUSAL);
-        }
         CompletableFuture<CommitResponse> refusal = new CompletableFuture<>();
         return runtime.log()
                 .appendCommit(request.toBuilder().clearClientOrder().build(), () -> {

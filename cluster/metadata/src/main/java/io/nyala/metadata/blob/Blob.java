@@ -1,6 +1,5 @@
 package io.nyala.metadata.blob;
 
-import java.util.function.ToIntFunction;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nyala.common.NyalaException;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ public final class Blob {
     private volatile Content content;
 
     private volatile @Nullable BlobId id;
-private volatile byte @Nullable [] header;
+    private volatile byte @Nullable [] header;
 
     private sealed interface Content {}
 
@@ -119,17 +119,22 @@ private volatile byte @Nullable [] header;
     }
 
     /**
- * Returns the start of getContent, which stays on the heap, so that later calls read no file.
- *
- * @param lengthReader finds the length of the header in the content. It must be the same for all calls
- */
-public ByteBuffer getHeader(ToIntFunction<ByteBuffer> lengthReader) {
-byte[] bytes = header;
-if (bytes == null) { ByteBuffer buffer = getContent(); bytes = new byte[lengthReader.applyAsInt(buffer)]; buffer.get(0, bytes); header = bytes; }
-return ByteBuffer.wrap(bytes);
-}
+     * Returns the start of getContent, which stays on the heap, so that later calls read no file.
+     *
+     * @param lengthReader finds the length of the header in the content. It must be the same for all calls
+     */
+    public ByteBuffer getHeader(ToIntFunction<ByteBuffer> lengthReader) {
+        byte[] bytes = header;
+        if (bytes == null) {
+            ByteBuffer buffer = getContent();
+            bytes = new byte[lengthReader.applyAsInt(buffer)];
+            buffer.get(0, bytes);
+            header = bytes;
+        }
+        return ByteBuffer.wrap(bytes);
+    }
 
-/** Like getContent. */
+    /** Like getContent. */
     public ByteString getBytes() {
         return UnsafeByteOperations.unsafeWrap(getContent());
     }

@@ -43,8 +43,10 @@ public interface FileSelector {
         TreeSet<List<Object>> sortedPartitions = new TreeSet<>(Values::compareLists);
         sortedPartitions.addAll(partitions);
         return manifest -> {
-            if (!manifest.mayContainPartitions(sortedPartitions)) { return new int[0]; }
-int fileCount = manifest.getFileCount();
+            if (!manifest.mayContainPartitions(sortedPartitions)) {
+                return new int[0];
+            }
+            int fileCount = manifest.getFileCount();
             IntArrayList indexes = new IntArrayList();
             int index = 0;
             for (List<Object> partition : sortedPartitions.subSet(

@@ -73,7 +73,10 @@ record PackedAttribute(int tag, PackedColumn packed, long range, boolean isCompl
     @Override
     public boolean hasValue(int fileIndex) {
         return isComplete
-                || (packed.content().getBuffer().get(getBitmapOffset() + fileIndex / Byte.SIZE) >> (fileIndex % Byte.SIZE) & 1) != 0;
+                || (packed.content().getBuffer().get(getBitmapOffset() + fileIndex / Byte.SIZE)
+                                        >> (fileIndex % Byte.SIZE)
+                                & 1)
+                        != 0;
     }
 
     @Override

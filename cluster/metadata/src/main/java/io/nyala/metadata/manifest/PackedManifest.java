@@ -1,7 +1,5 @@
 package io.nyala.metadata.manifest;
 
-import java.util.NavigableSet;
-import io.nyala.vector.Values;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.file.AttributeColumn;
@@ -10,6 +8,7 @@ import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
 import io.nyala.vector.type.DataType;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -29,7 +29,7 @@ public final class PackedManifest implements Manifest {
     private static final int MAX_VARINT_BYTES = 10;
 
     private final ByteBuffer headerBuffer;
-private final ManifestContent content;
+    private final ManifestContent content;
     private final int fileCount;
     private final long totalRowCount;
     private final long totalSizeBytes;
@@ -47,9 +47,9 @@ private final ManifestContent content;
 
     public PackedManifest(Blob blob) {
         headerBuffer = blob.getHeader(PackedManifest::readHeaderEnd);
-content = new ManifestContent(blob);
-BinaryReader header = new BinaryReader(headerBuffer.slice());
-headerEnd = header.readInt() + header.getPosition();
+        content = new ManifestContent(blob);
+        BinaryReader header = new BinaryReader(headerBuffer.slice());
+        headerEnd = header.readInt() + header.getPosition();
         columnsEnd = headerEnd;
         fileCount = header.readInt();
         totalRowCount = header.readLong();
@@ -227,28 +227,31 @@ headerEnd = header.readInt() + header.getPosition();
     }
 
     /** Reads only the header. */
-boolean mayContainFileIds(long[] sortedIds) {
-int rangeBits = Math.min(fileIds.width() * Byte.SIZE, Long.SIZE - 2);
-int index = Arrays.binarySearch(sortedIds, fileIds.base());
-return index >= 0 || (~index < sortedIds.length && sortedIds[~index] - fileIds.base() < 1L << rangeBits);
-}
+    boolean mayContainFileIds(long[] sortedIds) {
+        int rangeBits = Math.min(fileIds.width() * Byte.SIZE, Long.SIZE - 2);
+        int index = Arrays.binarySearch(sortedIds, fileIds.base());
+        return index >= 0 || (~index < sortedIds.length && sortedIds[~index] - fileIds.base() < 1L << rangeBits);
+    }
 
-/** Reads only the header, which has the range of the first key. */
-boolean mayContainPartitions(NavigableSet<List<Object>> partitions) {
-if (keys.length == 0 || keys[0].hasNull) { return true; }
-List<Object> partition = partitions.ceiling(Collections.singletonList(keys[0].minimum));
-return partition != null && Values.compareValues(partition.getFirst(), keys[0].maximum) <= 0;
-}
+    /** Reads only the header, which has the range of the first key. */
+    boolean mayContainPartitions(NavigableSet<List<Object>> partitions) {
+        if (keys.length == 0 || keys[0].hasNull) {
+            return true;
+        }
+        List<Object> partition = partitions.ceiling(Collections.singletonList(keys[0].minimum));
+        return partition != null && Values.compareValues(partition.getFirst(), keys[0].maximum) <= 0;
+    }
 
-private static int readHeaderEnd(ByteBuffer buffer) {
-BinaryReader prefix = new BinaryReader(buffer.slice(0, Math.min(MAX_VARINT_BYTES, buffer.limit())));
-return prefix.readInt() + prefix.getPosition();
-}
+    private static int readHeaderEnd(ByteBuffer buffer) {
+        BinaryReader prefix = new BinaryReader(buffer.slice(0, Math.min(MAX_VARINT_BYTES, buffer.limit())));
+        return prefix.readInt() + prefix.getPosition();
+    }
 
     /** Returns the columns whose tag is below endTag. */
     private List<PackedAttribute> readAttributeColumns(int endTag) {
         List<PackedAttribute> columns = new ArrayList<>();
-        BinaryReader header = new BinaryReader(headerBuffer.slice(attributeHeaderOffset, headerEnd - attributeHeaderOffset));
+        BinaryReader header =
+                new BinaryReader(headerBuffer.slice(attributeHeaderOffset, headerEnd - attributeHeaderOffset));
         for (int offset = columnsEnd + dictionaryBytes;
                 !header.isAtEnd();
                 offset = columns.getLast().getEndOffset()) {
@@ -296,8 +299,8 @@ return prefix.readInt() + prefix.getPosition();
             if (values == null) {
                 values = dictionarySize == 1
                         ? Collections.singletonList(minimum)
-                        : new BinaryReader(
-                                        content.getBuffer().slice(columnsEnd + dictionaryOffset, dictionaryBytes - dictionaryOffset))
+                        : new BinaryReader(content.getBuffer()
+                                        .slice(columnsEnd + dictionaryOffset, dictionaryBytes - dictionaryOffset))
                                 .readValues();
                 dictionary = values;
             }

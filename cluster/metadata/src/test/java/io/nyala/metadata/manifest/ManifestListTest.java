@@ -1,18 +1,15 @@
 package io.nyala.metadata.manifest;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.LongStream;
-import io.nyala.metadata.store.PackFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.relation.KeyCondition;
+import io.nyala.metadata.store.PackFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +19,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -73,24 +73,28 @@ class ManifestListTest {
     }
 
     /** The pack of the middle manifest is emptied, so that any read of it fails. */
-@Test
-void removalReadsNoManifestThatItsHeaderExcludes(@TempDir Path directory) throws IOException {
-long lastDay = 3L * ManifestWriter.MAX_FILE_COUNT - 1;
-List<Blob> blobs = ManifestWriter.writeEntries(LongStream.rangeClosed(0, lastDay).mapToObj(day -> new ManifestEntry(new DataFile(day, 1, 1, 0, 0, 0, List.of(day)), FileAttributes.of(new TreeMap<>()))).toList());
-ManifestList list = ManifestList.EMPTY.appendManifests(blobs);
-Path pack = directory.resolve("pack");
-PackFile.write(pack, List.of(list.blobs().get(1)));
-Files.write(pack, new byte[0]);
+    @Test
+    void removalReadsNoManifestThatItsHeaderExcludes(@TempDir Path directory) throws IOException {
+        long lastDay = 3L * ManifestWriter.MAX_FILE_COUNT - 1;
+        List<Blob> blobs = ManifestWriter.writeEntries(LongStream.rangeClosed(0, lastDay)
+                .mapToObj(day -> new ManifestEntry(
+                        new DataFile(day, 1, 1, 0, 0, 0, List.of(day)), FileAttributes.of(new TreeMap<>())))
+                .toList());
+        ManifestList list = ManifestList.EMPTY.appendManifests(blobs);
+        Path pack = directory.resolve("pack");
+        PackFile.write(pack, List.of(list.blobs().get(1)));
+        Files.write(pack, new byte[0]);
 
-for (FileSelector selector : List.of(
-FileSelector.ofFileIds(List.of(0L, 1L, 1L << 40)),
-FileSelector.ofPartitions(List.of(List.of(0L), List.of(lastDay))),
-FileSelector.ofConditions(List.of(new KeyCondition(7, KeyCondition.Comparison.LESS, 2L)), List.of(7)))) {
-assertThat(list.removeFiles(selector).remaining().fileCount()).isEqualTo(list.fileCount() - 2);
-}
-}
+        for (FileSelector selector : List.of(
+                FileSelector.ofFileIds(List.of(0L, 1L, 1L << 40)),
+                FileSelector.ofPartitions(List.of(List.of(0L), List.of(lastDay))),
+                FileSelector.ofConditions(
+                        List.of(new KeyCondition(7, KeyCondition.Comparison.LESS, 2L)), List.of(7)))) {
+            assertThat(list.removeFiles(selector).remaining().fileCount()).isEqualTo(list.fileCount() - 2);
+        }
+    }
 
-private static ManifestEntry createEntry(int index, Random random) {
+    private static ManifestEntry createEntry(int index, Random random) {
         SortedMap<Integer, Long> attributes = new TreeMap<>(Map.of(5, 42L));
         if (random.nextBoolean()) {
             attributes.put(1000, random.nextLong());

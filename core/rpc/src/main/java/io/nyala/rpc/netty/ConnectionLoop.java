@@ -30,9 +30,11 @@ final class ConnectionLoop {
         connections.add(connection);
     }
 
-    int getConnectionCount() { return connections.size(); }
+    int getConnectionCount() {
+        return connections.size();
+    }
 
-void removeConnection(NettyConnection connection) {
+    void removeConnection(NettyConnection connection) {
         connections.remove(connection);
     }
 

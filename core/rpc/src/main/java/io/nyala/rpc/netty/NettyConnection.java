@@ -1,7 +1,5 @@
 package io.nyala.rpc.netty;
 
-import io.nyala.rpc.protocol.PooledConnection;
-import io.nyala.rpc.protocol.ConnectionUsage;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,8 +14,10 @@ import io.nyala.rpc.NodeIdentity;
 import io.nyala.rpc.Payloads;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.protocol.CloseListeners;
+import io.nyala.rpc.protocol.ConnectionUsage;
 import io.nyala.rpc.protocol.MessageRouter;
 import io.nyala.rpc.protocol.PendingRequests;
+import io.nyala.rpc.protocol.PooledConnection;
 import io.nyala.rpc.protocol.SilenceTimer;
 import io.nyala.rpc.protocol.WireFrame;
 import java.io.IOException;
@@ -27,7 +27,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -181,9 +180,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Pool
 
     @Override
     public Registration watch() {
-        Registration watch = usage.addWatch(); requestTicks(); return watch; }
+        Registration watch = usage.addWatch();
+        requestTicks();
+        return watch;
+    }
 
-@Override public ConnectionUsage getUsage() { return usage; }
+    @Override
+    public ConnectionUsage getUsage() {
+        return usage;
+    }
 
     @Override
     public void close(String reason) {
@@ -302,7 +307,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Pool
     }
 
     private void enqueueFrame(WireFrame frame) {
-        usage.recordUse(); outboundFrames.add(frame);
+        usage.recordUse();
+        outboundFrames.add(frame);
         if (!isOpen()) {
             discardFrames();
         } else if (!writeScheduled.getAndSet(true)) {

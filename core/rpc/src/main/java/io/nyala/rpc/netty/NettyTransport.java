@@ -1,6 +1,5 @@
 package io.nyala.rpc.netty;
 
-import io.nyala.rpc.protocol.PooledConnection;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -29,6 +28,7 @@ import io.nyala.rpc.config.TlsConfig;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.protocol.ConnectionPool;
 import io.nyala.rpc.protocol.MessageRouter;
+import io.nyala.rpc.protocol.PooledConnection;
 import io.nyala.rpc.protocol.ProtocolRange;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -93,8 +93,8 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
         bulkHandshakeLimiter = new HandshakeLimiter(controlLoop.executor);
         dataGroup.forEach(loop -> dataLoops.add(new ConnectionLoop((EventLoop) loop, config.silenceTimeout())));
         unverifiedChannels = new UnverifiedChannels(controlLoop::getConnectionCount);
-controlLoop.executor.scheduleRepeating(ConnectionPool.SWEEP_INTERVAL, pool::closeIdleConnections);
-controlGroup.forEach(this::exitOnTermination);
+        controlLoop.executor.scheduleRepeating(ConnectionPool.SWEEP_INTERVAL, pool::closeIdleConnections);
+        controlGroup.forEach(this::exitOnTermination);
         dataGroup.forEach(this::exitOnTermination);
     }
 
@@ -152,9 +152,13 @@ controlGroup.forEach(this::exitOnTermination);
         return pool.getConnection(new ConnectionPool.Target(address, incarnation, lane));
     }
 
-    @Override public boolean hasConnection(NodeAddress address, long incarnation, Lane lane) { return pool.hasConnection(new ConnectionPool.Target(address, incarnation, lane)); }
+    @Override
+    public boolean hasConnection(NodeAddress address, long incarnation, Lane lane) {
+        return pool.hasConnection(new ConnectionPool.Target(address, incarnation, lane));
+    }
 
-@Override public ControlLoop getControlLoop() {
+    @Override
+    public ControlLoop getControlLoop() {
         return controlLoop.executor;
     }
 

@@ -1,10 +1,10 @@
 package io.nyala.rpc.netty;
 
-import java.util.function.IntSupplier;
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,10 +16,12 @@ final class UnverifiedChannels {
 
     private final SequencedSet<Channel> channels = new LinkedHashSet<>();
     private final IntSupplier controlConnectionCount;
-private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
+    private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
-/** @param controlConnectionCount raises the limit, since all peers may open their other lanes at once */
-UnverifiedChannels(IntSupplier controlConnectionCount) { this.controlConnectionCount = controlConnectionCount; }
+    /** @param controlConnectionCount raises the limit, since all peers may open their other lanes at once */
+    UnverifiedChannels(IntSupplier controlConnectionCount) {
+        this.controlConnectionCount = controlConnectionCount;
+    }
 
     /** Closes the oldest channel at the limit. Refusing the newest would let silent connections exclude every peer. */
     void addChannel(Channel channel) {

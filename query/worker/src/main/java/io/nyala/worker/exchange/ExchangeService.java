@@ -33,7 +33,7 @@ public final class ExchangeService {
     private static final Duration RETENTION = Duration.ofSeconds(30);
 
     private static final int SMALL_STREAM_BYTES = 8 << 10;
-private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
 
     /** A sender's first frame can follow the end of its receiver by the run time of a query. */
     private static final int MAX_ENDED_ID_COUNT = 100_000;
@@ -185,8 +185,12 @@ private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
     }
 
     /** A stream of one small frame is cheaper than the handshake of a DATA connection, so it opens none. */
-Connection getStreamConnection(Endpoint receiver, long maxStreamBytes) { boolean usesControlLane = maxStreamBytes <= SMALL_STREAM_BYTES && !transport.hasConnection(receiver.address(), receiver.incarnation(), Lane.DATA) && transport.hasConnection(receiver.address(), receiver.incarnation(), Lane.CONTROL);
-return transport.getConnection(receiver.address(), receiver.incarnation(), usesControlLane ? Lane.CONTROL : Lane.DATA);
+    Connection getStreamConnection(Endpoint receiver, long maxStreamBytes) {
+        boolean usesControlLane = maxStreamBytes <= SMALL_STREAM_BYTES
+                && !transport.hasConnection(receiver.address(), receiver.incarnation(), Lane.DATA)
+                && transport.hasConnection(receiver.address(), receiver.incarnation(), Lane.CONTROL);
+        return transport.getConnection(
+                receiver.address(), receiver.incarnation(), usesControlLane ? Lane.CONTROL : Lane.DATA);
     }
 
     Registration routeCredits(long attemptId, int fragmentId, int receiverIndex, RemoteStream stream) {

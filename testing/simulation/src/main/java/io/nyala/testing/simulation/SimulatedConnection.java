@@ -1,7 +1,5 @@
 package io.nyala.testing.simulation;
 
-import io.nyala.rpc.protocol.PooledConnection;
-import io.nyala.rpc.protocol.ConnectionUsage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -17,6 +15,8 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.protocol.CloseListeners;
 import io.nyala.rpc.protocol.ConnectionPool;
+import io.nyala.rpc.protocol.ConnectionUsage;
+import io.nyala.rpc.protocol.PooledConnection;
 import io.nyala.rpc.protocol.ProtocolRange;
 import io.nyala.rpc.protocol.SilenceTimer;
 import java.time.Duration;
@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +34,12 @@ final class SimulatedConnection implements PooledConnection {
     private final String peerName;
     private final SimulatedNetwork.Link link;
     private final CloseListeners closeListeners = new CloseListeners();
-private final ConnectionUsage usage = new ConnectionUsage();
+    private final ConnectionUsage usage = new ConnectionUsage();
     private final SilenceTimer silenceTimer = new SilenceTimer(TransportConfig.DEFAULT_SILENCE_TIMEOUT);
     private final List<Consumer<SimulatedConnection>> queuedFrames = new ArrayList<>();
     private @Nullable SimulatedConnection peerEnd;
     private @Nullable NodeIdentity peer;
     private long peerClusterId;
-    
 
     private SimulatedConnection(SimulatedTransport process, String peerName) {
         this.process = process;
@@ -128,9 +126,14 @@ private final ConnectionUsage usage = new ConnectionUsage();
 
     @Override
     public Registration watch() {
-        process.watchedConnections.add(this); return usage.addWatch(); }
+        process.watchedConnections.add(this);
+        return usage.addWatch();
+    }
 
-@Override public ConnectionUsage getUsage() { return usage; }
+    @Override
+    public ConnectionUsage getUsage() {
+        return usage;
+    }
 
     @Override
     public void close(String reason) {
@@ -208,7 +211,7 @@ private final ConnectionUsage usage = new ConnectionUsage();
             return;
         }
         usage.recordUse();
-int frameBytes = RpcTransport.FRAME_HEADER_BYTES + payloadBytes;
+        int frameBytes = RpcTransport.FRAME_HEADER_BYTES + payloadBytes;
         process.sentBytes += frameBytes;
         Consumer<SimulatedConnection> countedFrame = frame.andThen(end -> end.process.receivedBytes += frameBytes);
         if (peer == null) {

@@ -1,7 +1,5 @@
 package io.nyala.testing.simulation;
 
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 import io.nyala.rpc.ClusterIdentity;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.ControlLoop;
@@ -22,7 +20,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** One simulated process: its transport and its scheduler. It can be paused and killed. */
 public final class SimulatedTransport implements RpcTransport, ControlLoop {
@@ -51,7 +50,7 @@ public final class SimulatedTransport implements RpcTransport, ControlLoop {
         this.identity = identity;
         clusterIdentity.addListener(() -> List.copyOf(connections).forEach(SimulatedConnection::checkCluster));
         scheduleRepeating(ConnectionPool.SWEEP_INTERVAL, pool::closeIdleConnections);
-RunningTime runningTime = new RunningTime(simulator, TICK_INTERVAL.multipliedBy(2));
+        RunningTime runningTime = new RunningTime(simulator, TICK_INTERVAL.multipliedBy(2));
         scheduleRepeating(TICK_INTERVAL, () -> {
             long stepNanos = runningTime.takeStepNanos();
             List.copyOf(watchedConnections).forEach(connection -> connection.handleTick(stepNanos));
@@ -138,9 +137,13 @@ RunningTime runningTime = new RunningTime(simulator, TICK_INTERVAL.multipliedBy(
         return pool.getConnection(new ConnectionPool.Target(address, incarnation, lane));
     }
 
-    @Override public boolean hasConnection(NodeAddress address, long incarnation, Lane lane) { return pool.hasConnection(new ConnectionPool.Target(address, incarnation, lane)); }
+    @Override
+    public boolean hasConnection(NodeAddress address, long incarnation, Lane lane) {
+        return pool.hasConnection(new ConnectionPool.Target(address, incarnation, lane));
+    }
 
-@Override public ControlLoop getControlLoop() {
+    @Override
+    public ControlLoop getControlLoop() {
         return this;
     }
 
@@ -190,15 +193,22 @@ RunningTime runningTime = new RunningTime(simulator, TICK_INTERVAL.multipliedBy(
 
     private Registration startTimer(Duration delay, Runnable task, boolean repeating) {
         // A cancelled timer stays in the simulator's queue, and must not retain its task.
-AtomicReference<@Nullable Runnable> pendingTask = new AtomicReference<>(task);
-armTimer(delay, pendingTask, repeating);
-return () -> pendingTask.set(null);
-}
+        AtomicReference<@Nullable Runnable> pendingTask = new AtomicReference<>(task);
+        armTimer(delay, pendingTask, repeating);
+        return () -> pendingTask.set(null);
+    }
 
-private void armTimer(Duration delay, AtomicReference<@Nullable Runnable> pendingTask, boolean repeating) {
-Runnable expiry = () -> { Runnable task = pendingTask.get();
-if (task != null) { task.run(); if (repeating) { armTimer(delay, pendingTask, true); } } };
-simulator.schedule(delay, () -> runOrDefer(expiry, deferredTimers));
+    private void armTimer(Duration delay, AtomicReference<@Nullable Runnable> pendingTask, boolean repeating) {
+        Runnable expiry = () -> {
+            Runnable task = pendingTask.get();
+            if (task != null) {
+                task.run();
+                if (repeating) {
+                    armTimer(delay, pendingTask, true);
+                }
+            }
+        };
+        simulator.schedule(delay, () -> runOrDefer(expiry, deferredTimers));
     }
 
     private void closeConnections(String reason) {

@@ -1,11 +1,10 @@
 package io.nyala.worker.exchange;
 
-import io.nyala.rpc.Lane;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.NyalaException;
 import io.nyala.execution.exchange.ExchangeSource;
+import io.nyala.rpc.Lane;
 import io.nyala.testing.simulation.SimulatedNetwork;
 import io.nyala.testing.simulation.SimulatedTransport;
 import io.nyala.testing.simulation.Simulator;
@@ -23,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One stream between two exchange services on a simulated network. */
 class RemoteStreamTest {
@@ -90,21 +90,23 @@ class RemoteStreamTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void onlyALargeStreamOpensADataConnection(boolean isLarge) {
-SimulatedTransport process = network.getProcess("sender");
-long incarnation = receiver.getLocalIdentity().incarnation();
-process.getConnection(receiver.getLocalAddress(), incarnation, Lane.CONTROL);
-Outbox outbox = openOutbox(false, false);
-outbox.sendBatch(0, isLarge ? LARGE_BATCH : SMALL_BATCH);
-outbox.finishOutput();
-deliverMessages();
-assertThat(pollBatchCount()).isOne();
-assertThat(outbox.getDeliveryFuture()).isDone();
-assertThat(process.hasConnection(receiver.getLocalAddress(), incarnation, Lane.DATA)).isEqualTo(isLarge);
-}
+    @ValueSource(booleans = {false, true})
+    void onlyALargeStreamOpensADataConnection(boolean isLarge) {
+        SimulatedTransport process = network.getProcess("sender");
+        long incarnation = receiver.getLocalIdentity().incarnation();
+        process.getConnection(receiver.getLocalAddress(), incarnation, Lane.CONTROL);
+        Outbox outbox = openOutbox(false, false);
+        outbox.sendBatch(0, isLarge ? LARGE_BATCH : SMALL_BATCH);
+        outbox.finishOutput();
+        deliverMessages();
+        assertThat(pollBatchCount()).isOne();
+        assertThat(outbox.getDeliveryFuture()).isDone();
+        assertThat(process.hasConnection(receiver.getLocalAddress(), incarnation, Lane.DATA))
+                .isEqualTo(isLarge);
+    }
 
-@Test void lostLastFrameFailsTheLink() {
+    @Test
+    void lostLastFrameFailsTheLink() {
         Outbox outbox = openOutbox(false, false);
         outbox.sendBatch(0, LARGE_BATCH);
         deliverMessages();

@@ -59,10 +59,12 @@ class IdleConnectionTest {
     }
 
     private List<Connection> openConnections(Lane lane, int count) {
-        return IntStream.range(0, count).mapToObj(index -> {
+        return IntStream.range(0, count)
+                .mapToObj(index -> {
                     network.startProcess("server-" + index).registerHandler(MESSAGE_TYPE, _ -> {});
                     return getConnection(lane, index);
-                }).toList();
+                })
+                .toList();
     }
 
     private Connection getConnection(Lane lane, int serverIndex) {

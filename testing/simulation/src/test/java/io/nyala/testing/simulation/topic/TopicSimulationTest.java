@@ -45,7 +45,7 @@ class TopicSimulationTest {
         final TopicPublisher publisher;
         final TopicSubscriber subscriber;
         int snapshotCount;
-int batchCount;
+        int batchCount;
 
         Replica(String name, long version, long retainedBytes) {
             process = network.startProcess(name);
@@ -73,7 +73,7 @@ int batchCount;
         @Override
         public void applyDeltas(List<ByteString> deltas) {
             batchCount++;
-deltas.forEach(
+            deltas.forEach(
                     delta -> assertThat(delta.asReadOnlyByteBuffer().getLong()).isEqualTo(log.appendDelta(delta)));
         }
 
@@ -148,24 +148,32 @@ deltas.forEach(
     }
 
     @Test
-void frequentVersionsShareMessagesExceptForAnExpeditedSubscriber() {
-startCluster(0, 1000, 1 << 20);
-Replica expedited = replicas.get("subscriber-999");
-source.process.registerHandler(PRIORITY_MESSAGE, message -> source.publisher.expediteSubscriber(message.getConnection()));
-expedited.process.getConnection(SimulatedNetwork.getAddress(PUBLISHER), Lane.CONTROL).send(PRIORITY_MESSAGE, Unpooled.EMPTY_BUFFER);
-simulator.runFor(Duration.ofSeconds(1));
+    void frequentVersionsShareMessagesExceptForAnExpeditedSubscriber() {
+        startCluster(0, 1000, 1 << 20);
+        Replica expedited = replicas.get("subscriber-999");
+        source.process.registerHandler(
+                PRIORITY_MESSAGE, message -> source.publisher.expediteSubscriber(message.getConnection()));
+        expedited
+                .process
+                .getConnection(SimulatedNetwork.getAddress(PUBLISHER), Lane.CONTROL)
+                .send(PRIORITY_MESSAGE, Unpooled.EMPTY_BUFFER);
+        simulator.runFor(Duration.ofSeconds(1));
 
-for (int index = 0; index < 200; index++) {
-publishDelta();
-simulator.runFor(Duration.ofMillis(5));
-assertThat(isCurrent(expedited)).isTrue();
-}
+        for (int index = 0; index < 200; index++) {
+            publishDelta();
+            simulator.runFor(Duration.ofMillis(5));
+            assertThat(isCurrent(expedited)).isTrue();
+        }
 
-awaitAllCurrent(Duration.ofMillis(60));
-assertThat(replicas.values().stream().mapToInt(replica -> replica.batchCount).sum()).isLessThan(25_000);
-}
+        awaitAllCurrent(Duration.ofMillis(60));
+        assertThat(replicas.values().stream()
+                        .mapToInt(replica -> replica.batchCount)
+                        .sum())
+                .isLessThan(25_000);
+    }
 
-@Test void unavailablePublisherServesNothingUntilItIsAvailable() {
+    @Test
+    void unavailablePublisherServesNothingUntilItIsAvailable() {
         startCluster(0, 2, 1 << 20);
         source.publisher.setAvailable(false);
         publishDelta();
