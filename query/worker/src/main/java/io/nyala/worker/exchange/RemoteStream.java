@@ -99,6 +99,7 @@ final class RemoteStream extends OutboundStream {
         bufferedBytes = 0;
     }
 
+    @GuardedBy("this")
     private Connection openConnection() {
         Connection opened = service.getStreamConnection(receiver, frame.getIsLast() ? bufferedBytes : Long.MAX_VALUE);
         Registration route =
