@@ -1,5 +1,6 @@
 package io.nyala.metadata.worker;
 
+import io.nyala.common.HeapBudget;
 import com.google.protobuf.StringValue;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -453,7 +454,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                 .setStorageFailed(replica.hasStorageFailed() || replica.isStorageBlocked())
                 .setStartIncarnation(startIncarnation)
                 .setMaxStoredWriteId(maxStoredWriteId.getAsLong())
-                .setMaxHeapBytes(Runtime.getRuntime().maxMemory())
+                .setMaxHeapBytes(HeapBudget.getHeapBytes())
                 .addAllRetainedWriteIds(retainedWriteIds)
                 .setApplied(state.getPosition())
                 .setDurable(replica.getDurablePosition())

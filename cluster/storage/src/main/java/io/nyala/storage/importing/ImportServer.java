@@ -1,5 +1,6 @@
 package io.nyala.storage.importing;
 
+import io.nyala.common.HeapBudget;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nyala.common.FileLookups;
@@ -74,7 +75,7 @@ public final class ImportServer {
     private final MovedSources movedSources;
     private final Executor fileExecutor;
     private final Cache<Inode, BlockChecksums> checksums = Caffeine.newBuilder()
-            .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
+            .maximumWeight(HeapBudget.IMPORT_CHECKSUM_CACHE.getLimitBytes())
             .weigher((Inode _, BlockChecksums value) -> 256 + 4 * value.blockChecksums().length)
             .expireAfterAccess(Duration.ofMinutes(10))
             .executor(Runnable::run)

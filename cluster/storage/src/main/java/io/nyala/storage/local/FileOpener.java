@@ -1,5 +1,6 @@
 package io.nyala.storage.local;
 
+import io.nyala.common.HeapBudget;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nyala.common.NyalaException;
@@ -42,7 +43,7 @@ public final class FileOpener {
     private record LoadKey(Path path, FileIdentity file) {}
 
     private final Cache<FileIdentity, CachedMetadata> cache = Caffeine.newBuilder()
-            .maximumWeight(Runtime.getRuntime().maxMemory() / 24)
+            .maximumWeight(HeapBudget.FOOTER_CACHE.getLimitBytes())
             .weigher((FileIdentity _, CachedMetadata metadata) -> metadata.getRetainedBytes())
             .executor(Runnable::run)
             .build();

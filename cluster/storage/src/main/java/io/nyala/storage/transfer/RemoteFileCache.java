@@ -1,5 +1,6 @@
 package io.nyala.storage.transfer;
 
+import io.nyala.common.HeapBudget;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -35,7 +36,7 @@ public final class RemoteFileCache {
     private static final int MAX_CONCURRENT_DOWNLOADS = 8;
 
     /** The files that are open in memory may take this many bytes together. */
-    private static final int MAX_MEMORY_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 0, 1 << 30);
+    private static final int MAX_MEMORY_BYTES = Math.toIntExact(HeapBudget.REMOTE_FILES.getLimitBytes());
 
     /** Returns its bytes to memoryPermits at the first close. */
     private final class ChargedInput implements ParquetInput {
