@@ -1,8 +1,8 @@
 package io.nyala.metadata.worker;
 
-import io.nyala.common.HeapBudget;
 import com.google.protobuf.StringValue;
 import io.nyala.common.Futures;
+import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.common.ThreadPools;

@@ -1,10 +1,10 @@
 package io.nyala.storage.importing;
 
-import io.nyala.common.HeapBudget;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nyala.common.FileLookups;
 import io.nyala.common.Futures;
+import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.blob.BlobId;

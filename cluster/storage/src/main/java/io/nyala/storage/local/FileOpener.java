@@ -1,8 +1,8 @@
 package io.nyala.storage.local;
 
-import io.nyala.common.HeapBudget;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.parquet.ChannelInput;
 import io.nyala.parquet.MemoryInput;

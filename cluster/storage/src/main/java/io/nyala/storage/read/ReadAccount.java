@@ -7,10 +7,12 @@ import java.util.function.LongPredicate;
 /** The disk time and the buffers that one query's reads use on all disks of this worker. Thread-safe. */
 public final class ReadAccount {
     /** The account of all background work. It has no buffers. */
-    public static final ReadAccount MAINTENANCE = new ReadAccount(_ -> false, _ -> {});
+    public static final ReadAccount MAINTENANCE = new ReadAccount(0, _ -> false, _ -> {});
 
     /** Less than a hard disk transfers in the time of a seek, so that a lookup of many columns ranks before a scan. */
     private static final long SEEK_COST_BYTES = 128 << 10;
+
+    final int roleId;
 
     private final LongPredicate bufferAcquirer;
     private final LongConsumer bufferReleaser;
@@ -18,10 +20,12 @@ public final class ReadAccount {
     private final AtomicLong bufferBytes = new AtomicLong();
 
     /**
+     * @param roleId the accounts of one role share its turns at a disk
      * @param bufferAcquirer charges a number of bytes to the worker's budget, or returns false if they do not fit
      * @param bufferReleaser returns bytes to that budget
      */
-    public ReadAccount(LongPredicate bufferAcquirer, LongConsumer bufferReleaser) {
+    public ReadAccount(int roleId, LongPredicate bufferAcquirer, LongConsumer bufferReleaser) {
+        this.roleId = roleId;
         this.bufferAcquirer = bufferAcquirer;
         this.bufferReleaser = bufferReleaser;
     }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The order in which a disk serves waiting requests: the first reads of each query, then the further reads of long queries,
- * then maintenance. Within a lane, accounts are served round-robin, each in FIFO order. Its DiskQueue's monitor guards it.
+ * then maintenance. Within a lane, roles are served round-robin, and so are a role's accounts, each in FIFO order.
+ * Its DiskQueue's monitor guards it.
  */
 final class ReadOrder<T> {
     /** Covers a lookup of about 50 columns. */
@@ -22,7 +23,7 @@ final class ReadOrder<T> {
     static final int MAX_MAINTENANCE_SKIP_COUNT = 15;
 
     private final class Lane {
-        final SequencedMap<ReadAccount, Queue<T>> requestsByAccount = new LinkedHashMap<>();
+        final SequencedMap<Integer, SequencedMap<ReadAccount, Queue<T>>> accountsByRoleId = new LinkedHashMap<>();
         final int maxSkipCount;
         int skipCount;
 
@@ -32,10 +33,15 @@ final class ReadOrder<T> {
 
         T removeRequest() {
             skipCount = 0;
+            SequencedMap<ReadAccount, Queue<T>> requestsByAccount =
+                    accountsByRoleId.pollFirstEntry().getValue();
             Map.Entry<ReadAccount, Queue<T>> entry = requestsByAccount.pollFirstEntry();
             T request = entry.getValue().remove();
             if (!entry.getValue().isEmpty()) {
                 requestsByAccount.put(entry.getKey(), entry.getValue());
+            }
+            if (!requestsByAccount.isEmpty()) {
+                accountsByRoleId.put(entry.getKey().roleId, requestsByAccount);
             }
             return request;
         }
@@ -50,7 +56,10 @@ final class ReadOrder<T> {
     boolean addRequest(T request, ReadAccount account, long byteCount) {
         Lane queryLane = account.chargeRead(byteCount) <= MAX_SHORT_COST_BYTES ? shortLane : longLane;
         Lane lane = account == ReadAccount.MAINTENANCE ? maintenanceLane : queryLane;
-        lane.requestsByAccount.computeIfAbsent(account, _ -> new ArrayDeque<>()).add(request);
+        lane.accountsByRoleId
+                .computeIfAbsent(account.roleId, _ -> new LinkedHashMap<>())
+                .computeIfAbsent(account, _ -> new ArrayDeque<>())
+                .add(request);
         return lane == shortLane;
     }
 
@@ -58,7 +67,7 @@ final class ReadOrder<T> {
     T pollRequest() {
         Lane chosenLane = null;
         for (Lane lane : lanes) {
-            if (!lane.requestsByAccount.isEmpty() && (lane.skipCount++ >= lane.maxSkipCount || chosenLane == null)) {
+            if (!lane.accountsByRoleId.isEmpty() && (lane.skipCount++ >= lane.maxSkipCount || chosenLane == null)) {
                 chosenLane = lane;
             }
         }

@@ -1,7 +1,7 @@
 package io.nyala.storage.transfer;
 
-import io.nyala.common.HeapBudget;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.parquet.ByteWindow;

@@ -33,6 +33,19 @@ class DiskQueueTest {
     }
 
     @Test
+    void aRoleWithOneQueryGetsAsManyTurnsAsARoleWithFifty() {
+        ReadOrder<String> order = new ReadOrder<>();
+        ReadAccount lightAccount = new ReadAccount(1, _ -> true, _ -> {});
+        for (int index = 0; index < 50; index++) {
+            order.addRequest("greedy", createAccount(), 0);
+        }
+        order.addRequest("light", lightAccount, 0);
+        order.addRequest("light", lightAccount, 0);
+        assertThat(Stream.generate(order::pollRequest).limit(5))
+                .containsExactly("greedy", "light", "greedy", "light", "greedy");
+    }
+
+    @Test
     void starvesNoLane() {
         ReadOrder<String> order = new ReadOrder<>();
         for (int index = 0; index < 200; index++) {
@@ -94,7 +107,7 @@ class DiskQueueTest {
     }
 
     private static ReadAccount createAccount() {
-        return new ReadAccount(_ -> true, _ -> {});
+        return new ReadAccount(0, _ -> true, _ -> {});
     }
 
     private static ReadAccount createLongAccount() {

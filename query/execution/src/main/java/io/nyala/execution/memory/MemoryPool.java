@@ -66,8 +66,13 @@ public final class MemoryPool {
      * @param failureHandler stops the query if a revocation fails, or another query needs its pinned memory; must not
      *     block
      */
+    public QueryMemory registerQuery(int roleId, long queryLimitBytes, Consumer<NyalaException> failureHandler) {
+        return new QueryMemory(this, roleId, Math.min(queryLimitBytes, account.limitBytes), failureHandler);
+    }
+
+    /** Registers a holder of memory that reads for no role. */
     public QueryMemory registerQuery(long queryLimitBytes, Consumer<NyalaException> failureHandler) {
-        return new QueryMemory(this, Math.min(queryLimitBytes, account.limitBytes), failureHandler);
+        return registerQuery(0, queryLimitBytes, failureHandler);
     }
 
     /** Returns a reservation whose growth never fails. Its holder bounds it. It is pinned if revoker is null. */

@@ -40,11 +40,11 @@ public final class QueryMemory implements AutoCloseable {
     private volatile CompletableFuture<Void> awaitedWrite = MemoryPool.READY;
     private @Nullable MemoryReservation largestPinnedReservation;
 
-    QueryMemory(MemoryPool pool, long limitBytes, Consumer<NyalaException> failureHandler) {
+    QueryMemory(MemoryPool pool, int roleId, long limitBytes, Consumer<NyalaException> failureHandler) {
         this.pool = pool;
         this.account = new MemoryAccount(limitBytes);
         this.failureHandler = failureHandler;
-        readBudget = new ReadBudget(pool);
+        readBudget = new ReadBudget(pool, roleId);
     }
 
     /** @param ownerName the operator or other holder that a memory error names, such as "Aggregate" */

@@ -16,9 +16,10 @@ public final class ReadBudget {
     private final MemoryPool pool;
     private final ReadAccount account;
 
-    ReadBudget(MemoryPool pool) {
+    ReadBudget(MemoryPool pool, int roleId) {
         this.pool = pool;
         account = new ReadAccount(
+                roleId,
                 byteCount -> !pool.isUnderPressure() && pool.getReadQuota().tryAcquire(byteCount),
                 byteCount -> pool.getReadQuota().addBytes(-byteCount));
     }

@@ -65,6 +65,10 @@ public final class TaskScheduler implements AutoCloseable {
             this.priority = priority;
         }
 
+        public int getRoleId() {
+            return priority.roleId();
+        }
+
         public long getCpuNanos() {
             return cpuNanos.get();
         }
