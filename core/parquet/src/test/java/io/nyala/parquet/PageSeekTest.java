@@ -1,5 +1,9 @@
 package io.nyala.parquet;
 
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.AutoClose;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.parquet.footer.FileColumn;
@@ -45,7 +49,12 @@ class PageSeekTest {
     private static final int PAGE_COUNT = 42;
     private static final int VALUES_PER_PAGE = 1000;
 
+    @TempDir
+    Path directory;
+
+    @AutoClose
     private ParquetInput input;
+
     private RowGroup rowGroup;
     private DataType type;
     private ColumnReader reader;
@@ -157,7 +166,7 @@ class PageSeekTest {
                 .putInt(output.size() - footerPosition)
                 .array());
         output.write(magic);
-        input = new MemoryInput(output.toByteArray());
+        input = new ChannelInput(Files.write(directory.resolve("file"), output.toByteArray()));
         ParquetFooter footer = FooterParser.readFooter(input);
         FileColumn.Supported column = TestFiles.getSupportedColumns(footer).getFirst();
         rowGroup = footer.rowGroups().getFirst();
