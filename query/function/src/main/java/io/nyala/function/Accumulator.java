@@ -1,5 +1,6 @@
 package io.nyala.function;
 
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Vector;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,12 @@ public interface Accumulator {
      */
     default boolean tryAddRepeatedValues(FlatVector values, int[] counts) {
         return false;
+    }
+
+    /** Returns the states of rowCount groups, each of which has one row of arguments. Must be this object's only call. */
+    default Vector[] convertToStates(Vector[] arguments, int rowCount) {
+        addRows(RowRanges.getSequence(rowCount), rowCount, arguments, rowCount);
+        return getStates(0, rowCount);
     }
 
     /** Like addRows, for rows that getStates of another accumulator of the same function has returned. */

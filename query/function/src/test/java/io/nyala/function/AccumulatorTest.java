@@ -1,5 +1,7 @@
 package io.nyala.function;
 
+import java.util.HashMap;
+import java.util.Map;
 import static io.nyala.function.TestExpressions.CONTEXT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -161,6 +163,37 @@ class AccumulatorTest {
             assertThat(merged.getResults(1, 1).getValue(DataType.NUMERIC, 0)).isEqualTo(expected);
         }
         assertThat(merged.getResults(0, 3).getValue(DataType.NUMERIC, 2)).isNull();
+    }
+
+    @Test
+    void exactSumsOfEveryMagnitudeMatchBigDecimal() {
+        AggregateFunction function = FunctionRegistry.getAggregate("sum", List.of(DataType.BIGINT));
+        for (int bitCount = 46; bitCount < Long.SIZE; bitCount++) {
+            Accumulator direct = function.createAccumulator(CONTEXT);
+            Accumulator merged = function.createAccumulator(CONTEXT);
+            Map<Integer, BigDecimal> expectedSums = new HashMap<>();
+            for (int batchIndex = 0; batchIndex < 8; batchIndex++) {
+                // The groups get positive values, negative values, both, and only NULL.
+                int[] groupIds = random.ints(3000, 0, 4).toArray();
+                List<Long> values = new ArrayList<>();
+                for (int group : groupIds) {
+                    long value = random.nextLong() >> (Long.SIZE - 1 - bitCount);
+                    value = group == 2 ? value : (1 - 2L * group) * Math.abs(value);
+                    values.add(group == 3 ? null : value);
+                    if (group < 3) {
+                        expectedSums.merge(group, BigDecimal.valueOf(value), BigDecimal::add);
+                    }
+                }
+                Vector[] arguments = {TestExpressions.buildVector(DataType.BIGINT, values)};
+                direct.addRows(groupIds, 4, arguments, groupIds.length);
+                merged.mergeStates(groupIds, 4, function.createAccumulator(CONTEXT).convertToStates(arguments, groupIds.length), groupIds.length);
+                for (int group = 0; group < 4 && batchIndex % 3 == 1; group++) {
+                    for (Accumulator accumulator : List.of(direct, merged)) {
+                        assertThat(accumulator.getResults(group, 1).getValue(function.getResultType(), 0)).isEqualTo(expectedSums.get(group));
+                    }
+                }
+            }
+        }
     }
 
     @Test

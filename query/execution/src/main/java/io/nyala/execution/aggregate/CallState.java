@@ -1,5 +1,6 @@
 package io.nyala.execution.aggregate;
 
+import io.nyala.vector.RowRanges;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowStore;
@@ -84,6 +85,15 @@ final class CallState implements AutoCloseable {
             }
         }
         return false;
+    }
+
+    /** Returns the states of one group per row of input. Must be the only call of a mergeable call's state. */
+    Vector[] convertToStates(Batch input) {
+        if (filterIndex < 0) {
+            return accumulator.convertToStates(Batches.selectColumns(input, columnIndexes), input.rowCount());
+        }
+        addRows(input, RowRanges.getSequence(input.rowCount()), input.rowCount());
+        return accumulator.getStates(0, input.rowCount());
     }
 
     /** @param groupIds null if there are no keys */

@@ -45,8 +45,7 @@ final class GroupAggregator implements AutoCloseable {
         Vector[] columns = Arrays.copyOf(batch.columns(), layout.getKeyCount());
         for (int index = 0; index < layout.functions.size(); index++) {
             try (CallState call = new CallState(layout, index, context)) {
-                call.addRows(batch, RowRanges.getSequence(batch.rowCount()), batch.rowCount());
-                columns = Batches.joinColumns(columns, call.accumulator.getStates(0, batch.rowCount()));
+                columns = Batches.joinColumns(columns, call.convertToStates(batch));
             }
         }
         return new Batch(columns, batch.rowCount());

@@ -1,5 +1,6 @@
 package io.nyala.function.aggregate;
 
+import io.nyala.vector.ConstantVector;
 import static io.nyala.function.aggregate.EntryAccumulator.getEntry;
 
 import io.nyala.function.Accumulator;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Counts the rows whose arguments, if there are any, are not NULL. */
 public final class CountAccumulator implements Accumulator, EntryAccumulator {
     private static final long[] NO_VALUES = new long[0];
+    private static final LongVector ONE = new LongVector(new long[] {1}, null, 1);
 
     private long[] counts = NO_VALUES;
 
@@ -80,8 +82,23 @@ public final class CountAccumulator implements Accumulator, EntryAccumulator {
     }
 
     @Override
+    public Vector[] convertToStates(Vector[] arguments, int rowCount) {
+        return findNulls(arguments, rowCount) == null
+                ? new Vector[] {new ConstantVector(ONE, rowCount)}
+                : Accumulator.super.convertToStates(arguments, rowCount);
+    }
+
+    @Override
     public long getRetainedBytes() {
         return 8L * counts.length;
+    }
+
+    long getCount(int group) {
+        return counts[group];
+    }
+
+    void addCount(int group, long count) {
+        counts[group] += count;
     }
 
     private static boolean @Nullable [] findNulls(Vector[] arguments, int rowCount) {
@@ -94,7 +111,7 @@ public final class CountAccumulator implements Accumulator, EntryAccumulator {
         return Vectors.mergeNulls(values, rowCount);
     }
 
-    private void reserveGroups(int groupCount) {
+    void reserveGroups(int groupCount) {
         if (groupCount > counts.length) {
             counts = Arrays.copyOf(counts, Math.max(groupCount, 2 * counts.length));
         }

@@ -26,25 +26,34 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * sum and avg of integers and fixed-scale numerics. A group's sum is a signed 64-bit value plus a signed multiple of 2^64
- * and one of 2^128, each of which is allocated and updated only when an addition to the word below it overflows.
+ * sum and avg of integers and fixed-scale numerics. Rows are added to one word per group, so that many groups fit the
+ * processor's cache. What exceeds that word moves to MultiwordSums. See journal/aggregation-tables.md.
  */
 public final class ExactSumAccumulator extends StrictAccumulator implements EntryAccumulator {
+    /** Between calls, the magnitude of each narrow sum has at most this many bits. */
+    private static final int NARROW_SUM_BITS = 60;
+
+    private static final int CHUNK_BITS = 8;
+    private static final int CHUNK_ROW_COUNT = 1 << CHUNK_BITS;
+
     /** Unconstrained numeric if the sum is wide: it may then exceed 38 digits. */
     private final DataType sumType;
 
     private final int scale;
-    private final boolean isAverage;
-    /** The sum of group g is at 2g and its row count at 2g + 1, so that a row touches one cache line. */
-    private long[] sumsAndCounts = new long[0];
+    /** Null unless this is an average. */
+    private final @Nullable CountAccumulator valueCounts;
 
-    private long @Nullable [] carries;
-    private long @Nullable [] upperCarries;
+    /** For each group, twice its narrow sum, plus 1 if it has a value. Its whole sum includes its entry of wideSums. */
+    private long[] words = new long[0];
+
+    private @Nullable MultiwordSums wideSums;
+    /** The values of one chunk of rows, encoded like words. */
+    private long[] addends = new long[0];
 
     private ExactSumAccumulator(DataType sumType, int scale, boolean isAverage) {
         this.scale = scale;
         this.sumType = sumType;
-        this.isAverage = isAverage;
+        valueCounts = isAverage ? new CountAccumulator() : null;
     }
 
     public static AggregateFunction createSum(DataType inputType) {
@@ -61,7 +70,10 @@ public final class ExactSumAccumulator extends StrictAccumulator implements Entr
                 _ -> new ExactSumAccumulator(sumType, inputType.scale(), true));
     }
 
-    /** Returns a sum or avg that cannot overflow. Its state is the three words of the sum, and the row count. */
+    /**
+     * Returns a sum or avg that cannot overflow. Its state is the three words of the sum, and the row count, of which a sum
+     * keeps only whether it is 0.
+     */
     public static AggregateFunction createWideFunction(DataType inputType, boolean isAverage) {
         return new SimpleAggregate(
                 DataType.NUMERIC,
@@ -77,23 +89,41 @@ public final class ExactSumAccumulator extends StrictAccumulator implements Entr
         }
         reserveGroups(1);
         for (int entry = 0; entry < counts.length; entry++) {
-            long count = values.isNull(entry) ? 0 : counts[entry];
-            addWideValue(0, Math.multiplyHigh(longs[entry], count), longs[entry] * count);
-            sumsAndCounts[1] += count;
+            if (counts[entry] > 0 && !values.isNull(entry)) {
+                addValue(0, Math.multiplyHigh(longs[entry], counts[entry]), longs[entry] * counts[entry]);
+            }
         }
-        return true;
+        return valueCounts == null || valueCounts.tryAddRepeatedValues(values, counts);
+    }
+
+    @Override
+    public Vector[] convertToStates(Vector[] arguments, int rowCount) {
+        if (isWide() || !readsEntries(Vectors.getEntries(arguments[0]))) {
+            return super.convertToStates(arguments, rowCount);
+        }
+        FlatVector values = arguments[0].toFlat();
+        Vector sums = Vectors.wrapLongs(sumType, requireNonNull(Vectors.findLongs(values)), values.nulls(), rowCount);
+        return valueCounts == null
+                ? new Vector[] {sums}
+                : new Vector[] {sums, valueCounts.convertToStates(new Vector[] {sums}, rowCount)[0]};
     }
 
     @Override
     public long getRetainedBytes() {
-        return sumsAndCounts.length * (8L + (carries == null ? 0 : 4) + (upperCarries == null ? 0 : 4));
+        return (long) Long.BYTES * words.length
+                + (wideSums == null ? 0 : wideSums.getRetainedBytes())
+                + (valueCounts == null ? 0 : valueCounts.getRetainedBytes());
     }
 
     @Override
     void resizeState(int newCapacity) {
-        sumsAndCounts = Arrays.copyOf(sumsAndCounts, Math.multiplyExact(2, newCapacity));
-        carries = carries == null ? null : Arrays.copyOf(carries, newCapacity);
-        upperCarries = upperCarries == null ? null : Arrays.copyOf(upperCarries, newCapacity);
+        words = Arrays.copyOf(words, newCapacity);
+        if (wideSums != null) {
+            wideSums.resizeState(newCapacity);
+        }
+        if (valueCounts != null) {
+            valueCounts.reserveGroups(newCapacity);
+        }
     }
 
     @Override
@@ -105,8 +135,11 @@ public final class ExactSumAccumulator extends StrictAccumulator implements Entr
     void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
         if (readsEntries(arguments[0])) {
             addEntries(groupIds, arguments[0], rowCount);
-        } else {
-            addWideValues(groupIds, (Int128Vector) arguments[0], null, rowCount);
+            return;
+        }
+        addWideValues(groupIds, (Int128Vector) arguments[0], rowCount);
+        if (valueCounts != null) {
+            valueCounts.addEntries(groupIds, arguments[0], rowCount);
         }
     }
 
@@ -114,69 +147,61 @@ public final class ExactSumAccumulator extends StrictAccumulator implements Entr
     void mergeValues(int @Nullable [] groupIds, FlatVector[] states, int rowCount) {
         if (isWide()) {
             mergeWideStates(groupIds, states, rowCount);
-        } else if (isAverage) {
-            addWideValues(groupIds, (Int128Vector) states[0], Vectors.getLongs(states[1]), rowCount);
-        } else {
+        } else if (valueCounts == null) {
             addValues(groupIds, states, rowCount);
+        } else {
+            addWideValues(groupIds, (Int128Vector) states[0], rowCount);
+        }
+        if (valueCounts != null) {
+            valueCounts.mergeStates(groupIds, words.length, new Vector[] {states[states.length - 1]}, rowCount);
         }
     }
 
     @Override
     Vector[] buildStates(int firstGroup, int groupCount) {
-        if (isWide()) {
-            return new Vector[] {
-                new LongVector(copyField(0, firstGroup, groupCount), null, groupCount),
-                copyCarries(carries, firstGroup, groupCount),
-                copyCarries(upperCarries, firstGroup, groupCount),
-                new LongVector(copyField(1, firstGroup, groupCount), null, groupCount)
-            };
+        if (!isWide()) {
+            FlatVector sums = buildSums(firstGroup, groupCount);
+            return valueCounts == null
+                    ? new Vector[] {sums}
+                    : new Vector[] {sums, valueCounts.getResults(firstGroup, groupCount)};
         }
-        FlatVector sums = buildSums(firstGroup, groupCount);
-        return isAverage
-                ? new Vector[] {sums, new LongVector(copyField(1, firstGroup, groupCount), null, groupCount)}
-                : new Vector[] {sums};
+        consolidateSums(firstGroup, groupCount);
+        Vector[] states = new Vector[MultiwordSums.WORD_COUNT + 1];
+        for (int column = 0; column < states.length; column++) {
+            long[] values = new long[groupCount];
+            for (int index = 0; index < groupCount; index++) {
+                values[index] = column < MultiwordSums.WORD_COUNT
+                        ? getSumWord(firstGroup + index, column)
+                        : getValueCount(firstGroup + index);
+            }
+            states[column] = new LongVector(values, null, groupCount);
+        }
+        return states;
     }
 
     @Override
     Vector buildResults(int firstGroup, int groupCount) {
-        if (isWide()) {
-            return buildWideResults(firstGroup, groupCount);
-        }
-        FlatVector sums = buildSums(firstGroup, groupCount);
-        if (!isAverage) {
-            return sums;
-        }
-        Object[] averages = new Object[groupCount];
-        long[] narrowSums = Vectors.findLongs(sums);
-        for (int index = 0; index < groupCount; index++) {
-            long count = sumsAndCounts[2 * (firstGroup + index) + 1];
-            if (count > 0) {
-                averages[index] = narrowSums != null
-                        ? DecimalDivision.divideUnscaled(narrowSums[index], scale, count, 0)
-                        : DecimalDivision.divideValues(
-                                (BigDecimal) requireNonNull(sums.getValue(sumType, index)), BigDecimal.valueOf(count));
+        if (!isWide()) {
+            // An average also fails if its sum exceeds sumType, as its partial state would.
+            FlatVector sums = buildSums(firstGroup, groupCount);
+            if (valueCounts == null) {
+                return sums;
             }
         }
-        return new ObjectVector(averages, sums.nulls(), groupCount);
+        consolidateSums(firstGroup, groupCount);
+        Object[] results = new Object[groupCount];
+        Arrays.setAll(results, index -> isEmpty(firstGroup + index) ? null : computeResult(firstGroup + index));
+        return new ObjectVector(results, findEmptyGroups(firstGroup, groupCount, this::isEmpty), groupCount);
     }
 
     @Override
     public void scatterRows(int[] groupIds, FlatVector entries, int @Nullable [] ids, int firstRow, int endRow) {
-        long[] values = requireNonNull(Vectors.findLongs(entries));
-        boolean[] nulls = entries.nulls();
-        long[] state = sumsAndCounts;
-        for (int row = firstRow; row < endRow; row++) {
-            int entry = getEntry(ids, row);
-            int index = 2 * groupIds[row];
-            long mask = getValueMask(nulls, entry);
-            long value = values[entry] & mask;
-            long oldSum = state[index];
-            long sum = oldSum + value;
-            state[index] = sum;
-            state[index + 1] -= mask;
-            if (((oldSum ^ sum) & (value ^ sum)) < 0) {
-                addCarry(groupIds[row], Long.signum(value));
-            }
+        if (valueCounts != null) {
+            valueCounts.scatterRows(groupIds, entries, ids, firstRow, endRow);
+        }
+        addends = addends.length == 0 ? new long[CHUNK_ROW_COUNT] : addends;
+        for (int row = firstRow; row < endRow; row += CHUNK_ROW_COUNT) {
+            scatterChunk(groupIds, entries, ids, row, Math.min(CHUNK_ROW_COUNT, endRow - row));
         }
     }
 
@@ -204,49 +229,124 @@ public final class ExactSumAccumulator extends StrictAccumulator implements Entr
                 valueCount -= mask;
             }
         }
-        addWideValue(group, upperSum >> 32, upperSum << 32);
-        addWideValue(group, 0, lowerSum);
-        sumsAndCounts[2 * group + 1] += valueCount;
+        if (valueCount > 0) {
+            addValue(group, upperSum >> 32, upperSum << 32);
+            addValue(group, 0, lowerSum);
+        }
+        if (valueCounts != null) {
+            valueCounts.addCount(group, valueCount);
+        }
     }
 
-    private void addWideValues(int @Nullable [] groupIds, Int128Vector values, long @Nullable [] counts, int rowCount) {
+    private void scatterChunk(int[] groupIds, FlatVector entries, int @Nullable [] ids, int firstRow, int rowCount) {
+        long[] values = requireNonNull(Vectors.findLongs(entries));
+        if (!tryEncodeAddends(values, entries.nulls(), ids, firstRow, rowCount)) {
+            for (int row = firstRow; row < firstRow + rowCount; row++) {
+                int entry = getEntry(ids, row);
+                if (!entries.isNull(entry)) {
+                    addWideWord(groupIds[row], 0, values[entry]);
+                }
+            }
+        } else if (!scatterAddends(groupIds, firstRow, rowCount)) {
+            for (int row = firstRow; row < firstRow + rowCount; row++) {
+                widenSum(groupIds[row]);
+            }
+        }
+    }
+
+    /** Fills addends, or returns false if a chunk of such values could overflow a word. */
+    private boolean tryEncodeAddends(
+            long[] values, boolean @Nullable [] nulls, int @Nullable [] ids, int firstRow, int rowCount) {
+        long[] chunk = addends;
+        if (ids == null) {
+            System.arraycopy(values, firstRow, chunk, 0, rowCount);
+        } else {
+            for (int index = 0; index < rowCount; index++) {
+                chunk[index] = values[ids[firstRow + index]];
+            }
+        }
+        if (Vectors.countMagnitudeBits(chunk, rowCount) > NARROW_SUM_BITS - CHUNK_BITS) {
+            return false;
+        }
+        for (int index = 0; index < rowCount; index++) {
+            chunk[index] = chunk[index] << 1 | 1;
+        }
+        if (nulls != null) {
+            for (int index = 0; index < rowCount; index++) {
+                chunk[index] &= getValueMask(nulls, getEntry(ids, firstRow + index));
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether all sums are still narrow. The loop has no branch or call, so its cache misses overlap. */
+    private boolean scatterAddends(int[] groupIds, int firstRow, int rowCount) {
+        long[] chunk = addends;
+        long[] state = words;
+        long offsetBits = 0;
+        for (int index = 0; index < rowCount; index++) {
+            int group = groupIds[firstRow + index];
+            long word = (state[group] + (chunk[index] & ~1L)) | (chunk[index] & 1);
+            state[group] = word;
+            offsetBits |= word + (2L << NARROW_SUM_BITS);
+        }
+        return offsetBits >>> (NARROW_SUM_BITS + 2) == 0;
+    }
+
+    private void addWideValues(int @Nullable [] groupIds, Int128Vector values, int rowCount) {
         for (int row = 0; row < rowCount; row++) {
-            int group = getGroup(groupIds, row);
-            addWideValue(group, values.getHigh(row), values.low()[row]);
-            sumsAndCounts[2 * group + 1] += counts == null ? 1 : counts[row];
+            addValue(getGroup(groupIds, row), values.getHigh(row), values.low()[row]);
         }
     }
 
-    private void addWideValue(int group, long high, long low) {
-        long oldSum = sumsAndCounts[2 * group];
-        long sum = oldSum + low;
-        sumsAndCounts[2 * group] = sum;
-        long carry = high - (low >> 63) + (((oldSum ^ sum) & (low ^ sum)) < 0 ? Long.signum(low) : 0);
-        if (carry != 0) {
-            addCarry(group, carry);
+    /** Adds a 128-bit value in two's complement. */
+    private void addValue(int group, long high, long low) {
+        long narrowSum = (words[group] >> 1) + low;
+        // A sum that has wrapped around is not narrow either.
+        if (high == low >> 63 && (narrowSum ^ (narrowSum >> 63)) >>> NARROW_SUM_BITS == 0) {
+            words[group] = narrowSum << 1 | 1;
+        } else {
+            addWideWord(group, 0, low);
+            addWideWord(group, 1, high - (low >> 63));
         }
     }
 
-    private void addCarry(int group, long carry) {
-        if (carries == null) {
-            carries = new long[sumsAndCounts.length / 2];
+    private void addWideWord(int group, int wordIndex, long value) {
+        if (wideSums == null) {
+            wideSums = new MultiwordSums();
+            wideSums.resizeState(words.length);
         }
-        long oldCarry = carries[group];
-        long newCarry = oldCarry + carry;
-        carries[group] = newCarry;
-        if (((oldCarry ^ newCarry) & (carry ^ newCarry)) < 0) {
-            addUpperCarry(group, Long.signum(carry));
+        wideSums.addWord(group, wordIndex, value);
+        words[group] |= 1;
+    }
+
+    /** Moves the narrow sum of group to wideSums. */
+    private void widenSum(int group) {
+        if (!isEmpty(group)) {
+            addWideWord(group, 0, words[group] >> 1);
+            words[group] = 1;
         }
     }
 
-    private void addUpperCarry(int group, long carry) {
-        if (!isWide()) {
-            throw Decimals.createOverflowError(sumType);
+    /** Afterwards the sums of these groups are entirely in wideSums if it exists, and otherwise in words. */
+    private void consolidateSums(int firstGroup, int groupCount) {
+        for (int index = 0; wideSums != null && index < groupCount; index++) {
+            widenSum(firstGroup + index);
         }
-        if (upperCarries == null) {
-            upperCarries = new long[sumsAndCounts.length / 2];
-        }
-        upperCarries[group] += carry;
+    }
+
+    /** Returns a word of a consolidated sum, as MultiwordSums defines it. */
+    private long getSumWord(int group, int wordIndex) {
+        return wideSums != null ? wideSums.getWord(group, wordIndex) : wordIndex == 0 ? words[group] >> 1 : 0;
+    }
+
+    /** Returns at most 1 unless this is an average. */
+    private long getValueCount(int group) {
+        return valueCounts == null ? words[group] & 1 : valueCounts.getCount(group);
+    }
+
+    private boolean isEmpty(int group) {
+        return (words[group] & 1) == 0;
     }
 
     private boolean isWide() {
@@ -254,75 +354,58 @@ public final class ExactSumAccumulator extends StrictAccumulator implements Entr
     }
 
     private void mergeWideStates(int @Nullable [] groupIds, FlatVector[] states, int rowCount) {
-        long[] stateSums = Vectors.getLongs(states[0]);
-        long[] stateCarries = Vectors.getLongs(states[1]);
-        long[] stateUpperCarries = Vectors.getLongs(states[2]);
-        long[] stateCounts = Vectors.getLongs(states[3]);
-        for (int row = 0; row < rowCount; row++) {
-            int group = getGroup(groupIds, row);
-            addWideValue(group, stateSums[row] >> 63, stateSums[row]);
-            if (stateCarries[row] != 0) {
-                addCarry(group, stateCarries[row]);
+        long[] counts = Vectors.getLongs(states[MultiwordSums.WORD_COUNT]);
+        for (int wordIndex = 0; wordIndex < MultiwordSums.WORD_COUNT; wordIndex++) {
+            long[] values = Vectors.getLongs(states[wordIndex]);
+            for (int row = 0; row < rowCount; row++) {
+                if (wordIndex == 0 && counts[row] > 0) {
+                    addValue(getGroup(groupIds, row), values[row] >> 63, values[row]);
+                } else if (values[row] != 0) {
+                    addWideWord(getGroup(groupIds, row), wordIndex, values[row]);
+                }
             }
-            if (stateUpperCarries[row] != 0) {
-                addUpperCarry(group, stateUpperCarries[row]);
-            }
-            sumsAndCounts[2 * group + 1] += stateCounts[row];
         }
     }
 
-    private Vector buildWideResults(int firstGroup, int groupCount) {
-        VectorBuilder results = VectorBuilder.create(DataType.NUMERIC, groupCount);
-        for (int group = firstGroup; group < firstGroup + groupCount; group++) {
-            results.appendValue(sumsAndCounts[2 * group + 1] == 0 ? null : computeWideResult(group));
+    /** Returns the boxed result of a group that has a value and a consolidated sum. */
+    private BigDecimal computeResult(int group) {
+        if (wideSums == null || wideSums.fitsLong(group)) {
+            return valueCounts == null
+                    ? BigDecimal.valueOf(getSumWord(group, 0), scale)
+                    : DecimalDivision.divideUnscaled(getSumWord(group, 0), scale, getValueCount(group), 0);
         }
-        return results.build();
-    }
-
-    private BigDecimal computeWideResult(int group) {
-        long low = sumsAndCounts[2 * group];
-        long count = sumsAndCounts[2 * group + 1];
-        long carry = carries == null ? 0 : carries[group];
-        long upperCarry = upperCarries == null ? 0 : upperCarries[group];
-        if (carry == 0 && upperCarry == 0) {
-            return isAverage ? DecimalDivision.divideUnscaled(low, scale, count, 0) : BigDecimal.valueOf(low, scale);
-        }
-        BigInteger high = BigInteger.valueOf(upperCarry).shiftLeft(Long.SIZE).add(BigInteger.valueOf(carry));
-        BigDecimal sum = new BigDecimal(high.shiftLeft(Long.SIZE).add(BigInteger.valueOf(low)), scale);
-        return isAverage ? DecimalDivision.divideValues(sum, BigDecimal.valueOf(count)) : sum;
-    }
-
-    private static Vector copyCarries(long @Nullable [] words, int firstGroup, int groupCount) {
-        return words == null
-                ? ConstantVector.of(DataType.BIGINT, 0L, groupCount)
-                : new LongVector(Arrays.copyOfRange(words, firstGroup, firstGroup + groupCount), null, groupCount);
+        BigDecimal sum = new BigDecimal(wideSums.getSum(group), scale);
+        return valueCounts == null ? sum : DecimalDivision.divideValues(sum, BigDecimal.valueOf(getValueCount(group)));
     }
 
     private FlatVector buildSums(int firstGroup, int groupCount) {
-        long[] low = copyField(0, firstGroup, groupCount);
-        boolean[] nulls = findEmptyGroups(firstGroup, groupCount, group -> sumsAndCounts[2 * group + 1] == 0);
-        if (carries == null
-                || Arrays.stream(carries, firstGroup, firstGroup + groupCount).allMatch(carry -> carry == 0)) {
+        long[] low = new long[groupCount];
+        long commonBits = 1;
+        for (int index = 0; index < groupCount; index++) {
+            low[index] = words[firstGroup + index] >> 1;
+            commonBits &= words[firstGroup + index];
+        }
+        boolean[] nulls = commonBits == 1 ? null : findEmptyGroups(firstGroup, groupCount, this::isEmpty);
+        if (wideSums == null) {
             return Vectors.wrapLongs(sumType, low, nulls, groupCount);
         }
-        if (sumType.kind() == TypeKind.BIGINT) {
-            throw Integers.createRangeError(TypeKind.BIGINT);
-        }
+        consolidateSums(firstGroup, groupCount);
         long[] high = new long[groupCount];
+        boolean fitsLongs = true;
         for (int index = 0; index < groupCount; index++) {
-            high[index] = carries[firstGroup + index] + (low[index] >> 63);
-            if (!DecimalKernels.isWithinMaxPrecision(high[index])) {
-                Decimals.fitValue(new BigDecimal(Int128Vector.toBigInteger(high[index], low[index]), scale), sumType);
+            int group = firstGroup + index;
+            low[index] = wideSums.getWord(group, 0);
+            high[index] = wideSums.getWord(group, 1) + (low[index] >> 63);
+            fitsLongs &= wideSums.fitsLong(group);
+            if (!fitsLongs && sumType.kind() == TypeKind.BIGINT) {
+                throw Integers.createRangeError(TypeKind.BIGINT);
+            }
+            if (wideSums.getWord(group, 2) != 0 || !DecimalKernels.isWithinMaxPrecision(high[index])) {
+                Decimals.fitValue(new BigDecimal(wideSums.getSum(group), scale), sumType);
             }
         }
-        return new Int128Vector(low, high, nulls, groupCount);
-    }
-
-    private long[] copyField(int offset, int firstGroup, int groupCount) {
-        long[] values = new long[groupCount];
-        for (int index = 0; index < groupCount; index++) {
-            values[index] = sumsAndCounts[2 * (firstGroup + index) + offset];
-        }
-        return values;
+        return fitsLongs
+                ? Vectors.wrapLongs(sumType, low, nulls, groupCount)
+                : new Int128Vector(low, high, nulls, groupCount);
     }
 }

@@ -67,6 +67,11 @@ public final class LongFoldAccumulator extends StrictAccumulator implements Entr
     }
 
     @Override
+    public Vector[] convertToStates(Vector[] arguments, int rowCount) {
+        return arguments;
+    }
+
+    @Override
     public long getRetainedBytes() {
         return 9L * results.length;
     }
