@@ -25,6 +25,8 @@ public final class RowPartitioner implements AutoCloseable {
     private static final long MAX_BUFFERED_BYTES = 8 << 20;
     private static final int MIN_BATCHES_PER_BUFFER = 32;
     private static final long MAX_BATCH_BYTES = 224 * 1024;
+    /** Each append to a partition has a fixed cost, so smaller batches are concatenated before they are scattered. */
+    private static final int MIN_SCATTERED_ROWS_PER_PARTITION = 48;
 
     private final List<DataType> types;
     private final int[] keyIndexes;
@@ -34,14 +36,16 @@ public final class RowPartitioner implements AutoCloseable {
     private final MemoryReservation reservation;
     private final @Nullable BatchBuffer[] buffers;
 
-    /** The rows of the current batch, by partition. */
-    private final int[][] selections;
-
     /** Follows the width of the latest rows. */
     private int batchRowCount;
 
-    private long[] hashes = new long[0];
+    /** Rows that have not been hashed yet. */
+    private @Nullable BatchBuffer pendingRows;
 
+    // Scratch arrays with one entry per row of the batch that is being scattered.
+    private long[] hashes = new long[0];
+    private int[] rowPartitions = new int[0];
+    private int[] sortedRows = new int[0];
     /** Whether enough rows have arrived that new buffers get their full size at once, instead of growing. */
     private boolean expectsFullBuffers;
 
@@ -79,8 +83,7 @@ public final class RowPartitioner implements AutoCloseable {
         this.reservation = context.createReservation();
         this.consumer = consumer;
         buffers = new BatchBuffer[partitionCount];
-        selections = new int[partitionCount][];
-        Arrays.fill(selections, new int[0]);
+        
     }
 
     public void addBatch(Batch batch) {
@@ -119,9 +122,10 @@ public final class RowPartitioner implements AutoCloseable {
                 appendRows(0, batch, RowRanges.getSequence(rowCount), rowCount);
             }
         } else {
-            scatterRows(flattenNumbers(batch));
+            boolean isNarrow = stringBytes <= 16L * rowCount && batchRowCount >= 4 * MIN_SCATTERED_ROWS_PER_PARTITION;
+            collectRows(flattenNumbers(batch), isNarrow ? MIN_SCATTERED_ROWS_PER_PARTITION * buffers.length : 0);
         }
-        long byteCount = 0;
+        long byteCount = pendingRows == null ? 0 : pendingRows.getRetainedBytes();
         for (int partition = 0; partition < buffers.length; partition++) {
             BatchBuffer buffer = buffers[partition];
             long bufferBytes = buffer == null ? 0 : buffer.getRetainedBytes();
@@ -136,6 +140,7 @@ public final class RowPartitioner implements AutoCloseable {
 
     /** Emits every buffered row. */
     public void flushPartitions() {
+ scatterPendingRows();
         for (int partition = 0; partition < buffers.length; partition++) {
             flushPartition(partition);
         }
@@ -156,10 +161,35 @@ public final class RowPartitioner implements AutoCloseable {
         return new Batch(columns, batch.rowCount());
     }
 
+    /** Scatters batch after the pending rows, once together they have minRowCount rows. */
+    private void collectRows(Batch batch, int minRowCount) {
+        if (batch.rowCount() >= minRowCount) {
+            scatterPendingRows();
+            scatterRows(batch);
+            return;
+        }
+        if (pendingRows == null) {
+            pendingRows = new BatchBuffer(types, batch.rowCount() + (expectsFullBuffers ? minRowCount * 9 / 8 : 0));
+        }
+        pendingRows.appendRows(batch, RowRanges.getSequence(batch.rowCount()), batch.rowCount());
+        if (pendingRows.getRowCount() >= minRowCount) {
+            scatterPendingRows();
+        }
+    }
+
+    private void scatterPendingRows() {
+        if (pendingRows != null) {
+            scatterRows(pendingRows.build());
+            pendingRows = null;
+        }
+    }
+
     private void scatterRows(Batch batch) {
         int rowCount = batch.rowCount();
         if (hashes.length < rowCount) {
             hashes = new long[rowCount];
+            rowPartitions = new int[rowCount];
+            sortedRows = new int[rowCount];
         }
         Vector[] keys = Batches.selectColumns(batch, keyIndexes);
         if (level == WORKER_LEVEL) {
@@ -167,24 +197,38 @@ public final class RowPartitioner implements AutoCloseable {
         } else {
             KeyHasher.hashRows(keys, rowCount, KeyHasher.combineHash(KeyHasher.PARTITION_SEED, level), hashes);
         }
-        int[] counts = new int[buffers.length];
-        int[][] partitionRows = selections;
-        int initialCapacity = rowCount / buffers.length * 5 / 4 + 16;
+        int[] endIndexes = sortRows(rowCount);
+        int[] selectedRows = rowPartitions;
+        for (int partition = 0, firstIndex = 0; partition < buffers.length; firstIndex = endIndexes[partition++]) {
+            int selectedCount = endIndexes[partition] - firstIndex;
+            if (selectedCount > 0) {
+                System.arraycopy(sortedRows, firstIndex, selectedRows, 0, selectedCount);
+                appendRows(partition, batch, selectedRows, selectedCount);
+            }
+        }
+    }
+
+    /** Fills sortedRows by a counting sort on the partitions of hashes. Returns the end index of each partition. */
+    private int[] sortRows(int rowCount) {
         long[] rowHashes = hashes;
+        int[] partitions = rowPartitions;
+        int[] nextIndexes = new int[buffers.length];
         for (int row = 0; row < rowCount; row++) {
-            int partition = KeyHasher.reduceHash(rowHashes[row], counts.length);
-            int count = counts[partition]++;
-            if (count == partitionRows[partition].length) {
-                partitionRows[partition] =
-                        Arrays.copyOf(partitionRows[partition], Math.max(initialCapacity, count * 2));
-            }
-            partitionRows[partition][count] = row;
+            partitions[row] = KeyHasher.reduceHash(rowHashes[row], nextIndexes.length);
         }
-        for (int partition = 0; partition < buffers.length; partition++) {
-            if (counts[partition] > 0) {
-                appendRows(partition, batch, partitionRows[partition], counts[partition]);
-            }
+        for (int row = 0; row < rowCount; row++) {
+            nextIndexes[partitions[row]]++;
         }
+        for (int partition = 0, firstIndex = 0; partition < nextIndexes.length; partition++) {
+            int partitionRowCount = nextIndexes[partition];
+            nextIndexes[partition] = firstIndex;
+            firstIndex += partitionRowCount;
+        }
+        int[] rows = sortedRows;
+        for (int row = 0; row < rowCount; row++) {
+            rows[nextIndexes[partitions[row]]++] = row;
+        }
+        return nextIndexes;
     }
 
     private void appendRows(int partition, Batch batch, int[] rows, int rowCount) {
