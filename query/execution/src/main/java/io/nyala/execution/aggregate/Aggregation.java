@@ -141,20 +141,16 @@ public final class Aggregation implements SinkFactory {
 
         @Override
         public void pushBatch(Batch batch) {
-            if (!layout.retainsRows() && preAggregator.tryAddInput(batch)) {
+            if (!layout.retainsRows()) {
+                partitionRows(preAggregator.addInput(batch));
                 GroupAggregator table = preAggregator.takeFullTable();
                 if (table != null) {
                     addStates(table);
                 }
-            } else if (layout.retainsRows() && inputPartitioner == null && canKeepRows(batch)) {
+            } else if (inputPartitioner == null && canKeepRows(batch)) {
                 firstRows.addBatch(batch);
             } else {
-                if (inputPartitioner == null) {
-                    inputPartitioner = createPartitioner(false);
-                    firstRows.getBatches().forEach(inputPartitioner::addBatch);
-                    firstRows.close();
-                }
-                inputPartitioner.addBatch(batch);
+                partitionRows(batch);
             }
         }
 
@@ -184,6 +180,18 @@ public final class Aggregation implements SinkFactory {
             if (statePartitioner != null) {
                 statePartitioner.close();
             }
+        }
+
+        private void partitionRows(Batch batch) {
+            if (batch.rowCount() == 0) {
+                return;
+            }
+            if (inputPartitioner == null) {
+                inputPartitioner = createPartitioner(false);
+                firstRows.getBatches().forEach(inputPartitioner::addBatch);
+                firstRows.close();
+            }
+            inputPartitioner.addBatch(batch);
         }
 
         /** Unless memory is scarce, the partitioner outlives the table, so that small tables still give full batches. */

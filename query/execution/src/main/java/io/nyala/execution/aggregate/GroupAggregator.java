@@ -1,5 +1,6 @@
 package io.nyala.execution.aggregate;
 
+import java.util.Objects;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.hash.ArrayPolicy;
@@ -22,6 +23,8 @@ final class GroupAggregator implements AutoCloseable {
     private final @Nullable GroupTable table;
     private final CallState[] calls;
     private int[] groupIds = new int[0];
+    private int[] foundRows = new int[0];
+    private int[] missingRows = new int[0];
     private int expectedGroupCount;
 
     GroupAggregator(AggregateLayout layout, ArrayPolicy arrayPolicy, PlanNodeContext context) {
@@ -73,11 +76,59 @@ final class GroupAggregator implements AutoCloseable {
 
     /** Adds a batch of the node's input. */
     void addInput(Batch batch) {
+        addInput(batch, assignGroups(batch));
+    }
+
+    void mergeStates(Batch batch) {
+        mergeStates(batch, assignGroups(batch));
+    }
+
+    /** Ends the addition of groups, which must have keys. Only addToExistingGroups may add rows afterwards. */
+    void freezeGroups() {
+        Objects.requireNonNull(table).freezeGroups();
+    }
+
+    /** Adds those rows of a batch of the node's input whose groups the frozen table finds, and returns the others. */
+    Batch addToExistingGroups(Batch batch) {
+        int[] rowGroups = Objects.requireNonNull(assignGroups(batch));
+        int foundCount = splitRows(rowGroups, batch.rowCount());
+        if (foundCount > 0) {
+            addInput(selectRows(batch, foundRows, foundCount), rowGroups);
+        }
+        return selectRows(batch, missingRows, batch.rowCount() - foundCount);
+    }
+
+    /** Fills foundRows and missingRows, removes the negative entries of rowGroups, and returns the count of the others. */
+    private int splitRows(int[] rowGroups, int rowCount) {
+        if (foundRows.length < rowCount) {
+            foundRows = new int[rowCount];
+            missingRows = new int[rowCount];
+        }
+        int[] found = foundRows;
+        int[] missing = missingRows;
+        int foundCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            found[foundCount] = row;
+            missing[row - foundCount] = row;
+            foundCount += ~rowGroups[row] >>> 31;
+        }
+        for (int index = 0; index < foundCount; index++) {
+            rowGroups[index] = rowGroups[found[index]];
+        }
+        return foundCount;
+    }
+
+    private static Batch selectRows(Batch batch, int[] rows, int rowCount) {
+        return rowCount == batch.rowCount()
+                ? batch
+                : new Batch(Batches.gatherColumns(batch.columns(), rows, rowCount), rowCount);
+    }
+
+    private void addInput(Batch batch, int @Nullable [] rowGroups) {
         if (layout.readsStates()) {
-            mergeStates(batch);
+            mergeStates(batch, rowGroups);
             return;
         }
-        int[] rowGroups = assignGroups(batch);
         IdHistogram histogram = table == null ? new IdHistogram() : null;
         for (CallState call : calls) {
             if (histogram == null || !call.tryAddEntries(batch, histogram)) {
@@ -87,8 +138,7 @@ final class GroupAggregator implements AutoCloseable {
         updateReservation();
     }
 
-    void mergeStates(Batch batch) {
-        int[] rowGroups = assignGroups(batch);
+    private void mergeStates(Batch batch, int @Nullable [] rowGroups) {
         int firstColumn = layout.getKeyCount();
         for (int index = 0; index < calls.length; index++) {
             int endColumn =

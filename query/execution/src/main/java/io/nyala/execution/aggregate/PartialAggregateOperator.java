@@ -32,11 +32,11 @@ public final class PartialAggregateOperator implements Operator {
     public void pushBatch(Batch batch) {
         PreAggregator table = tables.borrowTable();
         try {
-            if (table.tryAddInput(batch)) {
-                startDraining(table.takeFullTable());
-            } else {
-                bypassedBatch = GroupAggregator.convertToStates(batch, layout, context);
+            Batch bypassedRows = table.addInput(batch);
+            if (bypassedRows.rowCount() > 0) {
+                bypassedBatch = GroupAggregator.convertToStates(bypassedRows, layout, context);
             }
+            startDraining(table.takeFullTable());
         } finally {
             tables.returnTable(table);
         }
@@ -49,7 +49,7 @@ public final class PartialAggregateOperator implements Operator {
 
     @Override
     public @Nullable Batch pollOutput() {
-        Batch batch = states == null ? bypassedBatch : states.getNextBatch();
+        Batch batch = bypassedBatch != null || states == null ? bypassedBatch : states.getNextBatch();
         bypassedBatch = null;
         while (batch == null && !finishedTables.isEmpty()) {
             startDraining(finishedTables.remove().takeTable());

@@ -1,22 +1,28 @@
 package io.nyala.execution.aggregate;
 
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.hash.ArrayPolicy;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.vector.Batch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One instance's aggregation of bounded size ahead of a merge. A full table is handed to the caller. The table grows for
- * as long as new keys become rarer. Otherwise a series of tables that fit the processor's cache combines clustered and
- * frequent keys, and if that gains too little, the rows bypass this step. Both end after a while, since data changes.
+ * One instance's aggregation of bounded size ahead of a merge. The table grows while it is likely to hold all keys. If the
+ * keys have a long tail, it is frozen while it still fits the processor's cache: it keeps aggregating its frequent keys,
+ * and other rows bypass it, until a new table would do better. Otherwise a series of small tables combines clustered keys,
+ * and if that gains too little, all rows bypass this step. Each choice ends after a while, since data changes.
+ * See journal/aggregation-tables.md.
  */
 final class PreAggregator implements AutoCloseable {
     private static final int MAX_GROUP_COUNT = 250 * 1024;
-    private static final int FIRST_SAMPLE_GROUP_COUNT = 12 * 1024;
     /** A table grows if new keys become rarer at least as fast as in a uniform sample of this many values. */
     private static final double MAX_DOMAIN_SIZE = 1.2 * MAX_GROUP_COUNT;
     /** A table grows in any case while fewer of its rows start a group. */
     private static final double NEGLIGIBLE_GROUPS_PER_ROW = 0.1;
+    /** A tail with a smaller share of the rows mostly fits a table of the maximum size. */
+    private static final double MIN_LONG_TAIL_SHARE = 0.25;
+    /** The share of rows that a frozen table misses is measured over this many rows. */
+    private static final int MISS_SAMPLE_ROW_COUNT = 32 * 1024;
 
     private static final int SMALL_TABLE_CAPACITY = 16 * 1024;
     private static final double MAX_GROUPS_PER_ROW = 0.55;
@@ -28,6 +34,10 @@ final class PreAggregator implements AutoCloseable {
     private static final double MAX_MEMORY_SHARE = 0.25;
 
     private static final long RETRY_INTERVAL_ROW_COUNT = 4 << 20;
+    private static final long FREQUENT_KEYS_ROW_COUNT = 16 << 20;
+    /** One thread merges up to this many groups faster in one table than in partitions. */
+    private static final int MAX_UNPARTITIONED_GROUP_COUNT = 48 * 1024;
+
 
     private static final long MIN_COLLECTED_BYTES = 1 << 20;
     private static final long COLLECTED_BYTES_PER_GROUP = 32 * 1024;
@@ -36,8 +46,8 @@ final class PreAggregator implements AutoCloseable {
         GROWING_TABLE,
         /** Grows to the maximum size, which reveals keys that recur in a long cycle. */
         LARGE_TABLE,
-        SMALL_TABLES,
-        BYPASS
+        /** The table has been frozen before it reached the maximum size. */
+ FREQUENT_KEYS, SMALL_TABLES, BYPASS
     }
 
     private final AggregateLayout layout;
@@ -48,9 +58,12 @@ final class PreAggregator implements AutoCloseable {
     private @Nullable GroupAggregator aggregator;
     private long aggregatedRowCount;
     private @Nullable CycleDetector cycleDetector;
-    // The size of the table and of its input at the last sample. Each sample has twice the groups of the previous one.
-    private int sampledGroupCount;
-    private long sampledRowCount;
+    private NewKeyRates rates = new NewKeyRates();
+
+    private boolean isFrozen;
+    // The rows that the frozen table has received and missed in the current sample.
+    private int probedRowCount;
+    private int missedRowCount;
 
     PreAggregator(AggregateLayout layout, PlanNodeContext context) {
         this.layout = layout;
@@ -59,21 +72,24 @@ final class PreAggregator implements AutoCloseable {
                 (MAX_MEMORY_SHARE * (double) context.memory().getLimitBytes() / context.getThreadCount()));
     }
 
-    /** Aggregates batch, or returns false if the caller has to pass it on unaggregated. */
-    boolean tryAddInput(Batch batch) {
+    /** Aggregates some rows of batch, and returns the others, which the caller has to pass on. */
+    Batch addInput(Batch batch) {
         rowCountUntilRetry -= batch.rowCount();
         if (aggregator == null) {
             mode = mode != Mode.GROWING_TABLE && (rowCountUntilRetry < 0 || detectCycle(batch))
-                    ? Mode.LARGE_TABLE
-                    : mode;
-            if (mode == Mode.BYPASS) {
-                return false;
-            }
+                    ? Mode.LARGE_TABLE : mode == Mode.FREQUENT_KEYS ? Mode.GROWING_TABLE : mode;
+            if (mode == Mode.BYPASS) { return batch; }
             aggregator = createTable();
+        }
+        if (isFrozen) {
+            Batch missedRows = aggregator.addToExistingGroups(batch);
+            probedRowCount += batch.rowCount();
+            missedRowCount += missedRows.rowCount();
+            return missedRows;
         }
         aggregator.addInput(batch);
         aggregatedRowCount += batch.rowCount();
-        return true;
+        return Batches.EMPTY;
     }
 
     /** Transfers the table to the caller if it is full or ineffective. */
@@ -83,21 +99,29 @@ final class PreAggregator implements AutoCloseable {
             return null;
         }
         int groupCount = aggregator.getGroupCount();
+        double groupsPerRow = (double) groupCount / aggregatedRowCount;
         int maxGroupCount = mode == Mode.SMALL_TABLES ? SMALL_TABLE_CAPACITY - Batch.TARGET_ROW_COUNT : MAX_GROUP_COUNT;
-        if (groupCount >= maxGroupCount
-                || aggregator.getRetainedBytes() >= Math.min(getMaxRetainedBytes(), getUsefulBytes(groupCount))) {
-            if (!isEffective((double) groupCount / aggregatedRowCount)) {
+        boolean exceedsMemory =
+                aggregator.getRetainedBytes() >= Math.min(getMaxRetainedBytes(), getUsefulBytes(groupCount));
+        if (isFrozen) {
+            boolean isRetryDue = mode == Mode.FREQUENT_KEYS && rowCountUntilRetry < 0;
+ return exceedsMemory || isRetryDue || hasFrequentMisses(groupsPerRow) ? takeTable() : null;
+        }
+        if (groupCount >= maxGroupCount || exceedsMemory) {
+            if (!isEffective(groupsPerRow)) {
                 enterMode(Mode.BYPASS);
+            } else if (!exceedsMemory && mode != Mode.SMALL_TABLES && tryFreezeTable(aggregator)) {
+                return null;
             }
             return takeTable();
         }
-        if (mode == Mode.GROWING_TABLE && groupCount >= Math.max(FIRST_SAMPLE_GROUP_COUNT, 2 * sampledGroupCount)) {
-            if (!aggregator.hasDenseKeys() && !shouldGrow(groupCount)) {
-                enterMode(isEffective((double) groupCount / aggregatedRowCount) ? Mode.SMALL_TABLES : Mode.BYPASS);
+        if (mode == Mode.GROWING_TABLE && rates.trySample(groupCount, aggregatedRowCount) && !aggregator.hasDenseKeys()) {
+            if (!isFinalStep() && rates.hasLongTail() && rates.getRate() > MIN_LONG_TAIL_SHARE && tryFreezeTable(aggregator)) {
+                enterMode(Mode.FREQUENT_KEYS);
+            } else if (!shouldGrow(groupCount)) {
+                enterMode(isEffective(groupsPerRow) ? Mode.SMALL_TABLES : Mode.BYPASS);
                 return takeTable();
             }
-            sampledGroupCount = groupCount;
-            sampledRowCount = aggregatedRowCount;
         }
         return null;
     }
@@ -126,9 +150,22 @@ final class PreAggregator implements AutoCloseable {
             table.expectGroups(SMALL_TABLE_CAPACITY);
         }
         aggregatedRowCount = 0;
-        sampledGroupCount = 0;
-        sampledRowCount = 0;
+        rates = new NewKeyRates();
+        isFrozen = false;
+        probedRowCount = 0;
+        missedRowCount = 0;
         return table;
+    }
+
+    /** Returns whether a sample is complete in which the frozen table passed on more than groupsPerRow, as a new one would. */
+    private boolean hasFrequentMisses(double groupsPerRow) {
+        if (probedRowCount < MISS_SAMPLE_ROW_COUNT) {
+            return false;
+        }
+        double missesPerRow = (double) missedRowCount / probedRowCount;
+        probedRowCount = 0;
+        missedRowCount = 0;
+        return missesPerRow > groupsPerRow;
     }
 
     /** Returns whether batch shows that the keys recur in a cycle that fits a large table. */
@@ -137,17 +174,23 @@ final class PreAggregator implements AutoCloseable {
         return mode == Mode.BYPASS && cycleDetector != null && cycleDetector.addBatch(batch);
     }
 
-    private boolean shouldGrow(int groupCount) {
-        if (layout.readsStates() && !layout.emitsStates()) {
-            // Earlier steps have combined what they could, and a table of this size is partitioned in the end anyway.
-            return groupCount < MAX_GROUPS_PER_ROW * aggregatedRowCount;
+    private boolean tryFreezeTable(GroupAggregator table) {
+        if (!layout.retainsRows()) {
+            table.freezeGroups();
+            isFrozen = true;
+            context.addToCounter("frozen tables", 1);
         }
-        if (sampledGroupCount == 0) {
-            return true;
+        return isFrozen;
+    }
+
+    private boolean isFinalStep() { return layout.readsStates() && !layout.emitsStates(); }
+
+    private boolean shouldGrow(int groupCount) { if (isFinalStep()) {
+            // Earlier steps have combined what they could, and the tables of several threads are partitioned anyway.
+            return groupCount < MAX_GROUPS_PER_ROW * aggregatedRowCount
+                    || (context.getThreadCount() == 1 && groupCount < MAX_UNPARTITIONED_GROUP_COUNT);
         }
-        double earlierRate = (double) sampledGroupCount / sampledRowCount;
-        double laterRate = (double) (groupCount - sampledGroupCount) / (aggregatedRowCount - sampledRowCount);
-        return laterRate < Math.max(NEGLIGIBLE_GROUPS_PER_ROW, earlierRate * (1 - groupCount / (2 * MAX_DOMAIN_SIZE)));
+        return rates.getRate() < NEGLIGIBLE_GROUPS_PER_ROW || rates.estimateDomainSize() < MAX_DOMAIN_SIZE || rates.hasLongTail();
     }
 
     private boolean isEffective(double groupsPerRow) {
@@ -158,7 +201,7 @@ final class PreAggregator implements AutoCloseable {
         cycleDetector =
                 mode == Mode.GROWING_TABLE && !layout.readsStates() ? new CycleDetector(layout.getKeyCount()) : null;
         mode = newMode;
-        rowCountUntilRetry = RETRY_INTERVAL_ROW_COUNT;
+        rowCountUntilRetry = newMode == Mode.FREQUENT_KEYS ? FREQUENT_KEYS_ROW_COUNT : RETRY_INTERVAL_ROW_COUNT;
         if (newMode == Mode.BYPASS) {
             context.addToCounter("pre-aggregation bypasses", 1);
         }

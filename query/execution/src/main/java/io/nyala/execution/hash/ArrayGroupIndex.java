@@ -25,13 +25,23 @@ final class ArrayGroupIndex implements LongGroupIndex {
 
     @Override
     public void assignGroups(long[] values, int rowCount, int[] groupIds, LongGroups groups) {
-        if (!findGroups(values, rowCount, groupIds)) {
+        if (!findCoveredGroups(values, rowCount, groupIds)) {
             addGroups(values, selectMissingRows(groupIds, rowCount), groupIds, groups);
         }
     }
 
-    /** Writes the group of each value, or -1. Returns whether all were found. */
-    private boolean findGroups(long[] values, int rowCount, int[] groupIds) {
+    /** Writes the group of each value, or -1. */
+    void findGroups(long[] values, int rowCount, int[] groupIds) {
+        int[] array = entries;
+        long base = firstKey;
+        for (int row = 0; row < rowCount; row++) {
+            long offset = values[row] - base;
+            groupIds[row] = Long.compareUnsigned(offset, array.length) < 0 ? array[(int) offset] - 1 : -1;
+        }
+    }
+
+    /** Writes the group of each value, which the array covers, or -1. Returns whether all were found. */
+    private boolean findCoveredGroups(long[] values, int rowCount, int[] groupIds) {
         int[] array = entries;
         long base = firstKey;
         int signs = 0;

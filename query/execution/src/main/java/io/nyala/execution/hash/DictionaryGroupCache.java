@@ -15,7 +15,8 @@ final class DictionaryGroupCache extends ForwardingGroupTable {
     /** Bounds the cost of clearing the entries, relative to the rows seen. */
     private static final int ENTRIES_PER_ROW = 16;
 
-    private static final int PENDING_ENTRY = -1;
+    /** Marks an id that is being looked up, or that a frozen table lacks. */
+    private static final int ABSENT_ENTRY = -1;
 
     private @Nullable FlatVector dictionary;
 
@@ -75,14 +76,14 @@ final class DictionaryGroupCache extends ForwardingGroupTable {
         int missingCount = 0;
         for (int row = 0; row < rowCount && missingCount < missingIds.length; row++) {
             if (entries[ids[row]] == 0) {
-                entries[ids[row]] = PENDING_ENTRY;
+                entries[ids[row]] = ABSENT_ENTRY;
                 missingIds[missingCount++] = ids[row];
             }
         }
         table.assignGroups(
                 new Vector[] {key.dictionary().gatherRows(missingIds, missingCount)}, missingCount, groupIds);
         for (int index = 0; index < missingCount; index++) {
-            entries[missingIds[index]] = groupIds[index] + 1;
+            entries[missingIds[index]] = (groupIds[index] + 1) | (ABSENT_ENTRY & (groupIds[index] >> 31));
         }
     }
 }

@@ -16,6 +16,11 @@ abstract class ForwardingGroupTable implements GroupTable {
     }
 
     @Override
+    public void freezeGroups() {
+        table.freezeGroups();
+    }
+
+    @Override
     public boolean hasDenseKeys() {
         return table.hasDenseKeys();
     }

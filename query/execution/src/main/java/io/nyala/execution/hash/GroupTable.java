@@ -37,6 +37,12 @@ public interface GroupTable {
     /** Writes the group of each of rowCount rows to groupIds, and adds the keys that are new. */
     void assignGroups(Vector[] keys, int rowCount, int[] groupIds);
 
+    /**
+     * Ends the addition of keys. From now on assignGroups writes a negative number for a key that is absent, and may also do
+     * so for one that collides with an earlier key.
+     */
+    void freezeGroups();
+
     int getGroupCount();
 
     /** Lets an empty table allocate room for groupCount groups at once, instead of growing. */

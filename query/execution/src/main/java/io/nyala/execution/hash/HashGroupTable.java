@@ -1,5 +1,6 @@
 package io.nyala.execution.hash;
 
+import org.jspecify.annotations.Nullable;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.vector.Batch;
@@ -24,6 +25,7 @@ final class HashGroupTable implements OrderedGroupTable {
     private final LongGroups groups = new LongGroups();
     private HashedGroupIndex index = new HashedGroupIndex(0);
     private int expectedGroupCount;
+    private @Nullable FrozenGroupIndex frozenIndex;
 
     // Scratch arrays with one entry per row of the current attempt.
     private long[] hashes = new long[0];
@@ -49,12 +51,22 @@ final class HashGroupTable implements OrderedGroupTable {
 
     @Override
     public void assignGroups(Vector[] keys, int rowCount, int[] groupIds) {
+        if (frozenIndex != null) { findGroups(frozenIndex, keys, rowCount, groupIds);
+            return;
+        }
         prepareRows(keys, rowCount);
         int[] rows = RowRanges.getSequence(rowCount);
         for (int pendingCount = rowCount; pendingCount > 0; rows = matchedRows) {
             pendingCount = retainMismatches(keys, matchHashes(keys, rows, pendingCount, groupIds));
         }
         reservation.setBytes(getRetainedBytes());
+    }
+
+    @Override
+    public void freezeGroups() {
+        frozenIndex = new FrozenGroupIndex(groups, -1);
+        index = new HashedGroupIndex(0);
+        reservation.setBytes(getRetainedBytes() + frozenIndex.getRetainedBytes());
     }
 
     @Override
@@ -97,6 +109,27 @@ final class HashGroupTable implements OrderedGroupTable {
                 strings.reserveBytes(Math.min(byteCount + byteCount / 16, MAX_EXPECTED_STRING_BYTES));
             }
         }
+        hashRows(keys, rowCount);
+    }
+
+    private void findGroups(FrozenGroupIndex hashIndex, Vector[] keys, int rowCount, int[] groupIds) {
+        hashRows(keys, rowCount);
+        hashIndex.findGroups(hashes, rowCount, groupIds);
+        int matchCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            matchedRows[matchCount] = row;
+            rowGroups[matchCount] = groupIds[row];
+            matchCount += ~groupIds[row] >>> 31;
+        }
+        if (KeyEquality.markDifferences(keys, matchedRows, buildKeys(), rowGroups, matchCount, isDifferent)) {
+            for (int entry = 0; entry < matchCount; entry++) {
+                groupIds[matchedRows[entry]] = isDifferent[entry] ? -1 : rowGroups[entry];
+            }
+            Arrays.fill(isDifferent, 0, matchCount, false);
+        }
+    }
+
+    private void hashRows(Vector[] keys, int rowCount) {
         if (hashes.length < rowCount) {
             hashes = new long[rowCount];
             rowGroups = new int[rowCount];

@@ -24,8 +24,10 @@ final class LongGroupTable implements GroupTable {
 
     private LongRange keyRange = LongRange.EMPTY;
     private @Nullable LongGroupIndex index;
-    private int nullGroup = -1;
+    private @Nullable FrozenGroupIndex frozenIndex;
+ private int nullGroup = -1;
     private int expectedGroupCount;
+    private boolean isFrozen;
 
     LongGroupTable(ArrayPolicy arrayPolicy, MemoryReservation reservation) {
         this.arrayPolicy = arrayPolicy;
@@ -44,7 +46,7 @@ final class LongGroupTable implements GroupTable {
         int valueCount = Batches.selectRows(nulls, rowCount, false, valueRows);
         int[] valueGroups = new int[valueCount];
         assignValues(ArrayGather.gatherLongs(key.values(), valueRows, valueCount), valueCount, valueGroups);
-        if (valueCount < rowCount && nullGroup < 0) {
+        if (valueCount < rowCount && nullGroup < 0 && !isFrozen) {
             groups.reserveGroups(1);
             nullGroup = groups.addNullGroup();
         }
@@ -57,6 +59,11 @@ final class LongGroupTable implements GroupTable {
     @Override
     public void expectGroups(int groupCount) {
         expectedGroupCount = groupCount;
+    }
+
+    @Override
+    public void freezeGroups() {
+        isFrozen = true;
     }
 
     @Override
@@ -80,7 +87,25 @@ final class LongGroupTable implements GroupTable {
     }
 
     private void assignValues(long[] values, int rowCount, int[] groupIds) {
-        assignValues(values, rowCount, LongRange.of(new LongVector(values, null, rowCount), rowCount), groupIds);
+        if (isFrozen) {
+            findValues(values, rowCount, groupIds);
+        } else {
+            assignValues(values, rowCount, LongRange.of(new LongVector(values, null, rowCount), rowCount), groupIds);
+        }
+    }
+
+    /** Like assignGroups of a frozen table, for values that are not NULL. */
+    void findValues(long[] values, int rowCount, int[] groupIds) {
+        if (index instanceof ArrayGroupIndex array && hasDenseKeys()) {
+            array.findGroups(values, rowCount, groupIds);
+            return;
+        }
+        if (frozenIndex == null) {
+            index = null;
+            frozenIndex = new FrozenGroupIndex(groups, nullGroup);
+            reserveBytes(frozenIndex.getRetainedBytes());
+        }
+        frozenIndex.findGroups(values, rowCount, groupIds);
     }
 
     /** Like assignGroups, for values that are not NULL and lie within bounds. */

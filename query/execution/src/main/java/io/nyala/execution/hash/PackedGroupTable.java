@@ -50,6 +50,7 @@ final class PackedGroupTable implements OrderedGroupTable {
     private LongGroupTable packedTable;
     private long[] packedKeys = new long[0];
     private int expectedGroupCount;
+    private boolean isFrozen;
 
     /** Replaces packedTable once it is set. */
     private @Nullable OrderedGroupTable successor;
@@ -117,10 +118,18 @@ final class PackedGroupTable implements OrderedGroupTable {
             Vector[] integerKeys = expectsManyValues(keys) ? null : convertToIntegers(keys, rowCount);
             int sparseColumn = integerKeys == null ? -1 : extendRanges(integerKeys);
             if (integerKeys != null && sparseColumn < 0 && tryFitFields(integerKeys, rowCount)) {
-                assignPackedGroups(integerKeys, rowCount, groupIds);
+                LongRange bounds = packKeys(integerKeys, rowCount);
+                if (isFrozen) {
+                    packedTable.findValues(packedKeys, rowCount, groupIds);
+                } else {
+                    packedTable.assignValues(packedKeys, rowCount, bounds, groupIds);
+                }
                 return null;
             }
             successor = createSuccessor(sparseColumn);
+            if (isFrozen) {
+                successor.freezeGroups();
+            }
         }
         return successor;
     }
@@ -128,6 +137,14 @@ final class PackedGroupTable implements OrderedGroupTable {
     @Override
     public void expectGroups(int groupCount) {
         expectedGroupCount = groupCount;
+    }
+
+    @Override
+    public void freezeGroups() {
+        isFrozen = true;
+        if (successor != null) {
+            successor.freezeGroups();
+        }
     }
 
     @Override
@@ -228,7 +245,8 @@ final class PackedGroupTable implements OrderedGroupTable {
         return true;
     }
 
-    private void assignPackedGroups(Vector[] integerKeys, int rowCount, int[] groupIds) {
+    /** Fills packedKeys, and returns a range that includes them. */
+    private LongRange packKeys(Vector[] integerKeys, int rowCount) {
         if (packedKeys.length < rowCount) {
             packedKeys = new long[rowCount];
         }
@@ -247,7 +265,7 @@ final class PackedGroupTable implements OrderedGroupTable {
             minimum = (minimum << field.bitCount()) + codeRange.minimum();
             maximum = (maximum << field.bitCount()) + codeRange.maximum();
         }
-        packedTable.assignValues(packedKeys, rowCount, new LongRange(minimum, maximum), groupIds);
+        return new LongRange(minimum, maximum);
     }
 
     private void repackGroups(KeyField[] newFields) {
@@ -264,7 +282,8 @@ final class PackedGroupTable implements OrderedGroupTable {
         int[] groupIds = new int[Math.min(oldTable.getGroupCount(), Batch.TARGET_ROW_COUNT)];
         for (int firstGroup = 0; firstGroup < oldTable.getGroupCount(); firstGroup += groupIds.length) {
             int groupCount = Math.min(groupIds.length, oldTable.getGroupCount() - firstGroup);
-            assignPackedGroups(unpackKeys(oldTable, oldFields, firstGroup, groupCount), groupCount, groupIds);
+            LongRange bounds = packKeys(unpackKeys(oldTable, oldFields, firstGroup, groupCount), groupCount);
+ packedTable.assignValues(packedKeys, groupCount, bounds, groupIds);
         }
         oldReservation.close();
     }

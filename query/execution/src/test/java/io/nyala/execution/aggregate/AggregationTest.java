@@ -1,5 +1,9 @@
 package io.nyala.execution.aggregate;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.HashMap;
+import io.nyala.execution.QueryHandle;
+import io.nyala.execution.CollectingSink;
 import static io.nyala.execution.TestRows.assertSameRows;
 import static io.nyala.execution.TestRows.createRow;
 import static io.nyala.execution.TestRows.createRows;
@@ -46,10 +50,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @EnumSource(SpillMode.class)
 class AggregationTest {
-    private final TestEngine engine;
+    private final SpillMode mode;
+ private final TestEngine engine;
 
     AggregationTest(SpillMode mode, @TempDir Path spillDirectory) {
-        engine = mode.createEngine(spillDirectory);
+        this.mode = mode; engine = mode.createEngine(spillDirectory);
     }
 
     @AfterEach
@@ -74,6 +79,32 @@ class AggregationTest {
     @CsvSource({"0, 1000000", "0, 60000", "1, 150000", "3, 1000000"})
     void partitionsManyGroups(int typeIndex, int distinctCount) {
         checkAggregates(List.of(TestRows.KEY_TYPES.get(typeIndex)), 350_000, distinctCount, new Random(distinctCount));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "3, 1", "4, 1", "2, 2"})
+    void replacesFrozenTablesWhenTheFrequentKeysChange(int typeIndex, int keyCount) {
+        Random random = new Random(typeIndex);
+        List<DataType> keyTypes = Collections.nCopies(keyCount, TestRows.KEY_TYPES.get(typeIndex));
+        List<List<Object>> rows = new ArrayList<>();
+        Map<Long, List<Object>> keysByRank = new HashMap<>();
+        for (int row = 0; row < 200_000; row++) {
+            long rank = (long) Math.pow(1e8, random.nextDouble()) * (row < 130_000 ? 1 : -1);
+            rows.add(keysByRank.computeIfAbsent(rank, _ -> createRows(keyTypes, 1, 10_000_000, 0.001, random).getFirst()));
+        }
+        PlanNode table = engine.createTable(keyTypes, rows);
+        List<AggregateCall> calls = List.of(engine.createCall("count"));
+        List<List<Object>> expectedRows = groupRows(rows, keyCount).entrySet().stream()
+                .map(group -> joinRows(group.getKey(), List.of((long) group.getValue().size())))
+                .toList();
+
+        assertSameRows(engine.runPlan(createThreeSteps(table, table.getOutputColumns(), calls), 1), expectedRows);
+        PlanNode plan = new PlanNode.Aggregate(table, table.getOutputColumns(), calls, AggregateStep.SINGLE);
+        CollectingSink sink = new CollectingSink(1);
+        QueryHandle query = engine.getEngine().startQuery(List.of(TestEngine.assignPlan(plan, Map.of(), sink, 1)), TestEngine.CONTEXT);
+        query.getCompletionFuture().join();
+        assertSameRows(sink.getRows(0, Columns.getTypes(plan.getOutputColumns())), expectedRows);
+        assertThat(query.getStatistics().sumCounter("frozen tables") > 0).isEqualTo(mode == SpillMode.IN_MEMORY);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.nyala.execution.hash;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.execution.memory.MemoryPool;
@@ -27,8 +29,9 @@ class PackedGroupTableTest {
 
     private final Random random = new Random(1);
 
-    @Test
-    void keepsTheGroupIdOfEachKey() {
+    @ParameterizedTest
+ @ValueSource(booleans = {false, true})
+ void keepsTheGroupIdOfEachKey(boolean freezesTable) {
         for (int trial = 0; trial < 600; trial++) {
             List<DataType> types = Stream.generate(() -> TYPES.get(random.nextInt(TYPES.size())))
                     .limit(1 + random.nextInt(4))
@@ -36,16 +39,16 @@ class PackedGroupTableTest {
             MemoryPool pool = new MemoryPool(1L << 30);
             try (MemoryReservation reservation =
                     pool.registerQuery(1L << 30, _ -> {}).createReservation("Sort")) {
-                checkTable(GroupTable.create(types, reservation), types, trial % 5 == 0 ? 3000 : 100);
+                checkTable(GroupTable.create(types, reservation), types, trial % 5 == 0 ? 3000 : 100, freezesTable ? 4 : 0);
             }
             assertThat(pool.getReservedBytes()).isZero();
         }
     }
 
-    private void checkTable(GroupTable table, List<DataType> types, int maxRowCount) {
+    private void checkTable(GroupTable table, List<DataType> types, int maxRowCount, int frozenBatchCount) {
         Map<List<Object>, Integer> expectedGroups = new HashMap<>();
         long[] bases = random.longs(types.size()).map(_ -> drawBase()).toArray();
-        for (int batchIndex = random.nextInt(10); batchIndex >= 0; batchIndex--) {
+        for (int batchIndex = random.nextInt(10) + frozenBatchCount; batchIndex >= 0; batchIndex--) {
             int rowCount = 1 + random.nextInt(maxRowCount);
             Vector[] keys = new Vector[types.size()];
             for (int column = 0; column < keys.length; column++) {
@@ -53,8 +56,16 @@ class PackedGroupTableTest {
                 keys[column] = createColumn(types.get(column), bases[column], rowCount);
             }
             int[] groupIds = new int[rowCount];
+            if (batchIndex == frozenBatchCount - 1) {
+                table.freezeGroups();
+            }
             table.assignGroups(keys, rowCount, groupIds);
             for (int row = 0; row < rowCount; row++) {
+                if (batchIndex < frozenBatchCount) {
+                    Integer foundGroup = groupIds[row] < 0 ? null : groupIds[row];
+                    assertThat(foundGroup).isIn(null, expectedGroups.get(new Batch(keys, rowCount).getRow(types, row)));
+                    continue;
+                }
                 Integer formerGroup = expectedGroups.put(new Batch(keys, rowCount).getRow(types, row), groupIds[row]);
                 assertThat(formerGroup).isIn(null, groupIds[row]);
             }
