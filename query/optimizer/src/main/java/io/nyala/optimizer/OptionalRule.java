@@ -34,6 +34,7 @@ public enum OptionalRule {
     BROADCAST_JOINS,
     ROUTE_BY_BOUNDS,
     GROUP_BY_BOUNDS,
+    FILTER_TOP_GROUPS,
     GATHER_SMALL_INPUTS,
     DISTRIBUTE_SORTS,
     /** If disabled, the rules that depend on estimates apply wherever they are valid, so small test data reaches them. */

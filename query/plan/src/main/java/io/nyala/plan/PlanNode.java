@@ -393,6 +393,53 @@ public sealed interface PlanNode {
         }
     }
 
+    /** The nodes by which fragments agree on the partial states that a top-N of groups needs. Fragmentation adds them. */
+    sealed interface TopGroupStep extends PlanNode {}
+
+    /**
+     * Emits the partial states of input. It may drop those of a group that ranks strictly after ranking.groupLimit others,
+     * on some nodes or on all. Any subset of such a group's states also ranks after them. A fragment has at most one.
+     *
+     * @param candidates receives the rows of a CandidateBuckets
+     */
+    record TopGroupFilter(PlanNode input, RemoteSource candidates, GroupRanking ranking) implements TopGroupStep {
+        @Override
+        public List<PlanNode> getInputs() {
+            return List.of(input, candidates);
+        }
+
+        @Override
+        public List<Column> getOutputColumns() {
+            return input.getOutputColumns();
+        }
+    }
+
+    /**
+     * Reads the bounds that the TopGroupFilter of fragmentId has computed on this node. outputs are the keys, a hash bucket,
+     * a lower bound and an upper bound. The row with a NULL bucket has the common bounds: a lower one of all groups, and an
+     * upper one of all unreported buckets. Each other row has the best group of a bucket with its exact score, and the
+     * bucket's upper bound, which for a sum excludes the common one.
+     */
+    record GroupBounds(int fragmentId, List<Column> outputs) implements TopGroupStep {
+        @Override
+        public List<Column> getOutputColumns() {
+            return outputs;
+        }
+    }
+
+    /** From the GroupBounds of all nodes, emits the buckets that may hold a needed group, or no row if any bucket may. */
+    record CandidateBuckets(PlanNode input, GroupRanking ranking, Column bucket) implements TopGroupStep {
+        @Override
+        public List<PlanNode> getInputs() {
+            return List.of(input);
+        }
+
+        @Override
+        public List<Column> getOutputColumns() {
+            return List.of(bucket);
+        }
+    }
+
     private static List<Column> getJoinColumns(JoinKind kind, PlanNode left, PlanNode right, @Nullable Column mark) {
         List<Column> columns = new ArrayList<>();
         if (kind.emitsLeftColumns()) {

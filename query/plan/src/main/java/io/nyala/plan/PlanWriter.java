@@ -29,6 +29,7 @@ final class PlanWriter extends ExpressionWriter {
     private void writeNode(PlanNode node) throws IOException {
         switch (node) {
             case PlanNode.Unary unary -> writeUnary(unary);
+ case PlanNode.TopGroupStep step -> writeTopGroupStep(step);
             case PlanNode.TableScan scan -> {
                 writeEnum(NodeTag.TABLE_SCAN);
                 output.writeUInt32NoTag(scan.scanId());
@@ -96,6 +97,37 @@ final class PlanWriter extends ExpressionWriter {
             case PlanNode.VirtualScan _, PlanNode.DependentJoin _ ->
                 throw new IllegalArgumentException(node.getClass().getSimpleName() + " cannot be sent to a worker");
         }
+    }
+
+    private void writeTopGroupStep(PlanNode.TopGroupStep step) throws IOException {
+        switch (step) {
+            case PlanNode.TopGroupFilter filter -> {
+                writeEnum(NodeTag.TOP_GROUP_FILTER);
+                writeNode(filter.input());
+                writeNode(filter.candidates());
+                writeRanking(filter.ranking());
+            }
+            case PlanNode.GroupBounds bounds -> {
+                writeEnum(NodeTag.GROUP_BOUNDS);
+                output.writeUInt32NoTag(bounds.fragmentId());
+                writeColumns(bounds.outputs());
+            }
+            case PlanNode.CandidateBuckets buckets -> {
+                writeEnum(NodeTag.CANDIDATE_BUCKETS);
+                writeNode(buckets.input());
+                writeRanking(buckets.ranking());
+                writeColumn(buckets.bucket());
+            }
+        }
+    }
+
+    private void writeRanking(GroupRanking ranking) throws IOException {
+        writeColumns(ranking.keys());
+        writeEnum(ranking.order());
+        writeColumns(ranking.states());
+        output.writeBoolNoTag(ranking.isNullsFirst());
+        output.writeUInt32NoTag(ranking.groupLimit());
+        output.writeUInt32NoTag(ranking.reportedBucketCount());
     }
 
     private void writeUnary(PlanNode.Unary node) throws IOException {

@@ -227,7 +227,7 @@ final class HostedAttempt implements StreamListener {
         Map<Integer, ExchangeSource> sources = new HashMap<>();
         Map<Integer, List<ScanSplit>> splits = new HashMap<>();
         PlanTraversal.visitNodes(fragment.root(), node -> {
-            if (node instanceof RemoteSource source) {
+            if (node instanceof RemoteSource source && backupId == 0) {
                 NodeRoutes.Input input = new NodeRoutes(assignment).getInput(source.fragmentId());
                 sources.put(
                         source.fragmentId(),

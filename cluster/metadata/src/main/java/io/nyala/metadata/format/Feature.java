@@ -27,6 +27,8 @@ public enum Feature {
     MEMBERSHIP_KEYS(6),
     /** Plans may call the aggregates $wide_sum and $wide_avg. */
     WIDE_SUMS(6),
+    /** Plans may contain a TopGroupFilter. */
+    TOP_GROUP_FILTERS(6),
     /** An import may record the time zone of a file's writer in its column mapping. */
     WRITER_ZONES(6),
     /** The file lists of start messages have tagged fields. */

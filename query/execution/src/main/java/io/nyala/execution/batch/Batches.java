@@ -29,6 +29,7 @@ public final class Batches {
     private static final int MAX_SHARED_DICTIONARY_BYTES = 1 << 20;
 
     private static final int MIN_DETACHED_DICTIONARY_BYTES = 16 * 1024;
+    private static final int MAX_CONSTANT_BYTES = 128;
     private static final int MAX_RETAINED_BYTES_PER_OWNED_BYTE = 8;
 
     private Batches() {}
@@ -255,8 +256,10 @@ public final class Batches {
             boolean isCompact = vector == values && nested.getRetainedBytes() <= 2 * nested.estimateCopyBytes(0, size);
             return isCompact ? vector : copyVector(vector, type);
         }
-        boolean isOversized =
-                vector == values && !(values instanceof ObjectVector) && values.getRetainedBytes() > 64 + size * 18L;
+        if (vector instanceof ConstantVector && values.getRetainedBytes() <= MAX_CONSTANT_BYTES) {
+            return vector;
+        }
+        boolean isOversized = vector == values && !(values instanceof ObjectVector) && values.getRetainedBytes() > 64 + size * 18L;
         return isOversized ? values.gatherRows(RowRanges.getSequence(size), size) : vector.toFlat();
     }
 

@@ -1,5 +1,8 @@
 package io.nyala.optimizer.fragment;
 
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.GroupRanking;
+import io.nyala.vector.type.DataType;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 
 import io.nyala.function.expression.Expression;
@@ -197,6 +200,24 @@ final class FragmentBuilder {
                         : fragments.getLast().hashGroup());
     }
 
+    /** Adds a TopGroupFilter to states, and the two fragments that give it its candidates. The result must end in the next fragment. */
+    Branch filterTopGroups(Branch states, GroupRanking ranking) {
+        int filterFragmentId = fragments.size() + 3;
+        ColumnAllocator allocator = context.columnAllocator();
+        Column bucket = allocator.allocateColumn("bucket", DataType.INTEGER);
+        List<Column> boundColumns = Plans.concatenate(
+                Plans.allocateCopies(ranking.keys(), allocator),
+                List.of(bucket, allocator.allocateColumn("lower_bound", DataType.DOUBLE), allocator.allocateColumn("upper_bound", DataType.DOUBLE)));
+        Branch bounds = new Branch(
+                new PlanNode.GroupBounds(filterFragmentId, boundColumns),
+                states.placement() == Placement.SOURCE ? Placement.COLOCATED : states.placement(),
+                0,
+                states.nodeCount(),
+                states.nodeGroup() == Branch.ANY_GROUP ? filterFragmentId : states.nodeGroup());
+        Branch candidates = Branch.createOnCoordinator(new PlanNode.CandidateBuckets(createSource(bounds, Fragment.Output.BROADCAST, List.of()), ranking, bucket));
+        return states.withNode(new PlanNode.TopGroupFilter(states.node(), createSource(candidates, Fragment.Output.BROADCAST, List.of()), ranking));
+    }
+
     private FileRanges getFileRanges(KeyOrigin origin) {
         return new FileRanges(origin.scan().scanId(), getRanges(origin).getRangesByFileId());
     }
@@ -218,7 +239,7 @@ final class FragmentBuilder {
         return result;
     }
 
-    private PlanNode createSource(Branch branch, Fragment.Output output, List<Column> hashColumns) {
+    private RemoteSource createSource(Branch branch, Fragment.Output output, List<Column> hashColumns) {
         return new RemoteSource(
                 addFragment(branch, output, hashColumns), branch.node().getOutputColumns());
     }

@@ -1,5 +1,6 @@
 package io.nyala.optimizer.fragment;
 
+import io.nyala.plan.GroupRanking;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.registry.FunctionRegistry;
@@ -76,9 +77,14 @@ public final class Fragmenter {
      *
      * @param readRowCount the number of rows after which it stops reading
      * @param keys the columns by which it groups or joins the rows
+     * @param topN the consumer, if it is a TopN
      */
-    private record Preference(long readRowCount, List<Column> keys) {
+    private record Preference(long readRowCount, List<Column> keys, @Nullable TopN topN) {
         static final Preference NONE = new Preference(Long.MAX_VALUE, List.of());
+
+        Preference(long readRowCount, List<Column> keys) {
+            this(readRowCount, keys, null);
+        }
     }
 
     public Fragmenter(PlanningState state) {
@@ -124,7 +130,7 @@ public final class Fragmenter {
             case SecurityBarrier barrier ->
                 distributePlan(barrier.input(), preference).addOperator(input -> lowerBarrier(barrier, input));
             case Project project -> distributeProject(project, preference);
-            case Unary unary -> distributeUnary(unary, preference.keys);
+            case Unary unary -> distributeUnary(unary, preference);
             case Join join -> joinDistributor.distributeJoin(join, preference.keys);
             case UnionAll union -> distributeUnion(union);
             case SharedScan scan -> distributeSharedScan(scan, preference.keys);
@@ -133,7 +139,7 @@ public final class Fragmenter {
                         node, input -> gatherPlan(input).branches().getFirst().node())));
             case Values _, VirtualScan _, WorkTableScan _ ->
                 Distribution.createUnpartitioned(Branch.createOnCoordinator(node));
-            case DependentJoin _, RemoteSource _ ->
+            case DependentJoin _, RemoteSource _, PlanNode.TopGroupStep _ ->
                 throw new IllegalStateException("cannot fragment " + PlanPrinter.formatNode(node));
         };
         if (distribution.branches().size() == 1) {
@@ -172,9 +178,9 @@ public final class Fragmenter {
         return input.addOperator(project).renamePartitioning(project.outputs(), List.of(project.expressions()));
     }
 
-    private Distribution distributeUnary(Unary node, List<Column> preferredKeys) {
-        return switch (node) {
-            case Aggregate aggregate -> distributeAggregate(aggregate, preferredKeys);
+    private Distribution distributeUnary(Unary node, Preference preference) {
+ List<Column> preferredKeys = preference.keys;
+ return switch (node) { case Aggregate aggregate -> distributeAggregate(aggregate, preferredKeys, preference.topN);
             case Expand expand ->
                 distributePlan(expand.input())
                         .addOperator(expand)
@@ -221,7 +227,7 @@ public final class Fragmenter {
     }
 
     private Distribution distributeTopN(TopN topN) {
-        Distribution input = distributePlan(topN.input());
+        Distribution input = distributePlan(topN.input(), new Preference(Long.MAX_VALUE, List.of(), topN));
         return prefersMerge(topN, topN.keys(), input)
                 ? mergeSortedRows(topN, topN.keys(), input).addOperator(new Limit(topN, 0, topN.rowCount()))
                 : gatherFirstRows(topN, input, topN, topN.rowCount());
@@ -315,7 +321,7 @@ public final class Fragmenter {
                 : builder.shuffleRows(input, estimate, columns);
     }
 
-    private Distribution distributeAggregate(Aggregate aggregate, List<Column> preferredKeys) {
+    private Distribution distributeAggregate(Aggregate aggregate, List<Column> preferredKeys, @Nullable TopN topN) {
         if (!AggregateSteps.canSplit(aggregate)) {
             return groupPlan(aggregate.input(), aggregate.keys(), preferredKeys).addOperator(aggregate);
         }
@@ -330,7 +336,12 @@ public final class Fragmenter {
             if (input.isGroupedBy(aggregate.keys()) || isGroupedByFile(input, stateEstimate, aggregate.keys())) {
                 return input.addOperator(aggregate);
             }
-            states = input.addOperator(steps.createPartialStep());
+            Aggregate partialStep = steps.createPartialStep();
+            states = input.addOperator(partialStep);
+            GroupRanking ranking = topN == null || states.branches().size() > 1 ? null : TopGroups.findRanking(topN, partialStep, stateEstimate, states.getNodeCount(), context);
+            if (ranking != null) {
+                states = Distribution.createUnpartitioned(builder.filterTopGroups(states.branches().getFirst(), ranking));
+            }
         }
         return groupRows(states, stateEstimate, hashColumns).addOperator(steps.createFinalStep());
     }

@@ -180,6 +180,10 @@ final class PlanValidator {
                     fragment,
                     "lacks the scan by whose bounds its input is routed");
         }
+        if (node instanceof PlanNode.GroupBounds bounds) {
+            Fragment producer = fragments.get(bounds.fragmentId());
+            checkFragment(producer.root() instanceof PlanNode.TopGroupFilter && fragment.hashGroup() == producer.hashGroup(), fragment, "must run where the filter with its bounds runs");
+        }
         if (node instanceof SharedScan scan) {
             Fragment producer = fragments.get(scan.sharedId());
             checkFragment(producer.output() == Fragment.Output.LOCAL, producer, "must keep its rows");

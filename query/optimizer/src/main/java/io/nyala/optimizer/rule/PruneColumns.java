@@ -113,7 +113,7 @@ public final class PruneColumns implements OptimizerRule {
             }
             case UnionAll union -> pruneUnion(union, required);
             case RecursiveUnion union -> PlanTraversal.rewriteInputs(union, PruneColumns::pruneTree);
-            case WorkTableScan _, RemoteSource _ -> node;
+            case WorkTableScan _, RemoteSource _, PlanNode.TopGroupStep _ -> node;
         };
     }
 

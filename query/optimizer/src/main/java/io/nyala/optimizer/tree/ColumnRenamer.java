@@ -137,7 +137,8 @@ public final class ColumnRenamer {
             case WorkTableScan scan -> new WorkTableScan(scan.workTableId(), renameColumns(scan.outputs()));
             case SharedScan scan ->
                 new SharedScan(scan.sharedId(), renameColumns(scan.outputs()), scan.columnIndexes());
-            case RemoteSource source ->
+            case PlanNode.TopGroupStep _ -> throw new IllegalArgumentException("cannot rename the columns of a TopGroupStep");
+ case RemoteSource source ->
                 new RemoteSource(
                         source.fragmentId(), renameColumns(source.outputs()), renameSortKeys(source.mergeKeys()));
         };

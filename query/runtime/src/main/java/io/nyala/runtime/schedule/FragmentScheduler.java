@@ -170,9 +170,9 @@ public final class FragmentScheduler {
      * by itself, so with several receivers both must also produce the same rows.
      */
     private static boolean isReplaceable(Fragment fragment, int receiverCount) {
-        return fragment.placement() == Fragment.Placement.SOURCE
-                && !PlanTraversal.containsNode(
-                        fragment.root(), node -> node instanceof RemoteSource || node instanceof PlanNode.SharedScan)
+        // A backup scan omits a TopGroupFilter.
+        PlanNode root = fragment.root() instanceof PlanNode.TopGroupFilter filter ? filter.input() : fragment.root();
+        return fragment.placement() == Fragment.Placement.SOURCE && !PlanTraversal.containsNode(root, node -> node instanceof RemoteSource || node instanceof PlanNode.SharedScan)
                 && (receiverCount == 1 || PlanProperties.isDeterministic(fragment.root()));
     }
 

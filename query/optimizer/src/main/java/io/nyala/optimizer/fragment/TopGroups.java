@@ -1,0 +1,72 @@
+package io.nyala.optimizer.fragment;
+
+import io.nyala.optimizer.OptionalRule;
+import io.nyala.plan.GroupRanking;
+import io.nyala.metadata.format.Feature;
+import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.plan.SortKey;
+import org.jspecify.annotations.Nullable;
+import io.nyala.vector.type.PhysicalType;
+import io.nyala.optimizer.PlanningContext;
+import io.nyala.plan.GroupRanking.Order;
+import io.nyala.plan.AggregateCall;
+import io.nyala.plan.PlanNode.TopN;
+import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.plan.PlanNode.Aggregate;
+/** Decides whether the partial states of an aggregate below a TopN get a TopGroupFilter. See journal/top-groups.md. */
+final class TopGroups {
+    private static final int MAX_GROUP_LIMIT = 2000;
+    /** Fewer states cost less to send than two more fragments and a round trip to the coordinator. */
+    private static final double MIN_STATES_PER_NODE = 100_000;
+    /** The reports of few nodes may be longer, which makes their bounds tighter. */
+    private static final int TOTAL_EXTRA_BUCKET_COUNT = 1024;
+
+    private static final int MIN_EXTRA_BUCKET_COUNT = 32;
+
+    private TopGroups() {}
+
+    /** Returns null if the filter does not apply. The input of topN must be the aggregate that partialStep belongs to. */
+    static @Nullable GroupRanking findRanking(
+            TopN topN, Aggregate partialStep, Estimate stateEstimate, int nodeCount, PlanningContext context) {
+        Aggregate aggregate = (Aggregate) topN.input();
+        if (topN.keys().isEmpty()
+                || aggregate.keys().isEmpty()
+                || topN.rowCount() < 1
+                || topN.rowCount() > MAX_GROUP_LIMIT
+                || !context.isEnabled(OptionalRule.FILTER_TOP_GROUPS)
+                || !context.acceptsRewrite(stateEstimate.rowCount() >= MIN_STATES_PER_NODE * nodeCount)
+                || !context.snapshot().hasFeature(Feature.TOP_GROUP_FILTERS)
+                // A backup scan may supply the rows for the bounds that another node has reported.
+                || !PlanProperties.isDeterministic(aggregate.input())) {
+            return null;
+        }
+        SortKey sortKey = topN.keys().getFirst();
+        int callIndex = aggregate.getOutputColumns().indexOf(sortKey.column()) - aggregate.keys().size();
+        AggregateCall call = callIndex < 0 ? null : partialStep.calls().get(callIndex);
+        Order order = call == null ? null : findOrder(call, sortKey.isDescending());
+        if (call == null || order == null) {
+            return null;
+        }
+        int groupLimit = (int) topN.rowCount();
+        return new GroupRanking(
+                aggregate.keys(),
+                order,
+                call.outputs(),
+                sortKey.isNullsFirst(),
+                groupLimit,
+                2 * groupLimit + Math.max(MIN_EXTRA_BUCKET_COUNT, TOTAL_EXTRA_BUCKET_COUNT / nodeCount));
+    }
+
+    private static @Nullable Order findOrder(AggregateCall partialCall, boolean isDescending) {
+        PhysicalType stateType = partialCall.outputs().getFirst().type().getPhysicalType();
+        if (stateType != PhysicalType.LONG && stateType != PhysicalType.INT128 && stateType != PhysicalType.DOUBLE) {
+            return null;
+        }
+        return switch (partialCall.name()) {
+            case "count", "sum" -> isDescending ? Order.GREATEST_SUM : null;
+            case "max" -> isDescending ? Order.GREATEST_MAXIMUM : null;
+            case "min" -> isDescending ? null : Order.LEAST_MINIMUM;
+            default -> null;
+        };
+    }
+}
