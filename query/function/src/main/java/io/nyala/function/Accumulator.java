@@ -1,7 +1,7 @@
 package io.nyala.function;
 
-import io.nyala.vector.RowRanges;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.nyala.function;
 
-import java.util.HashMap;
-import java.util.Map;
 import static io.nyala.function.TestExpressions.CONTEXT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -25,7 +23,9 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -186,10 +186,15 @@ class AccumulatorTest {
                 }
                 Vector[] arguments = {TestExpressions.buildVector(DataType.BIGINT, values)};
                 direct.addRows(groupIds, 4, arguments, groupIds.length);
-                merged.mergeStates(groupIds, 4, function.createAccumulator(CONTEXT).convertToStates(arguments, groupIds.length), groupIds.length);
+                merged.mergeStates(
+                        groupIds,
+                        4,
+                        function.createAccumulator(CONTEXT).convertToStates(arguments, groupIds.length),
+                        groupIds.length);
                 for (int group = 0; group < 4 && batchIndex % 3 == 1; group++) {
                     for (Accumulator accumulator : List.of(direct, merged)) {
-                        assertThat(accumulator.getResults(group, 1).getValue(function.getResultType(), 0)).isEqualTo(expectedSums.get(group));
+                        assertThat(accumulator.getResults(group, 1).getValue(function.getResultType(), 0))
+                                .isEqualTo(expectedSums.get(group));
                     }
                 }
             }

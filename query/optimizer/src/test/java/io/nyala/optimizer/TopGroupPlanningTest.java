@@ -1,10 +1,11 @@
 package io.nyala.optimizer;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.nyala.metadata.format.Feature;
 import static io.nyala.optimizer.PlannerFixture.explainQueryAtLevel;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.metadata.format.Feature;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class TopGroupPlanningTest {
     private static final int LEVEL = Feature.TOP_GROUP_FILTERS.getLevel();
@@ -14,20 +15,24 @@ final class TopGroupPlanningTest {
     @ValueSource(strings = {"sum(weight) DESC, customer_id", "count(*) DESC", "max(day) DESC", "min(weight)"})
     void filtersTheStatesOnceAllWorkersSupportIt(String order) {
         String sql = GROUPING + "ORDER BY " + order + " LIMIT 10 OFFSET 5";
-        assertThat(explainQueryAtLevel(LEVEL, sql)).containsSubsequence("Group Bounds of fragment 3", "Candidate Buckets", "Top Group Filter 15", "Partial Aggregate");
+        assertThat(explainQueryAtLevel(LEVEL, sql))
+                .containsSubsequence(
+                        "Group Bounds of fragment 3", "Candidate Buckets", "Top Group Filter 15", "Partial Aggregate");
         assertThat(explainQueryAtLevel(LEVEL - 1, sql)).doesNotContain("Top Group Filter");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        GROUPING + "ORDER BY sum(weight) LIMIT 10",
-        GROUPING + "ORDER BY min(weight) DESC LIMIT 10",
-        GROUPING + "ORDER BY avg(weight) DESC LIMIT 10",
-        GROUPING + "ORDER BY sum(weight) % 7 DESC LIMIT 10",
-        GROUPING + "ORDER BY customer_id DESC, count(*) DESC LIMIT 10",
-        GROUPING + "HAVING count(*) < 5 ORDER BY sum(weight) DESC LIMIT 10",
-        GROUPING + "ORDER BY count(*) DESC LIMIT 100000",
-        "SELECT depot_id FROM shipments GROUP BY depot_id ORDER BY count(*) DESC LIMIT 10"})
+    @ValueSource(
+            strings = {
+                GROUPING + "ORDER BY sum(weight) LIMIT 10",
+                GROUPING + "ORDER BY min(weight) DESC LIMIT 10",
+                GROUPING + "ORDER BY avg(weight) DESC LIMIT 10",
+                GROUPING + "ORDER BY sum(weight) % 7 DESC LIMIT 10",
+                GROUPING + "ORDER BY customer_id DESC, count(*) DESC LIMIT 10",
+                GROUPING + "HAVING count(*) < 5 ORDER BY sum(weight) DESC LIMIT 10",
+                GROUPING + "ORDER BY count(*) DESC LIMIT 100000",
+                "SELECT depot_id FROM shipments GROUP BY depot_id ORDER BY count(*) DESC LIMIT 10"
+            })
     void omitsAFilterThatIsInvalidOrSavesLittle(String sql) {
         assertThat(explainQueryAtLevel(LEVEL, sql)).doesNotContain("Top Group Filter");
     }

@@ -103,7 +103,9 @@ public final class PlanPrinter {
                 (filter.isDense() ? "Dense " : "") + "Rank Filter " + filter.maxRank() + " by "
                         + formatSortKeys(List.of(filter.key())) + " per" + formatColumns(filter.partitionBy());
             case PlanNode.SecurityBarrier barrier -> "Security Barrier " + barrier.viewName();
-            case PlanNode.TopGroupFilter filter -> "Top Group Filter " + filter.ranking().groupLimit() + " by " + formatExpression(filter.ranking().states().getFirst());
+            case PlanNode.TopGroupFilter filter ->
+                "Top Group Filter " + filter.ranking().groupLimit() + " by "
+                        + formatExpression(filter.ranking().states().getFirst());
             case PlanNode.GroupBounds bounds -> "Group Bounds of fragment " + bounds.fragmentId();
             case PlanNode.CandidateBuckets _ -> "Candidate Buckets";
             case PlanNode.Sort sort -> "Sort by " + formatSortKeys(sort.keys());

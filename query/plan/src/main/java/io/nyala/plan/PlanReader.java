@@ -67,14 +67,21 @@ final class PlanReader extends ExpressionReader {
             case SHARED_SCAN -> new PlanNode.SharedScan(input.readUInt32(), readColumns(), readList(input::readUInt32));
             case REMOTE_SOURCE -> new PlanNode.RemoteSource(input.readUInt32(), readColumns());
             case MERGING_REMOTE_SOURCE -> new PlanNode.RemoteSource(input.readUInt32(), readColumns(), readSortKeys());
-            case TOP_GROUP_FILTER -> new PlanNode.TopGroupFilter(readNode(), (PlanNode.RemoteSource) readNode(), readRanking());
+            case TOP_GROUP_FILTER ->
+                new PlanNode.TopGroupFilter(readNode(), (PlanNode.RemoteSource) readNode(), readRanking());
             case GROUP_BOUNDS -> new PlanNode.GroupBounds(input.readUInt32(), readColumns());
             case CANDIDATE_BUCKETS -> new PlanNode.CandidateBuckets(readNode(), readRanking(), readColumn());
         };
     }
 
     private GroupRanking readRanking() throws IOException {
-        return new GroupRanking(readColumns(), readEnum(GroupRanking.Order.values()), readColumns(), input.readBool(), input.readUInt32(), input.readUInt32());
+        return new GroupRanking(
+                readColumns(),
+                readEnum(GroupRanking.Order.values()),
+                readColumns(),
+                input.readBool(),
+                input.readUInt32(),
+                input.readUInt32());
     }
 
     private PlanNode readTableScan() throws IOException {

@@ -124,8 +124,10 @@ public final class PlanTraversal {
             case PlanNode.SecurityBarrier barrier ->
                 new PlanNode.SecurityBarrier(first, barrier.viewName(), barrier.pruning(), barrier.canFail());
             case PlanNode.GroupBounds _ -> node;
-            case PlanNode.TopGroupFilter filter -> new PlanNode.TopGroupFilter(first, (RemoteSource) last, filter.ranking());
-            case PlanNode.CandidateBuckets buckets -> new PlanNode.CandidateBuckets(first, buckets.ranking(), buckets.bucket());
+            case PlanNode.TopGroupFilter filter ->
+                new PlanNode.TopGroupFilter(first, (RemoteSource) last, filter.ranking());
+            case PlanNode.CandidateBuckets buckets ->
+                new PlanNode.CandidateBuckets(first, buckets.ranking(), buckets.bucket());
             case Sort sort -> new Sort(first, sort.keys());
             case TopN topN -> new TopN(first, topN.keys(), topN.rowCount());
             case Limit limit -> new Limit(first, limit.offset(), limit.rowCount());

@@ -29,7 +29,7 @@ final class PlanWriter extends ExpressionWriter {
     private void writeNode(PlanNode node) throws IOException {
         switch (node) {
             case PlanNode.Unary unary -> writeUnary(unary);
- case PlanNode.TopGroupStep step -> writeTopGroupStep(step);
+            case PlanNode.TopGroupStep step -> writeTopGroupStep(step);
             case PlanNode.TableScan scan -> {
                 writeEnum(NodeTag.TABLE_SCAN);
                 output.writeUInt32NoTag(scan.scanId());

@@ -27,7 +27,10 @@ final class WireTags {
         TABLE_WRITE,
         REMOTE_SOURCE,
         SHARED_SCAN,
-        MERGING_REMOTE_SOURCE, TOP_GROUP_FILTER, GROUP_BOUNDS, CANDIDATE_BUCKETS
+        MERGING_REMOTE_SOURCE,
+        TOP_GROUP_FILTER,
+        GROUP_BOUNDS,
+        CANDIDATE_BUCKETS
     }
 
     enum ExpressionTag {

@@ -1,6 +1,5 @@
 package io.nyala.execution.aggregate;
 
-import io.nyala.vector.RowRanges;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowStore;
@@ -19,6 +18,7 @@ import io.nyala.vector.Batch;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;

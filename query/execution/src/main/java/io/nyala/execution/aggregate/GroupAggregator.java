@@ -1,6 +1,5 @@
 package io.nyala.execution.aggregate;
 
-import java.util.Objects;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.hash.ArrayPolicy;
@@ -9,9 +8,9 @@ import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.vector.Batch;
-import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 

@@ -38,7 +38,6 @@ final class PreAggregator implements AutoCloseable {
     /** One thread merges up to this many groups faster in one table than in partitions. */
     private static final int MAX_UNPARTITIONED_GROUP_COUNT = 48 * 1024;
 
-
     private static final long MIN_COLLECTED_BYTES = 1 << 20;
     private static final long COLLECTED_BYTES_PER_GROUP = 32 * 1024;
 
@@ -47,7 +46,9 @@ final class PreAggregator implements AutoCloseable {
         /** Grows to the maximum size, which reveals keys that recur in a long cycle. */
         LARGE_TABLE,
         /** The table has been frozen before it reached the maximum size. */
- FREQUENT_KEYS, SMALL_TABLES, BYPASS
+        FREQUENT_KEYS,
+        SMALL_TABLES,
+        BYPASS
     }
 
     private final AggregateLayout layout;
@@ -77,8 +78,11 @@ final class PreAggregator implements AutoCloseable {
         rowCountUntilRetry -= batch.rowCount();
         if (aggregator == null) {
             mode = mode != Mode.GROWING_TABLE && (rowCountUntilRetry < 0 || detectCycle(batch))
-                    ? Mode.LARGE_TABLE : mode == Mode.FREQUENT_KEYS ? Mode.GROWING_TABLE : mode;
-            if (mode == Mode.BYPASS) { return batch; }
+                    ? Mode.LARGE_TABLE
+                    : mode == Mode.FREQUENT_KEYS ? Mode.GROWING_TABLE : mode;
+            if (mode == Mode.BYPASS) {
+                return batch;
+            }
             aggregator = createTable();
         }
         if (isFrozen) {
@@ -105,7 +109,7 @@ final class PreAggregator implements AutoCloseable {
                 aggregator.getRetainedBytes() >= Math.min(getMaxRetainedBytes(), getUsefulBytes(groupCount));
         if (isFrozen) {
             boolean isRetryDue = mode == Mode.FREQUENT_KEYS && rowCountUntilRetry < 0;
- return exceedsMemory || isRetryDue || hasFrequentMisses(groupsPerRow) ? takeTable() : null;
+            return exceedsMemory || isRetryDue || hasFrequentMisses(groupsPerRow) ? takeTable() : null;
         }
         if (groupCount >= maxGroupCount || exceedsMemory) {
             if (!isEffective(groupsPerRow)) {
@@ -115,8 +119,13 @@ final class PreAggregator implements AutoCloseable {
             }
             return takeTable();
         }
-        if (mode == Mode.GROWING_TABLE && rates.trySample(groupCount, aggregatedRowCount) && !aggregator.hasDenseKeys()) {
-            if (!isFinalStep() && rates.hasLongTail() && rates.getRate() > MIN_LONG_TAIL_SHARE && tryFreezeTable(aggregator)) {
+        if (mode == Mode.GROWING_TABLE
+                && rates.trySample(groupCount, aggregatedRowCount)
+                && !aggregator.hasDenseKeys()) {
+            if (!isFinalStep()
+                    && rates.hasLongTail()
+                    && rates.getRate() > MIN_LONG_TAIL_SHARE
+                    && tryFreezeTable(aggregator)) {
                 enterMode(Mode.FREQUENT_KEYS);
             } else if (!shouldGrow(groupCount)) {
                 enterMode(isEffective(groupsPerRow) ? Mode.SMALL_TABLES : Mode.BYPASS);
@@ -183,14 +192,19 @@ final class PreAggregator implements AutoCloseable {
         return isFrozen;
     }
 
-    private boolean isFinalStep() { return layout.readsStates() && !layout.emitsStates(); }
+    private boolean isFinalStep() {
+        return layout.readsStates() && !layout.emitsStates();
+    }
 
-    private boolean shouldGrow(int groupCount) { if (isFinalStep()) {
+    private boolean shouldGrow(int groupCount) {
+        if (isFinalStep()) {
             // Earlier steps have combined what they could, and the tables of several threads are partitioned anyway.
             return groupCount < MAX_GROUPS_PER_ROW * aggregatedRowCount
                     || (context.getThreadCount() == 1 && groupCount < MAX_UNPARTITIONED_GROUP_COUNT);
         }
-        return rates.getRate() < NEGLIGIBLE_GROUPS_PER_ROW || rates.estimateDomainSize() < MAX_DOMAIN_SIZE || rates.hasLongTail();
+        return rates.getRate() < NEGLIGIBLE_GROUPS_PER_ROW
+                || rates.estimateDomainSize() < MAX_DOMAIN_SIZE
+                || rates.hasLongTail();
     }
 
     private boolean isEffective(double groupsPerRow) {

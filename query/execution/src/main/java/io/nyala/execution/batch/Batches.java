@@ -259,7 +259,8 @@ public final class Batches {
         if (vector instanceof ConstantVector && values.getRetainedBytes() <= MAX_CONSTANT_BYTES) {
             return vector;
         }
-        boolean isOversized = vector == values && !(values instanceof ObjectVector) && values.getRetainedBytes() > 64 + size * 18L;
+        boolean isOversized =
+                vector == values && !(values instanceof ObjectVector) && values.getRetainedBytes() > 64 + size * 18L;
         return isOversized ? values.gatherRows(RowRanges.getSequence(size), size) : vector.toFlat();
     }
 

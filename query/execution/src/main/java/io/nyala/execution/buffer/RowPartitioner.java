@@ -11,7 +11,6 @@ import io.nyala.vector.BytesVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +82,6 @@ public final class RowPartitioner implements AutoCloseable {
         this.reservation = context.createReservation();
         this.consumer = consumer;
         buffers = new BatchBuffer[partitionCount];
-        
     }
 
     public void addBatch(Batch batch) {
@@ -140,7 +138,7 @@ public final class RowPartitioner implements AutoCloseable {
 
     /** Emits every buffered row. */
     public void flushPartitions() {
- scatterPendingRows();
+        scatterPendingRows();
         for (int partition = 0; partition < buffers.length; partition++) {
             flushPartition(partition);
         }

@@ -86,7 +86,7 @@ public final class PipelineCompiler {
             case PlanNode.Sort node -> BlockingCompiler.compileSort(this, node, node.keys(), Long.MAX_VALUE, demand);
             case PlanNode.TopN node -> BlockingCompiler.compileSort(this, node, node.keys(), node.rowCount(), demand);
             case PlanNode.TopGroupStep node -> TopGroupCompiler.compileStep(this, node);
- case PlanNode.Window node -> BlockingCompiler.compileWindow(this, node, demand);
+            case PlanNode.Window node -> BlockingCompiler.compileWindow(this, node, demand);
             case PlanNode.TableWrite node -> BlockingCompiler.compileTableWrite(this, node);
             case PlanNode.RecursiveUnion node -> RecursiveSource.compileRecursiveUnion(this, node);
             case PlanNode.WorkTableScan node ->

@@ -1,8 +1,8 @@
 package io.nyala.execution.compile;
 
+import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.vector.Batch;
 import java.util.List;
-import io.nyala.execution.buffer.SpillableRows;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

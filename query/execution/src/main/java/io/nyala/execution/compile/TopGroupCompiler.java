@@ -1,17 +1,18 @@
 package io.nyala.execution.compile;
 
-import io.nyala.execution.pipeline.Sources;
-import io.nyala.plan.PlanNode;
-import io.nyala.vector.Batch;
-import io.nyala.execution.topgroup.CandidateSelector;
-import java.util.List;
+import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
-import io.nyala.execution.topgroup.StateFilter;
-import java.util.ArrayList;
-import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.SourceFactory;
+import io.nyala.execution.pipeline.Sources;
+import io.nyala.execution.topgroup.CandidateSelector;
+import io.nyala.execution.topgroup.StateFilter;
+import io.nyala.plan.PlanNode;
+import io.nyala.vector.Batch;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+
 /** Compiles the plan nodes that drop partial states which a top-N of groups does not need. */
 final class TopGroupCompiler {
     private TopGroupCompiler() {}
@@ -35,7 +36,9 @@ final class TopGroupCompiler {
         StateFilter filter = compiler.group.registerResource(new StateFilter(
                 node.ranking(),
                 input.columns(),
-                compiler.environment.sharedResults().getBoundsFuture(assignment.fragment().id()),
+                compiler.environment
+                        .sharedResults()
+                        .getBoundsFuture(assignment.fragment().id()),
                 context));
         input.addOperator(filter::createOperator, context.statistics(), input.columns());
         RowStream candidates = compiler.compileAllColumns(node.candidates(), false);
@@ -52,10 +55,12 @@ final class TopGroupCompiler {
     }
 
     private static RowStream compileBounds(PipelineCompiler compiler, PlanNode.GroupBounds node) {
-        CompletableFuture<List<Batch>> report = compiler.environment.sharedResults().getBoundsFuture(node.fragmentId());
+        CompletableFuture<List<Batch>> report =
+                compiler.environment.sharedResults().getBoundsFuture(node.fragmentId());
         return compiler.openStreamAfter(
                 report,
-                () -> SourceFactory.createOrdered(() -> Sources.concatenateSources(report.resultNow(), Sources::createBatchSource)),
+                () -> SourceFactory.createOrdered(
+                        () -> Sources.concatenateSources(report.resultNow(), Sources::createBatchSource)),
                 compiler.createContext(node),
                 node.outputs());
     }
@@ -64,7 +69,8 @@ final class TopGroupCompiler {
         PlanNodeContext context = compiler.createContext(node);
         CandidateSelector selector = new CandidateSelector(node.ranking(), context);
         return compiler.openStreamAfter(
-                Pipeline.schedulePipelines(compiler.compileAllColumns(node.input(), false).pipelines(), selector, context),
+                Pipeline.schedulePipelines(
+                        compiler.compileAllColumns(node.input(), false).pipelines(), selector, context),
                 () -> RangeSourceFactory.ofBatch(selector.selectBuckets()),
                 context,
                 node.getOutputColumns());

@@ -1,6 +1,5 @@
 package io.nyala.execution.hash;
 
-import org.jspecify.annotations.Nullable;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.vector.Batch;
@@ -11,6 +10,7 @@ import io.nyala.vector.VectorBuilder;
 import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The GroupTable of any keys, which are stored by column. A batch is first matched by its 64-bit hashes alone. The keys
@@ -51,7 +51,8 @@ final class HashGroupTable implements OrderedGroupTable {
 
     @Override
     public void assignGroups(Vector[] keys, int rowCount, int[] groupIds) {
-        if (frozenIndex != null) { findGroups(frozenIndex, keys, rowCount, groupIds);
+        if (frozenIndex != null) {
+            findGroups(frozenIndex, keys, rowCount, groupIds);
             return;
         }
         prepareRows(keys, rowCount);

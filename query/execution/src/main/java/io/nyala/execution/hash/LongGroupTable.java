@@ -25,7 +25,7 @@ final class LongGroupTable implements GroupTable {
     private LongRange keyRange = LongRange.EMPTY;
     private @Nullable LongGroupIndex index;
     private @Nullable FrozenGroupIndex frozenIndex;
- private int nullGroup = -1;
+    private int nullGroup = -1;
     private int expectedGroupCount;
     private boolean isFrozen;
 

@@ -283,7 +283,7 @@ final class PackedGroupTable implements OrderedGroupTable {
         for (int firstGroup = 0; firstGroup < oldTable.getGroupCount(); firstGroup += groupIds.length) {
             int groupCount = Math.min(groupIds.length, oldTable.getGroupCount() - firstGroup);
             LongRange bounds = packKeys(unpackKeys(oldTable, oldFields, firstGroup, groupCount), groupCount);
- packedTable.assignValues(packedKeys, groupCount, bounds, groupIds);
+            packedTable.assignValues(packedKeys, groupCount, bounds, groupIds);
         }
         oldReservation.close();
     }

@@ -16,9 +16,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The build rows of an ASOF join, grouped by the head of their chain, and sorted nearest first. Immutable once built. */
+/** The build rows of an ASOF join, grouped by the head of their key, and sorted nearest first. Immutable once built. */
 final class AsofIndex {
-    /** The chain heads, the sorter, the sorted words and the range of each head. */
+    /** The heads, the sorter, the sorted words and the range of each head. */
     static final int BYTES_PER_ROW = Long.BYTES + RowSorter.BYTES_PER_ROW + Long.BYTES + 2 * Integer.BYTES;
 
     private static final long NO_HEAD = -1;
@@ -30,7 +30,7 @@ final class AsofIndex {
     /** The leading sort word of each of sortedRows. */
     private final long[] words;
 
-    /** For each row that is the head of a chain, the range of sortedRows with the chain's key. */
+    /** For each row that is a head, the range of sortedRows with its key. */
     private final int[] startIndexes;
 
     private final int[] endIndexes;
@@ -71,7 +71,7 @@ final class AsofIndex {
     }
 
     /**
-     * Replaces each chain head in buildRows by the nearest row of its chain for the value of the probe row at the same
+     * Replaces each head in buildRows by the nearest row of its key for the value of the probe row at the same
      * index, and removes the pairs that have none. Returns their new count.
      */
     int selectNearest(Vector probeVector, int[] probeRows, int[] buildRows, int pairCount) {

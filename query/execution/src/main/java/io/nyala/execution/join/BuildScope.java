@@ -8,7 +8,7 @@ import java.util.function.IntConsumer;
 
 /** What the structures over the rowCount rows of one build side need in order to be filled in parallel. */
 record BuildScope(int rowCount, PlanNodeContext context, MemoryReservation reservation) {
-    private static final int ROWS_PER_JOB = 32 * 1024;
+    static final int ROWS_PER_JOB = 32 * 1024;
 
     /** Below this row count, atomic updates cost more than further threads gain. */
     private static final int MIN_CONCURRENT_ROW_COUNT = 4 * ROWS_PER_JOB;
@@ -24,14 +24,18 @@ record BuildScope(int rowCount, PlanNodeContext context, MemoryReservation reser
 
     /** Runs job over all rows, on several threads if isConcurrent. */
     CompletableFuture<Void> processRows(RangeJob job) {
-        int jobCount = Math.ceilDiv(rowCount, ROWS_PER_JOB);
-        IntConsumer indexedJob =
-                index -> job.processRange(index * ROWS_PER_JOB, Math.min(rowCount, (index + 1) * ROWS_PER_JOB));
+        return runJobs(
+                Math.ceilDiv(rowCount, ROWS_PER_JOB),
+                index -> job.processRange(index * ROWS_PER_JOB, Math.min(rowCount, (index + 1) * ROWS_PER_JOB)));
+    }
+
+    /** Runs jobs that together make one pass over the rows, on several threads if isConcurrent. */
+    CompletableFuture<Void> runJobs(int jobCount, IntConsumer job) {
         if (rowCount >= MIN_CONCURRENT_ROW_COUNT) {
-            return context.runInParallel(jobCount, indexedJob);
+            return context.runInParallel(jobCount, job);
         }
-        for (int index = jobCount - 1; index >= 0; index--) {
-            indexedJob.accept(index);
+        for (int index = 0; index < jobCount; index++) {
+            job.accept(index);
         }
         return Pipeline.READY;
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The index of one integer key that fits a KeyBitmap, without hashing or key comparison. A bitmap tells which values
- * occur. The head of a value's chain is at its offset in the bitmap or, if that is sparse, at its rank.
+ * occur. The head of a value is at its offset in the bitmap or, if that is sparse, at its rank.
  */
 final class DenseJoinIndex extends JoinIndex {
     private static final int MAX_DIRECT_ENTRIES_PER_ROW = 4;
@@ -24,7 +24,7 @@ final class DenseJoinIndex extends JoinIndex {
     /** The number of values before each word of the bitmap, or null if heads is addressed by offset. */
     private int @Nullable [] wordRanks;
 
-    /** The first row of each chain plus one, or 0. */
+    /** The head of each value plus one, or 0. */
     private int[] heads = new int[0];
 
     DenseJoinIndex(LongRange range, KeyBitmap bitmap, BuildScope scope) {
@@ -45,8 +45,9 @@ final class DenseJoinIndex extends JoinIndex {
         boolean isConcurrent = scope.isConcurrent();
         return scope.processRows((firstRow, endRow) -> bitmap.addValues(key, firstRow, endRow, isConcurrent))
                 .thenCompose(_ -> {
-                    allocateHeads(scope);
-                    return scope.processRows((firstRow, endRow) -> linkRows(key, firstRow, endRow, isConcurrent));
+                    boolean isUnique = allocateHeads(scope) == scope.rowCount();
+                    return scope.processRows(
+                            (firstRow, endRow) -> assignHeads(key, firstRow, endRow, isUnique, isConcurrent));
                 });
     }
 
@@ -63,14 +64,15 @@ final class DenseJoinIndex extends JoinIndex {
             buildRows[matchCount] = offset;
             matchCount += nulls != null && nulls[row] ? 0 : (int) (words[offset >>> 6] >>> offset) & 1;
         }
-        int[] chainHeads = heads;
+        int[] valueHeads = heads;
         for (int index = 0; index < matchCount; index++) {
-            buildRows[index] = chainHeads[getHeadIndex(buildRows[index])] - 1;
+            buildRows[index] = valueHeads[getHeadIndex(buildRows[index])] - 1;
         }
         return matchCount;
     }
 
-    private void allocateHeads(BuildScope scope) {
+    /** Returns the number of distinct values. */
+    private int allocateHeads(BuildScope scope) {
         long[] words = bitmap.getWords();
         int[] ranks = scope.allocateInts(words.length);
         int valueCount = 0;
@@ -82,24 +84,25 @@ final class DenseJoinIndex extends JoinIndex {
                 bitmap.getSize() <= Math.max((long) valueCount * MAX_DIRECT_ENTRIES_PER_ROW, ALWAYS_DIRECT_ENTRY_COUNT);
         wordRanks = isDirect ? null : ranks;
         heads = scope.allocateInts(isDirect ? bitmap.getSize() : valueCount);
-        hasDuplicates = valueCount < scope.rowCount();
+        return valueCount;
     }
 
-    private void linkRows(LongVector key, int firstRow, int endRow, boolean isConcurrent) {
+    private void assignHeads(LongVector key, int firstRow, int endRow, boolean isUnique, boolean isConcurrent) {
         long[] values = key.values();
         boolean[] nulls = key.nulls();
-        for (int row = endRow - 1; row >= firstRow; row--) {
+        for (int row = firstRow; row < endRow; row++) {
             if (nulls != null && nulls[row]) {
                 continue;
             }
             int headIndex = getHeadIndex(bitmap.getOffset(values[row]));
-            if (!hasDuplicates) {
+            int headPlusOne = isUnique ? 0 : heads[headIndex];
+            if (headPlusOne == 0 && (isUnique || !isConcurrent)) {
                 heads[headIndex] = row + 1;
-            } else if (isConcurrent) {
-                nextRows[row] = (int) HEADS.getAndSet(heads, headIndex, row + 1);
-            } else {
-                nextRows[row] = heads[headIndex];
-                heads[headIndex] = row + 1;
+            } else if (headPlusOne == 0) {
+                headPlusOne = (int) HEADS.compareAndExchange(heads, headIndex, 0, row + 1);
+            }
+            if (headPlusOne != 0) {
+                addDuplicate(row, headPlusOne - 1);
             }
         }
     }

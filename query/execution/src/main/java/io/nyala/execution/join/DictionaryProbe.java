@@ -49,7 +49,7 @@ final class DictionaryProbe {
         return matchCount;
     }
 
-    /** Returns the head of each entry's chain, or -1 for an entry without a match. */
+    /** Returns the head of each entry's key, or -1 for an entry without a match. */
     private int[] findHeads(FlatVector entries) {
         int[] matchedEntries = new int[entries.size()];
         int[] matchedHeads = new int[entries.size()];

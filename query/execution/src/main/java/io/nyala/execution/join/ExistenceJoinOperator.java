@@ -99,15 +99,19 @@ final class ExistenceJoinOperator implements Operator {
         int pairCount = finder.findPairs(null);
         int[] buildRows = finder.buildRows;
         boolean[] flags = table.getPairedRows(pass);
-        JoinIndex index = table.getIndex(pass);
-        if (finder.hasCondition() || !index.hasDuplicates) {
+        DuplicateRows duplicates = table.getIndex(pass).duplicates;
+        if (finder.hasCondition() || duplicates == null) {
             setFlags(flags, buildRows, pairCount);
             return;
         }
-        // Each chain is walked once: whoever flagged a row also flags its successors.
+        // Whoever flags a head also flags its duplicates.
         for (int pair = 0; pair < pairCount; pair++) {
-            for (int row = buildRows[pair]; row >= 0 && !flags[row]; row = index.nextRows[row] - 1) {
-                flags[row] = true;
+            int head = buildRows[pair];
+            if (!flags[head]) {
+                flags[head] = true;
+                for (int index = duplicates.startIndexes[head]; index < duplicates.startIndexes[head + 1]; index++) {
+                    flags[duplicates.rows[index]] = true;
+                }
             }
         }
     }

@@ -12,8 +12,8 @@ import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index of any keys: linear probing over one slot per distinct key, which holds 32 bits of the hash and the head of
- * the chain plus one. A probe matches a whole batch by hash, and then compares the keys one column at a time.
+ * The index of any keys: linear probing over one slot per distinct key, which holds 32 bits of the hash and the key's
+ * head plus one. A probe matches a whole batch by hash, and then compares the keys one column at a time.
  */
 final class HashJoinIndex extends JoinIndex {
     /** The slots of this many rows stay in the cache between their lookup and their insertion. */
@@ -34,22 +34,35 @@ final class HashJoinIndex extends JoinIndex {
         hashShift = Long.numberOfLeadingZeros(slotCount - 1L);
     }
 
+    /** Matches the rows of each step by their tags, and then compares the keys of the apparent duplicates by column. */
     void addRows(int firstRow, int endRow, boolean @Nullable [] isExcluded, boolean isConcurrent) {
         long[] hashes = new long[Math.min(BUILD_STEP_ROW_COUNT, endRow - firstRow)];
         int[] firstSlots = new int[hashes.length];
-        for (int stepEnd = endRow; stepEnd > firstRow; stepEnd -= BUILD_STEP_ROW_COUNT) {
-            int stepStart = Math.max(firstRow, stepEnd - BUILD_STEP_ROW_COUNT);
-            int rowCount = stepEnd - stepStart;
+        int[] matchedRows = new int[hashes.length];
+        int[] matchedHeads = new int[hashes.length];
+        for (int stepStart = firstRow; stepStart < endRow; stepStart += BUILD_STEP_ROW_COUNT) {
+            int rowCount = Math.min(BUILD_STEP_ROW_COUNT, endRow - stepStart);
             Vector[] keys = Batches.gatherColumns(buildKeys, RowRanges.getRange(stepStart, rowCount), rowCount);
             KeyHasher.hashRows(keys, rowCount, KeyHasher.TABLE_SEED, hashes);
             TaggedSlots.findFirstSlots(slots, hashes, rowCount, firstSlots);
-            for (int row = stepEnd - 1; row >= stepStart; row--) {
-                if (isExcluded == null || !isExcluded[row]) {
-                    addRow(
-                            row,
-                            hashes[row - stepStart] & TaggedSlots.TAG_MASK,
-                            firstSlots[row - stepStart],
-                            isConcurrent);
+            int matchCount = 0;
+            for (int index = 0; index < rowCount; index++) {
+                if (isExcluded == null || !isExcluded[stepStart + index]) {
+                    int head = findOrAddHead(stepStart + index, hashes[index], firstSlots[index], false, isConcurrent);
+                    matchedRows[matchCount] = stepStart + index;
+                    matchedHeads[matchCount] = head;
+                    matchCount += ~head >>> 31;
+                }
+            }
+            boolean[] isDifferent = new boolean[matchCount];
+            KeyEquality.markDifferences(buildKeys, matchedRows, buildKeys, matchedHeads, matchCount, isDifferent);
+            for (int match = 0; match < matchCount; match++) {
+                int row = matchedRows[match];
+                int head = isDifferent[match]
+                        ? findOrAddHead(row, hashes[row - stepStart], firstSlots[row - stepStart], true, isConcurrent)
+                        : matchedHeads[match];
+                if (head >= 0) {
+                    addDuplicate(row, head);
                 }
             }
         }
@@ -88,26 +101,21 @@ final class HashJoinIndex extends JoinIndex {
         return verifiedCount;
     }
 
-    private void addRow(int row, long tag, int firstSlot, boolean isConcurrent) {
-        int slot = firstSlot;
-        while (true) {
+    /** Returns a head with the tag of hash, and with the key of row if comparesKeys. If there is none, adds row and returns -1. */
+    private int findOrAddHead(int row, long hash, int firstSlot, boolean comparesKeys, boolean isConcurrent) {
+        long tag = hash & TaggedSlots.TAG_MASK;
+        for (int slot = firstSlot; ; slot = (slot + 1) & (slots.length - 1)) {
             long entry = (long) SLOTS.getOpaque(slots, slot);
-            if (entry != 0
-                    && ((entry & TaggedSlots.TAG_MASK) != tag
-                            || !KeyEquality.equalRows(buildKeys, row, buildKeys, (int) entry - 1))) {
-                slot = (slot + 1) & (slots.length - 1);
-                continue;
-            }
-            nextRows[row] = (int) entry;
-            if (entry != 0 && !hasDuplicates) {
-                hasDuplicates = true;
-            }
-            if (!isConcurrent) {
+            if (entry == 0 && isConcurrent) {
+                entry = (long) SLOTS.compareAndExchange(slots, slot, 0L, tag | (row + 1));
+            } else if (entry == 0) {
                 slots[slot] = tag | (row + 1);
-                return;
             }
-            if (SLOTS.compareAndSet(slots, slot, entry, tag | (row + 1))) {
-                return;
+            int head = (int) entry - 1;
+            if (entry == 0
+                    || ((entry & TaggedSlots.TAG_MASK) == tag
+                            && (!comparesKeys || KeyEquality.equalRows(buildKeys, row, buildKeys, head)))) {
+                return head;
             }
         }
     }

@@ -7,16 +7,23 @@ import io.nyala.vector.Vector;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the build rows with a given key. The rows of one key form a chain. Immutable once built. */
+/**
+ * Finds the build rows with a given key. The first row of a key to be added is its head, and the others are duplicates,
+ * which only read the index. Immutable once built.
+ */
 abstract sealed class JoinIndex permits DenseJoinIndex, HashJoinIndex, KeylessJoinIndex {
-    /** The successor of each row in its chain plus one, or 0 at the end. */
-    final int[] nextRows;
+    /** Null if no key has several rows. */
+    @Nullable
+    DuplicateRows duplicates;
+
+    /** During the build, the head plus one of each duplicate row, and 0 for other rows. */
+    private int[] rowHeads;
 
     /** Written without synchronization during the build, but only ever set. */
-    boolean hasDuplicates;
+    private boolean hasDuplicates;
 
     JoinIndex(BuildScope scope) {
-        nextRows = scope.allocateInts(scope.rowCount());
+        rowHeads = scope.allocateInts(scope.rowCount());
     }
 
     /**
@@ -26,7 +33,7 @@ abstract sealed class JoinIndex permits DenseJoinIndex, HashJoinIndex, KeylessJo
      */
     static CompletableFuture<JoinIndex> buildIndex(Vector[] keys, boolean @Nullable [] isExcluded, BuildScope scope) {
         if (keys.length == 0) {
-            return CompletableFuture.completedFuture(new KeylessJoinIndex(isExcluded, scope));
+            return finishIndex(new KeylessJoinIndex(isExcluded, scope), scope);
         }
         if (keys.length == 1
                 && keys[0] instanceof LongVector key
@@ -36,20 +43,40 @@ abstract sealed class JoinIndex permits DenseJoinIndex, HashJoinIndex, KeylessJo
             KeyBitmap bitmap = KeyBitmap.allocateBitmap(includedKey, scope.rowCount(), range, scope.reservation());
             if (bitmap != null) {
                 DenseJoinIndex index = new DenseJoinIndex(range, bitmap, scope);
-                return index.addRows(includedKey, scope).thenApply(_ -> index);
+                return index.addRows(includedKey, scope).thenCompose(_ -> finishIndex(index, scope));
             }
         }
         HashJoinIndex index = new HashJoinIndex(keys, scope);
         return scope.processRows(
                         (firstRow, endRow) -> index.addRows(firstRow, endRow, isExcluded, scope.isConcurrent()))
-                .thenApply(_ -> index);
+                .thenCompose(_ -> finishIndex(index, scope));
     }
 
     /**
-     * Writes each probe row that has a match to probeRows, in ascending order, and the head of its chain to buildRows.
+     * Writes each probe row that has a match to probeRows, in ascending order, and the head of its key to buildRows.
      * Returns their count.
      */
     abstract int findMatches(Vector[] keys, int rowCount, int[] probeRows, int[] buildRows);
+
+    final void addDuplicate(int row, int head) {
+        rowHeads[row] = head + 1;
+        if (!hasDuplicates) {
+            hasDuplicates = true;
+        }
+    }
+
+    private static CompletableFuture<JoinIndex> finishIndex(JoinIndex index, BuildScope scope) {
+        int[] rowHeads = index.rowHeads;
+        index.rowHeads = new int[0];
+        if (!index.hasDuplicates) {
+            scope.reservation().addBytes(-(long) Integer.BYTES * rowHeads.length);
+            return CompletableFuture.completedFuture(index);
+        }
+        return DuplicateRows.sortRows(rowHeads, scope).thenApply(duplicates -> {
+            index.duplicates = duplicates;
+            return index;
+        });
+    }
 
     private static boolean hasIncludedNull(LongVector key, boolean @Nullable [] isExcluded, int rowCount) {
         boolean[] nulls = key.nulls();

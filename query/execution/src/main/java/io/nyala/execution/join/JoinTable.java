@@ -35,8 +35,8 @@ public final class JoinTable implements AutoCloseable {
     static final int NULL_BUILD_KEY_PASS = 1;
     static final int NULL_PROBE_KEY_PASS = 2;
 
-    /** The chain and up to four hash slots for each row, in one index. */
-    private static final int INDEX_BYTES_PER_ROW = 36;
+    /** Up to four hash slots and the duplicates for each row, in one index. */
+    private static final int INDEX_BYTES_PER_ROW = 4 * Long.BYTES + DuplicateRows.PEAK_BYTES_PER_ROW;
 
     private final PlanNode.Join join;
     private final List<Column> columns;

@@ -5,21 +5,24 @@ import io.nyala.vector.Vector;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The index of a nested-loop join: one chain of all rows. */
+/** The index of a nested-loop join: all rows have the same key. */
 final class KeylessJoinIndex extends JoinIndex {
     private final int firstRow;
 
     KeylessJoinIndex(boolean @Nullable [] isExcluded, BuildScope scope) {
         super(scope);
-        int head = 0;
-        for (int row = scope.rowCount() - 1; row >= 0; row--) {
-            if (isExcluded == null || !isExcluded[row]) {
-                hasDuplicates |= head != 0;
-                nextRows[row] = head;
-                head = row + 1;
+        int head = -1;
+        for (int row = 0; row < scope.rowCount(); row++) {
+            if (isExcluded != null && isExcluded[row]) {
+                continue;
+            }
+            if (head < 0) {
+                head = row;
+            } else {
+                addDuplicate(row, head);
             }
         }
-        firstRow = head - 1;
+        firstRow = head;
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.nyala.vector.ArrayGather;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,16 +37,20 @@ final class PairFinder {
     int[] buildRows = new int[0];
 
     private Batch batch = Batches.EMPTY;
-    private int @Nullable [] nextRows;
+    private @Nullable DuplicateRows duplicates;
 
-    /** The probe rows whose chains are not exhausted, and the next build row of each. */
+    /** The probe rows whose candidates are not exhausted, and the next build row of each. */
     private int[] activeProbeRows = new int[0];
 
     private int[] activeBuildRows = new int[0];
+    /** For each active row, the range of duplicates that follows its next build row. */
+    private int[] nextIndexes = new int[0];
+
+    private int[] endIndexes = new int[0];
     private int activeCount;
     private int position;
 
-    /** When one pair per probe row is enough, chains advance in rounds of doubling length, and these rows stay active. */
+    /** When one pair per probe row is enough, candidates are taken in rounds of doubling length, and these rows stay active. */
     private int keptCount;
 
     private int roundLength;
@@ -82,19 +87,19 @@ final class PairFinder {
 
     /** Whether each probe row has at most one candidate in this pass. */
     boolean isUnique() {
-        return nextRows == null;
+        return duplicates == null;
     }
 
     boolean isFinished() {
         return activeCount == 0;
     }
 
-    /** @param needsOnlyHeads whether the first row of each chain is the only candidate */
+    /** @param needsOnlyHeads whether the head of each key is the only candidate */
     void startPass(Batch probeBatch, int pass, boolean needsOnlyHeads) {
         batch = probeBatch;
         Vector[] keys = Batches.selectColumns(batch, keyIndexes);
         JoinIndex index = table.getIndex(pass);
-        nextRows = index.hasDuplicates && !needsOnlyHeads ? index.nextRows : null;
+        duplicates = needsOnlyHeads ? null : index.duplicates;
         position = 0;
         keptCount = 0;
         roundLength = 1;
@@ -110,7 +115,7 @@ final class PairFinder {
                 : index.findMatches(table.getOtherKeys(keys), batch.rowCount(), activeProbeRows, activeBuildRows);
         AsofIndex asofIndex = table.getAsofIndex();
         if (asofIndex != null) {
-            nextRows = null;
+            duplicates = null;
             activeCount = asofIndex.selectNearest(
                     batch.getColumn(asofKeyIndex), activeProbeRows, activeBuildRows, activeCount);
         }
@@ -123,6 +128,9 @@ final class PairFinder {
             }
             activeCount = nullCount;
         }
+        if (duplicates != null) {
+            loadRanges(duplicates.startIndexes);
+        }
     }
 
     /**
@@ -132,39 +140,59 @@ final class PairFinder {
      */
     int findPairs(boolean @Nullable [] isDecided) {
         int pairCount;
-        if (nextRows == null) {
+        if (duplicates == null) {
             probeRows = activeProbeRows;
             buildRows = activeBuildRows;
             pairCount = activeCount;
             activeCount = 0;
         } else {
-            pairCount = followChains(nextRows, isDecided);
+            pairCount = expandDuplicates(duplicates.rows, isDecided);
         }
         return condition == null || pairCount == 0 ? pairCount : filterPairs(condition, pairCount);
     }
 
-    private int followChains(int[] successors, boolean @Nullable [] isDecided) {
+    private void loadRanges(int[] startIndexes) {
+        if (nextIndexes.length < activeCount) {
+            nextIndexes = new int[batch.rowCount()];
+            endIndexes = new int[batch.rowCount()];
+        }
+        for (int entry = 0; entry < activeCount; entry++) {
+            nextIndexes[entry] = startIndexes[activeBuildRows[entry]];
+            endIndexes[entry] = startIndexes[activeBuildRows[entry] + 1];
+        }
+    }
+
+    private int expandDuplicates(int[] duplicateRows, boolean @Nullable [] isDecided) {
         int[] pairProbeRows = new int[MAX_PAIR_COUNT];
         int[] pairBuildRows = new int[MAX_PAIR_COUNT];
         int pairCount = 0;
-        while (pairCount < MAX_PAIR_COUNT && position < activeCount) {
+        for (; pairCount < MAX_PAIR_COUNT && position < activeCount; position++) {
             int probeRow = activeProbeRows[position];
-            int buildRow = isDecided != null && isDecided[probeRow] ? -1 : activeBuildRows[position];
+            if (isDecided != null && isDecided[probeRow]) {
+                continue;
+            }
             int pairLimit = isDecided == null ? MAX_PAIR_COUNT : Math.min(MAX_PAIR_COUNT, pairCount + roundLength);
-            while (buildRow >= 0 && pairCount < pairLimit) {
-                pairProbeRows[pairCount] = probeRow;
-                pairBuildRows[pairCount++] = buildRow;
-                buildRow = successors[buildRow] - 1;
+            int index = nextIndexes[position];
+            int endIndex = endIndexes[position];
+            pairProbeRows[pairCount] = probeRow;
+            pairBuildRows[pairCount++] = activeBuildRows[position];
+            int copiedCount = Math.min(endIndex - index, pairLimit - pairCount);
+            if (copiedCount > 0) {
+                Arrays.fill(pairProbeRows, pairCount, pairCount + copiedCount, probeRow);
+                System.arraycopy(duplicateRows, index, pairBuildRows, pairCount, copiedCount);
+                pairCount += copiedCount;
+                index += copiedCount;
             }
-            if (buildRow >= 0 && isDecided == null) {
-                activeBuildRows[position] = buildRow;
-                break;
+            if (index < endIndex) {
+                int entry = isDecided == null ? position : keptCount++;
+                activeProbeRows[entry] = probeRow;
+                activeBuildRows[entry] = duplicateRows[index];
+                nextIndexes[entry] = index + 1;
+                endIndexes[entry] = endIndex;
+                if (isDecided == null) {
+                    break;
+                }
             }
-            if (buildRow >= 0) {
-                activeProbeRows[keptCount] = probeRow;
-                activeBuildRows[keptCount++] = buildRow;
-            }
-            position++;
         }
         if (position == activeCount) {
             activeCount = keptCount;

@@ -1,22 +1,23 @@
 package io.nyala.execution.topgroup;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.plan.GroupRanking;
-import io.nyala.vector.DoubleVector;
-import io.nyala.vector.ConstantVector;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.List;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import io.nyala.execution.hash.GroupTable;
-import io.nyala.vector.type.DataType;
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import io.nyala.vector.Vector;
-import io.nyala.vector.Batch;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
+import io.nyala.execution.hash.GroupTable;
+import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.plan.GroupRanking;
+import io.nyala.vector.Batch;
+import io.nyala.vector.ConstantVector;
+import io.nyala.vector.DoubleVector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+
 /** Computes one node's rows of a GroupBounds, from a second pass over its partial states. Thread-safe. */
 final class BoundsReport implements AutoCloseable {
     private final List<DataType> keyTypes;
@@ -104,7 +105,8 @@ final class BoundsReport implements AutoCloseable {
             upperBounds[row] = bounds.getUpperBound((int) buckets[row]) - (scores.isAdditive() ? cutoff : 0);
         }
         Vector[] keys = Batches.gatherColumns(table.getKeys(0, table.getGroupCount()), groups, groups.length);
-        return List.of(commonRow, createRows(keys, new LongVector(buckets, null, groups.length), lowerBounds, upperBounds));
+        return List.of(
+                commonRow, createRows(keys, new LongVector(buckets, null, groups.length), lowerBounds, upperBounds));
     }
 
     @Override
@@ -122,7 +124,9 @@ final class BoundsReport implements AutoCloseable {
 
     private static Batch createRows(Vector[] keys, Vector buckets, double[] lowerBounds, double[] upperBounds) {
         int rowCount = buckets.size();
-        Vector[] bounds = {buckets, new DoubleVector(lowerBounds, null, rowCount), new DoubleVector(upperBounds, null, rowCount)};
+        Vector[] bounds = {
+            buckets, new DoubleVector(lowerBounds, null, rowCount), new DoubleVector(upperBounds, null, rowCount)
+        };
         return new Batch(Batches.joinColumns(keys, bounds), rowCount);
     }
 }

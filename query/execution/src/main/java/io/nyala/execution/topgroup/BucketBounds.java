@@ -1,9 +1,10 @@
 package io.nyala.execution.topgroup;
 
-import io.nyala.vector.Vector;
 import io.nyala.execution.hash.KeyHasher;
+import io.nyala.vector.Vector;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+
 /** For each hash bucket of keys, bounds of the scores of its groups over the rows so far. Confined to one thread at a time. */
 final class BucketBounds {
     static final int BUCKET_COUNT = 1 << 16;
@@ -67,7 +68,9 @@ final class BucketBounds {
 
     /** Returns a lower bound of the score of any group, including one without rows. */
     double getCommonLowerBound() {
-        return negativeSums == null ? scores.getIdentity() : Arrays.stream(negativeSums).min().orElseThrow();
+        return negativeSums == null
+                ? scores.getIdentity()
+                : Arrays.stream(negativeSums).min().orElseThrow();
     }
 
     private boolean hasNegativeScore(int rowCount) {

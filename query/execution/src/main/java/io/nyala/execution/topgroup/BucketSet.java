@@ -1,7 +1,5 @@
 package io.nyala.execution.topgroup;
 
-import io.nyala.vector.Batch;
-import io.nyala.function.column.Vectors;
 /** A set of the hash buckets of BucketBounds. Not thread-safe while buckets are added. */
 final class BucketSet {
     /** 1 for each member. */
@@ -27,6 +25,4 @@ final class BucketSet {
         }
         return selectedCount;
     }
-
-    
 }

@@ -1,26 +1,27 @@
 package io.nyala.execution.topgroup;
 
-import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.plan.GroupRanking;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.concurrent.CompletableFuture;
-import io.nyala.execution.hash.GroupTable;
-import io.nyala.execution.pipeline.SinkFactory;
-import io.nyala.execution.pipeline.PlanNodeContext;
-import io.nyala.execution.pipeline.Pipeline;
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import io.nyala.vector.Vector;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
-import io.nyala.vector.Batch;
-import io.nyala.function.column.Vectors;
-import io.nyala.execution.pipeline.Sink;
-import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
-import io.nyala.vector.FlatVector;
 import io.nyala.execution.batch.Batches;
-import java.util.Arrays;
 import io.nyala.execution.batch.Columns;
+import io.nyala.execution.hash.GroupTable;
+import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
+import io.nyala.execution.pipeline.Sink;
+import io.nyala.execution.pipeline.SinkFactory;
+import io.nyala.function.column.Vectors;
+import io.nyala.plan.GroupRanking;
+import io.nyala.vector.Batch;
+import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.Vector;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+
 /** Executes a CandidateBuckets node. Its sinks receive the rows of GroupBounds. Thread-safe. */
 public final class CandidateSelector implements SinkFactory {
     /** Beyond this, the list of buckets would cost more to send than it saves. */
@@ -68,7 +69,8 @@ public final class CandidateSelector implements SinkFactory {
 
     /** Returns the output of the node, for use after finishInput. */
     public synchronized Batch selectBuckets() {
-        double lastScore = GroupScores.findScoreOfRank(reportedScores.elements(), reportedScores.size(), ranking.groupLimit());
+        double lastScore =
+                GroupScores.findScoreOfRank(reportedScores.elements(), reportedScores.size(), ranking.groupLimit());
         double magnitude = Math.abs(lastScore) + (scores.isAdditive() ? 3 * Math.abs(commonLowerBound) : 0);
         double threshold = scores.combineScores(lastScore, commonLowerBound) - scores.getTolerance(magnitude);
         LongArrayList buckets = new LongArrayList();
@@ -103,7 +105,8 @@ public final class CandidateSelector implements SinkFactory {
                 commonLowerBound = scores.combineScores(commonLowerBound, lowerBounds[row]);
                 commonUpperBound = scores.combineScores(commonUpperBound, upperBounds[row]);
             } else {
-                excessByBucket.mergeDouble((int) Vectors.getLongs(buckets)[row], upperBounds[row], scores::combineScores);
+                excessByBucket.mergeDouble(
+                        (int) Vectors.getLongs(buckets)[row], upperBounds[row], scores::combineScores);
                 groupScores[groupCount] = lowerBounds[row];
                 groupRows[groupCount++] = row;
             }

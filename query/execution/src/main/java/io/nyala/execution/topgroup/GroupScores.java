@@ -1,14 +1,15 @@
 package io.nyala.execution.topgroup;
 
-import io.nyala.plan.GroupRanking;
-import io.nyala.vector.Vector;
-import io.nyala.vector.DoubleVector;
 import io.nyala.function.column.Vectors;
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import io.nyala.vector.Int128Vector;
+import io.nyala.plan.GroupRanking;
+import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
-import java.util.Arrays;
+import io.nyala.vector.Int128Vector;
+import io.nyala.vector.Vector;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
+import java.util.Arrays;
+
 /** Maps partial states to doubles, such that the groups with the greatest combined scores rank first. Immutable. */
 final class GroupScores {
     /** Exceeds the relative error of 2^31 additions, and that of rounding a result to type real. */

@@ -1,35 +1,32 @@
 package io.nyala.execution.topgroup;
 
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
+import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.MappingOperator;
-import io.nyala.plan.GroupRanking;
-import io.nyala.function.expression.Expression.Column;
-import java.util.List;
-import io.nyala.execution.hash.KeyHasher;
-import io.nyala.execution.pipeline.SourceFactory;
-import java.util.concurrent.CompletableFuture;
-import io.nyala.execution.pipeline.Sources;
-import io.nyala.execution.pipeline.SinkFactory;
-import io.nyala.execution.buffer.SpillableRows;
-import io.nyala.execution.pipeline.PlanNodeContext;
-import io.nyala.execution.pipeline.Pipeline;
-import io.nyala.execution.pipeline.Source;
-import java.util.concurrent.TimeUnit;
-import io.nyala.vector.type.DataType;
 import io.nyala.execution.pipeline.Operator;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
-import io.nyala.vector.Vector;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import io.nyala.execution.pipeline.Pipeline;
+import io.nyala.execution.pipeline.PlanNodeContext;
+import io.nyala.execution.pipeline.Sink;
+import io.nyala.execution.pipeline.SinkFactory;
+import io.nyala.execution.pipeline.Source;
+import io.nyala.execution.pipeline.SourceFactory;
+import io.nyala.execution.pipeline.Sources;
+import io.nyala.function.column.Vectors;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.GroupRanking;
 import io.nyala.vector.Batch;
 import java.time.Duration;
-import io.nyala.function.column.Vectors;
-import io.nyala.execution.pipeline.Sink;
-import java.util.Deque;
-import io.nyala.execution.batch.Batches;
 import java.util.Arrays;
-import io.nyala.execution.batch.Columns;
-import io.nyala.vector.LongVector;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Executes a TopGroupFilter node. Its operators retain the partial states, which createSourceFactory returns once the
  * candidate buckets are known. The filter is disabled, and passes every row on, when it meets a state without a bound, when
@@ -68,21 +65,24 @@ public final class StateFilter implements AutoCloseable {
 
     /** @param reportFuture receives this node's rows of the GroupBounds, at the latest when the filter is closed */
     public StateFilter(
-            GroupRanking ranking, List<Column> columns, CompletableFuture<List<Batch>> reportFuture, PlanNodeContext context) {
+            GroupRanking ranking,
+            List<Column> columns,
+            CompletableFuture<List<Batch>> reportFuture,
+            PlanNodeContext context) {
         this.ranking = ranking;
         this.context = context;
         this.reportFuture = reportFuture;
         keyIndexes = Columns.getIndexes(columns, ranking.keys());
         stateIndexes = Columns.getIndexes(columns, ranking.states());
         this.columns = columns;
- retainedRows = new SpillableRows(createHasher().getRetainedTypes(columns), context);
+        retainedRows = new SpillableRows(createHasher().getRetainedTypes(columns), context);
         boundsReservation = context.createReservation();
     }
 
     /** Returns an operator that emits only the rows that are not retained. */
     public Operator createOperator() {
         StateHasher hasher = createHasher();
- return new MappingOperator() {
+        return new MappingOperator() {
             @Override
             protected Batch mapBatch(Batch batch) {
                 return tryRetainRows(batch, hasher) ? Batches.EMPTY : batch;
@@ -120,7 +120,9 @@ public final class StateFilter implements AutoCloseable {
             return awaitCandidates(false);
         }
         return context.submitJob(this::createReport)
-                .thenCompose(report -> context.runSources(retainedRows.createSourceFactory(), rows -> fillReport(report, rows)).thenApply(_ -> report))
+                .thenCompose(report -> context.runSources(
+                                retainedRows.createSourceFactory(), rows -> fillReport(report, rows))
+                        .thenApply(_ -> report))
                 .thenCompose(report -> context.submitJob(() -> publishReport(report)))
                 .thenCompose(this::awaitCandidates);
     }
@@ -141,7 +143,7 @@ public final class StateFilter implements AutoCloseable {
             @Override
             public Source createSource() {
                 StateHasher hasher = createHasher();
- return Sources.mapBatches(rows.createSource(), batch -> {
+                return Sources.mapBatches(rows.createSource(), batch -> {
                     Batch keptRows = candidates.isEmpty() ? batch : hasher.filterRows(batch, candidates);
                     return new Batch(Arrays.copyOf(keptRows.columns(), columns.size()), keptRows.rowCount());
                 });
@@ -166,7 +168,9 @@ public final class StateFilter implements AutoCloseable {
         }
         Batch rows = hasher.convertToRetained(batch);
         BucketBounds bounds = hasFreeMemory() ? borrowBounds() : null;
-        if (bounds == null || !bounds.tryAddRows(hasher.getKeyHashes(rows), Batches.selectColumns(rows, stateIndexes), rows.rowCount())) {
+        if (bounds == null
+                || !bounds.tryAddRows(
+                        hasher.getKeyHashes(rows), Batches.selectColumns(rows, stateIndexes), rows.rowCount())) {
             reportUnbounded();
             return false;
         }
@@ -183,7 +187,8 @@ public final class StateFilter implements AutoCloseable {
 
     private @Nullable BucketBounds borrowBounds() {
         BucketBounds bounds = idleBounds.poll();
-        if (bounds == null && boundsReservation.tryReserve(boundsCount.incrementAndGet() * BucketBounds.MAX_RETAINED_BYTES)) {
+        if (bounds == null
+                && boundsReservation.tryReserve(boundsCount.incrementAndGet() * BucketBounds.MAX_RETAINED_BYTES)) {
             return new BucketBounds(new GroupScores(ranking));
         }
         return bounds;
@@ -229,7 +234,8 @@ public final class StateFilter implements AutoCloseable {
             long timeoutNanos = Math.max(MIN_CANDIDATE_TIMEOUT.toNanos(), System.nanoTime() - startNanos);
             candidatesFuture.completeOnTimeout(NO_CANDIDATES, timeoutNanos, TimeUnit.NANOSECONDS);
         } else {
-            candidatesFuture.complete(NO_CANDIDATES); }
- return candidatesFuture;
+            candidatesFuture.complete(NO_CANDIDATES);
+        }
+        return candidatesFuture;
     }
 }

@@ -1,16 +1,17 @@
 package io.nyala.execution.topgroup;
 
+import io.nyala.execution.batch.Batches;
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.hash.KeyHasher;
+import io.nyala.function.column.Vectors;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.vector.Batch;
+import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
-import io.nyala.execution.batch.Batches;
-import io.nyala.vector.Batch;
 import io.nyala.vector.type.PhysicalType;
-import io.nyala.function.expression.Expression.Column;
-import io.nyala.vector.LongVector;
-import io.nyala.function.column.Vectors;
 import java.util.List;
-import io.nyala.execution.batch.Columns;
+
 /**
  * Hashes the keys of partial states, in each pass over them. Integers cost less to hash again than their hash does to
  * retain. For other keys, the retained rows have it as their last column. Confined to one thread at a time.

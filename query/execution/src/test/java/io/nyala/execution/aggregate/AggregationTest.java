@@ -1,14 +1,13 @@
 package io.nyala.execution.aggregate;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.HashMap;
-import io.nyala.execution.QueryHandle;
-import io.nyala.execution.CollectingSink;
 import static io.nyala.execution.TestRows.assertSameRows;
 import static io.nyala.execution.TestRows.createRow;
 import static io.nyala.execution.TestRows.createRows;
 import static io.nyala.execution.TestRows.joinRows;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.execution.CollectingSink;
+import io.nyala.execution.QueryHandle;
 import io.nyala.execution.SpillMode;
 import io.nyala.execution.TestEngine;
 import io.nyala.execution.TestRows;
@@ -27,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,10 +51,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 @EnumSource(SpillMode.class)
 class AggregationTest {
     private final SpillMode mode;
- private final TestEngine engine;
+    private final TestEngine engine;
 
     AggregationTest(SpillMode mode, @TempDir Path spillDirectory) {
-        this.mode = mode; engine = mode.createEngine(spillDirectory);
+        this.mode = mode;
+        engine = mode.createEngine(spillDirectory);
     }
 
     @AfterEach
@@ -89,19 +90,23 @@ class AggregationTest {
         List<List<Object>> rows = new ArrayList<>();
         Map<Long, List<Object>> keysByRank = new HashMap<>();
         for (int row = 0; row < 200_000; row++) {
-            long rank = (long) Math.pow(1e8, random.nextDouble()) * (row < 130_000 ? 1 : -1);
-            rows.add(keysByRank.computeIfAbsent(rank, _ -> createRows(keyTypes, 1, 10_000_000, 0.001, random).getFirst()));
+            long rank = Math.round(Math.pow(1e8, random.nextDouble())) * (row < 130_000 ? 1 : -1);
+            rows.add(keysByRank.computeIfAbsent(
+                    rank,
+                    _ -> createRows(keyTypes, 1, 10_000_000, 0.001, random).getFirst()));
         }
         PlanNode table = engine.createTable(keyTypes, rows);
         List<AggregateCall> calls = List.of(engine.createCall("count"));
         List<List<Object>> expectedRows = groupRows(rows, keyCount).entrySet().stream()
-                .map(group -> joinRows(group.getKey(), List.of((long) group.getValue().size())))
+                .map(group ->
+                        joinRows(group.getKey(), List.of((long) group.getValue().size())))
                 .toList();
 
         assertSameRows(engine.runPlan(createThreeSteps(table, table.getOutputColumns(), calls), 1), expectedRows);
         PlanNode plan = new PlanNode.Aggregate(table, table.getOutputColumns(), calls, AggregateStep.SINGLE);
         CollectingSink sink = new CollectingSink(1);
-        QueryHandle query = engine.getEngine().startQuery(List.of(TestEngine.assignPlan(plan, Map.of(), sink, 1)), TestEngine.CONTEXT);
+        QueryHandle query = engine.getEngine()
+                .startQuery(List.of(TestEngine.assignPlan(plan, Map.of(), sink, 1)), TestEngine.CONTEXT);
         query.getCompletionFuture().join();
         assertSameRows(sink.getRows(0, Columns.getTypes(plan.getOutputColumns())), expectedRows);
         assertThat(query.getStatistics().sumCounter("frozen tables") > 0).isEqualTo(mode == SpillMode.IN_MEMORY);

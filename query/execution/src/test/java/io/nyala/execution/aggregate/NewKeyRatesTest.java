@@ -1,21 +1,23 @@
 package io.nyala.execution.aggregate;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import java.util.stream.LongStream;
-import java.util.Random;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.nyala.vector.Batch;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class NewKeyRatesTest {
     private final Random random = new Random(1);
 
     @Test
     void recognizesZipfKeys() {
-        assertThat(sampleKeys(_ -> (long) Math.pow(1e7, random.nextDouble())).hasLongTail()).isTrue();
+        assertThat(sampleKeys(_ -> (long) Math.pow(1e7, random.nextDouble())).hasLongTail())
+                .isTrue();
     }
 
     @Test
@@ -40,7 +42,9 @@ class NewKeyRatesTest {
         NewKeyRates rates = new NewKeyRates();
         Set<Long> keys = new HashSet<>();
         for (long rowCount = 0; !rates.trySample(keys.size(), rowCount); rowCount += Batch.TARGET_ROW_COUNT) {
-            LongStream.range(rowCount, rowCount + Batch.TARGET_ROW_COUNT).map(keyOfRow).forEach(keys::add);
+            LongStream.range(rowCount, rowCount + Batch.TARGET_ROW_COUNT)
+                    .map(keyOfRow)
+                    .forEach(keys::add);
         }
         return rates;
     }

@@ -1,7 +1,5 @@
 package io.nyala.execution.hash;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.execution.memory.MemoryPool;
@@ -19,7 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Feeds keys whose ranges, NULLs and encodings change, so that the table packs its groups again or stops packing. */
 class PackedGroupTableTest {
@@ -30,8 +29,8 @@ class PackedGroupTableTest {
     private final Random random = new Random(1);
 
     @ParameterizedTest
- @ValueSource(booleans = {false, true})
- void keepsTheGroupIdOfEachKey(boolean freezesTable) {
+    @ValueSource(booleans = {false, true})
+    void keepsTheGroupIdOfEachKey(boolean freezesTable) {
         for (int trial = 0; trial < 600; trial++) {
             List<DataType> types = Stream.generate(() -> TYPES.get(random.nextInt(TYPES.size())))
                     .limit(1 + random.nextInt(4))
@@ -39,7 +38,11 @@ class PackedGroupTableTest {
             MemoryPool pool = new MemoryPool(1L << 30);
             try (MemoryReservation reservation =
                     pool.registerQuery(1L << 30, _ -> {}).createReservation("Sort")) {
-                checkTable(GroupTable.create(types, reservation), types, trial % 5 == 0 ? 3000 : 100, freezesTable ? 4 : 0);
+                checkTable(
+                        GroupTable.create(types, reservation),
+                        types,
+                        trial % 5 == 0 ? 3000 : 100,
+                        freezesTable ? 4 : 0);
             }
             assertThat(pool.getReservedBytes()).isZero();
         }

@@ -1,10 +1,10 @@
 package io.nyala.function.aggregate;
 
-import io.nyala.vector.ConstantVector;
 import static io.nyala.function.aggregate.EntryAccumulator.getEntry;
 
 import io.nyala.function.Accumulator;
 import io.nyala.function.column.Vectors;
+import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;

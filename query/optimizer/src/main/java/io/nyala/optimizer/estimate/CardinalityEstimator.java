@@ -138,7 +138,8 @@ public final class CardinalityEstimator {
             case Values values -> addUnknown(node, values.rows().size(), columns);
             case RecursiveUnion union ->
                 addUnknown(node, estimateNode(union.anchor()).rowCount() * DEFAULT_ITERATION_COUNT, columns);
-            case WorkTableScan _, RemoteSource _, DependentJoin _, PlanNode.TopGroupStep _ -> addUnknown(node, DEFAULT_SET_SIZE, columns);
+            case WorkTableScan _, RemoteSource _, DependentJoin _, PlanNode.TopGroupStep _ ->
+                addUnknown(node, DEFAULT_SET_SIZE, columns);
         };
     }
 

@@ -1,8 +1,5 @@
 package io.nyala.optimizer.fragment;
 
-import io.nyala.plan.ColumnAllocator;
-import io.nyala.plan.GroupRanking;
-import io.nyala.vector.type.DataType;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 
 import io.nyala.function.expression.Expression;
@@ -25,9 +22,11 @@ import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.tree.KeyOrigin;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.Fragment.Placement;
+import io.nyala.plan.GroupRanking;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.RemoteSource;
@@ -38,6 +37,7 @@ import io.nyala.plan.SortKey;
 import io.nyala.plan.routing.BoundsRouting;
 import io.nyala.plan.routing.BoundsRouting.FileRanges;
 import io.nyala.plan.routing.KeyRange;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -207,15 +207,20 @@ final class FragmentBuilder {
         Column bucket = allocator.allocateColumn("bucket", DataType.INTEGER);
         List<Column> boundColumns = Plans.concatenate(
                 Plans.allocateCopies(ranking.keys(), allocator),
-                List.of(bucket, allocator.allocateColumn("lower_bound", DataType.DOUBLE), allocator.allocateColumn("upper_bound", DataType.DOUBLE)));
+                List.of(
+                        bucket,
+                        allocator.allocateColumn("lower_bound", DataType.DOUBLE),
+                        allocator.allocateColumn("upper_bound", DataType.DOUBLE)));
         Branch bounds = new Branch(
                 new PlanNode.GroupBounds(filterFragmentId, boundColumns),
                 states.placement() == Placement.SOURCE ? Placement.COLOCATED : states.placement(),
                 0,
                 states.nodeCount(),
                 states.nodeGroup() == Branch.ANY_GROUP ? filterFragmentId : states.nodeGroup());
-        Branch candidates = Branch.createOnCoordinator(new PlanNode.CandidateBuckets(createSource(bounds, Fragment.Output.BROADCAST, List.of()), ranking, bucket));
-        return states.withNode(new PlanNode.TopGroupFilter(states.node(), createSource(candidates, Fragment.Output.BROADCAST, List.of()), ranking));
+        Branch candidates = Branch.createOnCoordinator(new PlanNode.CandidateBuckets(
+                createSource(bounds, Fragment.Output.BROADCAST, List.of()), ranking, bucket));
+        return states.withNode(new PlanNode.TopGroupFilter(
+                states.node(), createSource(candidates, Fragment.Output.BROADCAST, List.of()), ranking));
     }
 
     private FileRanges getFileRanges(KeyOrigin origin) {

@@ -1,6 +1,5 @@
 package io.nyala.optimizer.fragment;
 
-import io.nyala.plan.GroupRanking;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.registry.FunctionRegistry;
@@ -18,6 +17,7 @@ import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.GroupRanking;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.DependentJoin;
@@ -79,7 +79,8 @@ public final class Fragmenter {
      * @param keys the columns by which it groups or joins the rows
      * @param topN the consumer, if it is a TopN
      */
-    private record Preference(long readRowCount, List<Column> keys, @Nullable TopN topN) {
+    private record Preference(
+            long readRowCount, List<Column> keys, @Nullable TopN topN) {
         static final Preference NONE = new Preference(Long.MAX_VALUE, List.of());
 
         Preference(long readRowCount, List<Column> keys) {
@@ -179,8 +180,9 @@ public final class Fragmenter {
     }
 
     private Distribution distributeUnary(Unary node, Preference preference) {
- List<Column> preferredKeys = preference.keys;
- return switch (node) { case Aggregate aggregate -> distributeAggregate(aggregate, preferredKeys, preference.topN);
+        List<Column> preferredKeys = preference.keys;
+        return switch (node) {
+            case Aggregate aggregate -> distributeAggregate(aggregate, preferredKeys, preference.topN);
             case Expand expand ->
                 distributePlan(expand.input())
                         .addOperator(expand)
@@ -338,9 +340,12 @@ public final class Fragmenter {
             }
             Aggregate partialStep = steps.createPartialStep();
             states = input.addOperator(partialStep);
-            GroupRanking ranking = topN == null || states.branches().size() > 1 ? null : TopGroups.findRanking(topN, partialStep, stateEstimate, states.getNodeCount(), context);
+            GroupRanking ranking = topN == null || states.branches().size() > 1
+                    ? null
+                    : TopGroups.findRanking(topN, partialStep, stateEstimate, states.getNodeCount(), context);
             if (ranking != null) {
-                states = Distribution.createUnpartitioned(builder.filterTopGroups(states.branches().getFirst(), ranking));
+                states = Distribution.createUnpartitioned(
+                        builder.filterTopGroups(states.branches().getFirst(), ranking));
             }
         }
         return groupRows(states, stateEstimate, hashColumns).addOperator(steps.createFinalStep());

@@ -1,18 +1,19 @@
 package io.nyala.optimizer.fragment;
 
-import io.nyala.optimizer.OptionalRule;
-import io.nyala.plan.GroupRanking;
 import io.nyala.metadata.format.Feature;
-import io.nyala.optimizer.tree.PlanProperties;
-import io.nyala.plan.SortKey;
-import org.jspecify.annotations.Nullable;
-import io.nyala.vector.type.PhysicalType;
+import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
-import io.nyala.plan.GroupRanking.Order;
-import io.nyala.plan.AggregateCall;
-import io.nyala.plan.PlanNode.TopN;
 import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.plan.AggregateCall;
+import io.nyala.plan.GroupRanking;
+import io.nyala.plan.GroupRanking.Order;
 import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.TopN;
+import io.nyala.plan.SortKey;
+import io.nyala.vector.type.PhysicalType;
+import org.jspecify.annotations.Nullable;
+
 /** Decides whether the partial states of an aggregate below a TopN get a TopGroupFilter. See journal/top-groups.md. */
 final class TopGroups {
     private static final int MAX_GROUP_LIMIT = 2000;
@@ -41,7 +42,8 @@ final class TopGroups {
             return null;
         }
         SortKey sortKey = topN.keys().getFirst();
-        int callIndex = aggregate.getOutputColumns().indexOf(sortKey.column()) - aggregate.keys().size();
+        int callIndex = aggregate.getOutputColumns().indexOf(sortKey.column())
+                - aggregate.keys().size();
         AggregateCall call = callIndex < 0 ? null : partialStep.calls().get(callIndex);
         Order order = call == null ? null : findOrder(call, sortKey.isDescending());
         if (call == null || order == null) {

@@ -182,7 +182,10 @@ final class PlanValidator {
         }
         if (node instanceof PlanNode.GroupBounds bounds) {
             Fragment producer = fragments.get(bounds.fragmentId());
-            checkFragment(producer.root() instanceof PlanNode.TopGroupFilter && fragment.hashGroup() == producer.hashGroup(), fragment, "must run where the filter with its bounds runs");
+            checkFragment(
+                    producer.root() instanceof PlanNode.TopGroupFilter && fragment.hashGroup() == producer.hashGroup(),
+                    fragment,
+                    "must run where the filter with its bounds runs");
         }
         if (node instanceof SharedScan scan) {
             Fragment producer = fragments.get(scan.sharedId());

@@ -137,8 +137,9 @@ public final class ColumnRenamer {
             case WorkTableScan scan -> new WorkTableScan(scan.workTableId(), renameColumns(scan.outputs()));
             case SharedScan scan ->
                 new SharedScan(scan.sharedId(), renameColumns(scan.outputs()), scan.columnIndexes());
-            case PlanNode.TopGroupStep _ -> throw new IllegalArgumentException("cannot rename the columns of a TopGroupStep");
- case RemoteSource source ->
+            case PlanNode.TopGroupStep _ ->
+                throw new IllegalArgumentException("cannot rename the columns of a TopGroupStep");
+            case RemoteSource source ->
                 new RemoteSource(
                         source.fragmentId(), renameColumns(source.outputs()), renameSortKeys(source.mergeKeys()));
         };

@@ -172,7 +172,9 @@ public final class FragmentScheduler {
     private static boolean isReplaceable(Fragment fragment, int receiverCount) {
         // A backup scan omits a TopGroupFilter.
         PlanNode root = fragment.root() instanceof PlanNode.TopGroupFilter filter ? filter.input() : fragment.root();
-        return fragment.placement() == Fragment.Placement.SOURCE && !PlanTraversal.containsNode(root, node -> node instanceof RemoteSource || node instanceof PlanNode.SharedScan)
+        return fragment.placement() == Fragment.Placement.SOURCE
+                && !PlanTraversal.containsNode(
+                        root, node -> node instanceof RemoteSource || node instanceof PlanNode.SharedScan)
                 && (receiverCount == 1 || PlanProperties.isDeterministic(fragment.root()));
     }
 

@@ -1,25 +1,27 @@
 package io.nyala.testing.fault.query;
 
-import java.util.List;
-import io.nyala.testing.harness.LocalCluster;
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import io.nyala.testing.harness.Await;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import java.sql.SQLException;
-import io.nyala.testing.fault.query.QueryCluster.Fault;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.io.IOException;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.testing.fault.query.QueryCluster.Fault;
+import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The nodes of a TopGroupFilter wait for each other's bounds. A late one must cost neither the answer nor backup scans. */
 class TopGroupFaultTest {
     private static final String FORCE_FILTER = "SET disabled_optimizer_rules = 'check_benefits'; SET query_cache = off";
-    private static final String TOP_GROUPS = "SELECT item, count(*), sum(id) FROM sales GROUP BY item ORDER BY 2 DESC, 1 LIMIT 2";
+    private static final String TOP_GROUPS =
+            "SELECT item, count(*), sum(id) FROM sales GROUP BY item ORDER BY 2 DESC, 1 LIMIT 2";
 
     private static QueryCluster cluster;
 
@@ -30,7 +32,9 @@ class TopGroupFaultTest {
                 CREATE TABLE sales PARTITIONED BY (part) AS
                 SELECT id, CASE WHEN id % 10 < 2 THEN id % 10 ELSE id % 3000 END AS item, id / 1000 AS part FROM generate_series(0, 29999) id""");
         try (Connection connection = cluster.openSession(0, FORCE_FILTER)) {
-            assertThat(LocalCluster.executeSql(connection, "EXPLAIN " + TOP_GROUPS).toString()).contains("Top Group Filter");
+            assertThat(LocalCluster.executeSql(connection, "EXPLAIN " + TOP_GROUPS)
+                            .toString())
+                    .contains("Top Group Filter");
         }
     }
 
@@ -73,12 +77,16 @@ class TopGroupFaultTest {
     }
 
     private static boolean hasQueryWith(Connection connection, String condition) throws SQLException {
-        return !LocalCluster.executeSql(connection, "SELECT 1 FROM system.queries WHERE text = '%s' AND %s".formatted(TOP_GROUPS, condition)).isEmpty();
+        return !LocalCluster.executeSql(
+                        connection,
+                        "SELECT 1 FROM system.queries WHERE text = '%s' AND %s".formatted(TOP_GROUPS, condition))
+                .isEmpty();
     }
 
     private static void verifyAnswer(Connection connection) {
         QueryCluster.Result result = QueryCluster.runQuery(connection, TOP_GROUPS);
         assertThat(result.error()).isNull();
-        assertThat(result.rows()).isEqualTo(List.of(List.of("0", "3000", "44985000"), List.of("1", "3000", "44988000")));
+        assertThat(result.rows())
+                .isEqualTo(List.of(List.of("0", "3000", "44985000"), List.of("1", "3000", "44988000")));
     }
 }
