@@ -144,7 +144,7 @@ Eight of the first 15 seeds failed. Each ran again after the fix, except 8004, w
 | Found by | Defect | Fix |
 |---|---|---|
 | Seeds 8002, 8003 | **Acknowledged rows were erased without any fault.** A transaction read a table, another rebuilt it by `DROP` and `RENAME`, and the first then emptied the new table. First reads were kept by table id | A removal also fails if the transaction read another table under that name |
-| Seed 8002 | **The catalog never served again** after two replicas had set their logs aside, or lost their disks. Ratis ignores votes from empty logs once the candidate knows of a commit. The simulation's plain Raft has no such rule, and earlier tests had restarted the intact replica before its first snapshot | `RaftLink` removes the last entry from a vote. `VotingBarrier` already makes that vote safe |
+| Seed 8002 | **The catalog never served again** after two replicas had set their logs aside, or lost their disks. Ratis ignores votes from empty logs once the candidate knows of a commit. The simulation's plain Raft has no such rule, and earlier tests had restarted the intact replica before its first snapshot | `RaftLink` removes the last entry from a vote. `VotingGuard` already makes that vote safe |
 | Reading, then the simulation | **Files of a committed write were deleted,** and **a write id was handed out twice** | [durable-bookkeeping.md](durable-bookkeeping.md) |
 | Seeds 8003, 8014 | A table was unreadable although a running worker had the file: a former member of its set, or the target of an unfinished move. It would have been handed over only after the grace period, or at the next reclamation | Restoration asks former members, and four other workers per retry |
 | Seed 8012 | Spilling to a full disk gave 58030 | 53100 |

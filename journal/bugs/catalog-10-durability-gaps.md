@@ -7,7 +7,7 @@ version 3 after a restart.
 
 **Causes.**
 
-1. `MetadataReplica` published a state before it stored it, and handled only `IOException`. Any other failure left a gap in the
+1. `LocalMetadata` published a state before it stored it, and handled only `IOException`. Any other failure left a gap in the
    log. Later appends were synced and reported, but a replay stops at the gap.
 2. An unchecked failure of a background checkpoint was thrown again by every later `join`.
 3. Ratis never calls fsync on a directory, so a power loss could undo the rename of a vote or the creation of a segment.

@@ -4,7 +4,7 @@
 
 **Symptom.** A worker that had missed 700 `DROP PARTITION` statements on 20,000 partitions logged an `OutOfMemoryError`.
 
-**Cause.** Each delta rewrote all manifests, and `MetadataReplica` kept the state after every delta of a batch.
+**Cause.** Each delta rewrote all manifests, and `LocalMetadata` kept the state after every delta of a batch.
 
 **Fix.** A batch ends once it has created 8 MiB of blobs. [catalog-6](catalog-6-alter-history-heap.md) has the related bounds.
 

@@ -10,7 +10,7 @@ took other entries of that term for its own.
 **Fix.** If the clock is more than 10 s behind the term, the jump also adds the time modulo 1,000,000. Two such jumps are then equal only by a coincidence of milliseconds.
 A random offset in every jump was rejected: later jumps would often get lower terms, and intact logs would be set aside.
 
-**Test.** `VotingBarrierTest.jumpsFromTheSameOldDisksGiveDifferentTermsIfTheClockIsBehind`, which failed before the fix.
+**Test.** `VotingGuardTest.jumpsFromTheSameOldDisksGiveDifferentTermsIfTheClockIsBehind`, which failed before the fix.
 
 **Original script.** `clock_step_reuses_raft_term.py` exited with 0 in five of five runs, which is only moderate evidence: it had failed in 1 of 4.
 

@@ -9,6 +9,6 @@ leader has. The bound follows the running replicas until the replica has caught 
 
 **Fix.** A replica drops the bound when it has caught up. Its own log then has everything that it may have acknowledged, so Raft's comparison suffices.
 
-**Test.** `VotingBarrierTest.caughtUpReplicaDoesNotRequireAnEntryThatOnlyTheLeaderHad`, which failed before the fix. The failover test then passed 150 of 150 runs, which at the earlier rate is only moderate evidence.
+**Test.** `VotingGuardTest.caughtUpReplicaDoesNotRequireAnEntryThatOnlyTheLeaderHad`, which failed before the fix. The failover test then passed 150 of 150 runs, which at the earlier rate is only moderate evidence.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 **Fix.** A version that differs from 1 in a single bit counts as corruption, so the node recovers as from any corrupt file. Later releases must skip those values: 3, 5, 9 and so on.
 `cluster-id` is written again with its checksum once the feature level has risen, after which no earlier release can open the directory anyway.
 
-**Test.** `FileReplicaStorageTest.flippedBitInTheFormatVersionGivesAnEmptyReplica` and `ClusterIdentityTest.fileOfVersion1GetsItsChecksumOnlyOnRequest`, which failed before the fix.
+**Test.** `FileMetadataStorageTest.flippedBitInTheFormatVersionGivesAnEmptyReplica` and `ClusterIdentityTest.fileOfVersion1GetsItsChecksumOnlyOnRequest`, which failed before the fix.
 `laterFormatVersionIsRefusedByName` used version 9, and now uses 2.
 
 **Cost.** None.

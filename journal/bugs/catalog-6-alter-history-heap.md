@@ -11,7 +11,7 @@ the same way (catalog-12).
 1. Each ALTER retained the whole previous definition, comments included, in the undo log.
 2. Blobs left the heap only at a checkpoint, which the size of the log triggers. A replay never took one.
 3. `ExpiryTracker` looked only at retired files, so undo entries stayed until some file was retired.
-4. `MetadataReplica` kept the state after every delta of a batch.
+4. `LocalMetadata` kept the state after every delta of a batch.
 
 **Fix.**
 

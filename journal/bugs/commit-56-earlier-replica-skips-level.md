@@ -13,6 +13,6 @@ that release's `/health` answers 200 with its earlier version; this release cann
 
 **The alert.** No node reported that the cluster had lost that replica. Each upgraded replica now lists a peer whose last reported level is below the cluster's in its `alerts`.
 A first form used only the latest poll, and with real processes the alert was absent in 17 of 40 samples, because the earlier release keeps restarting its log. It now stays until the peer reports a sufficient level.
-In a second run it was present in all 40 samples, and ended with the upgrade. `VotingBarrierTest.replicaBelowTheFeatureLevelOfTheClusterRaisesAnAlert` uses the new method, so it was not run before the fix.
+In a second run it was present in all 40 samples, and ended with the upgrade. `VotingGuardTest.replicaBelowTheFeatureLevelOfTheClusterRaisesAnAlert` uses the new method, so it was not run before the fix.
 
 **Cost.** Log entries of format version 5.

@@ -1,7 +1,7 @@
 package io.nyala.benchmark.metadata;
 
 import io.nyala.catalog.CatalogServer;
-import io.nyala.catalog.service.CatalogConfig;
+import io.nyala.catalog.context.CatalogConfig;
 import io.nyala.health.FailureDetectorConfig;
 import io.nyala.health.FileViewStore;
 import io.nyala.health.HealthServer;

@@ -1,9 +1,9 @@
 package io.nyala.catalog;
 
+import io.nyala.catalog.context.CatalogConfig;
+import io.nyala.catalog.context.CatalogRuntime;
 import io.nyala.catalog.raft.PeerFilter;
 import io.nyala.catalog.raft.RatisLog;
-import io.nyala.catalog.service.CatalogConfig;
-import io.nyala.catalog.service.CatalogRuntime;
 import io.nyala.catalog.service.CatalogService;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.common.FileLookups;

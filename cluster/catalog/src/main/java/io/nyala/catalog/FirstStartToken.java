@@ -1,7 +1,7 @@
 package io.nyala.catalog;
 
-import io.nyala.catalog.service.CatalogConfig;
-import io.nyala.catalog.service.FirstStartPermit;
+import io.nyala.catalog.context.CatalogConfig;
+import io.nyala.catalog.context.FirstStartPermit;
 import io.nyala.common.BootTime;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.PathFile;

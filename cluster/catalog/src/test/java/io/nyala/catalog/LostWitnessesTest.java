@@ -7,9 +7,9 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.RecoveryRequest;
-import io.nyala.metadata.store.FileReplicaStorage;
-import io.nyala.metadata.store.ReplicaStorage;
-import io.nyala.metadata.worker.ReplicaRuntime;
+import io.nyala.metadata.store.FileMetadataStorage;
+import io.nyala.metadata.store.MetadataStorage;
+import io.nyala.metadata.worker.MetadataRuntime;
 import io.nyala.metadata.worker.WorkerMetadataService;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -95,17 +95,17 @@ class LostWitnessesTest {
     private static void startWorkerWithBlockingSync(
             TestCluster cluster, int index, AtomicReference<CompletableFuture<Void>> diskAccess) throws IOException {
         Executor backgroundExecutor = ThreadPools.createOnDemandPool("test-background", 2);
-        ReplicaStorage files = new FileReplicaStorage(cluster.getWorkerDirectory(index), backgroundExecutor);
-        ReplicaStorage storage = (ReplicaStorage) Proxy.newProxyInstance(
-                ReplicaStorage.class.getClassLoader(),
-                new Class<?>[] {ReplicaStorage.class},
+        MetadataStorage files = new FileMetadataStorage(cluster.getWorkerDirectory(index), backgroundExecutor);
+        MetadataStorage storage = (MetadataStorage) Proxy.newProxyInstance(
+                MetadataStorage.class.getClassLoader(),
+                new Class<?>[] {MetadataStorage.class},
                 (_, method, arguments) -> {
                     if (method.getName().equals("syncLog")) {
                         diskAccess.get().join();
                     }
                     return method.invoke(files, arguments);
                 });
-        ReplicaRuntime runtime = new ReplicaRuntime(
+        MetadataRuntime runtime = new MetadataRuntime(
                 storage,
                 ThreadPools.createOnDemandPool("test-apply", 1),
                 backgroundExecutor,

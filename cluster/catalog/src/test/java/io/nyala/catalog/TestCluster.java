@@ -2,7 +2,7 @@ package io.nyala.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.catalog.service.CatalogConfig;
+import io.nyala.catalog.context.CatalogConfig;
 import io.nyala.common.PortReservation;
 import io.nyala.health.FixedMembership;
 import io.nyala.health.MembershipService;

@@ -1,7 +1,7 @@
 package io.nyala.daemon;
 
 import io.nyala.catalog.CatalogServer;
-import io.nyala.catalog.service.CatalogConfig;
+import io.nyala.catalog.context.CatalogConfig;
 import io.nyala.common.BootTime;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.daemon.config.DaemonSetting;

@@ -1,7 +1,7 @@
 package io.nyala.catalog.raft;
 
 import io.nyala.catalog.proto.ReplicaStatus;
-import io.nyala.catalog.service.ClusterEvidence;
+import io.nyala.catalog.recovery.ClusterEvidence;
 import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.rpc.ClusterIdentity;
 import io.nyala.rpc.Connection;

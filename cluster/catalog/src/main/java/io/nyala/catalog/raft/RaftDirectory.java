@@ -74,7 +74,7 @@ final class RaftDirectory implements Closeable {
 
     /**
      * Prepares the files for a start, and returns whether they hold any entry. It removes only what the snapshot covers,
-     * and a torn end of the log. That and a lost term leave an older disk, which the VotingBarrier makes safe.
+     * and a torn end of the log. That and a lost term leave an older disk, which the VotingGuard makes safe.
      *
      * @throws CorruptLogException if entries before the last segment are missing
      */

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends Ratis's requests over the cluster's transport. The replicas therefore need no second port, have the same
- * authentication and encryption as all other peers, and pass every vote through the VotingBarrier.
+ * authentication and encryption as all other peers, and pass every vote through the VotingGuard.
  */
 final class RaftLink implements RaftServerRpc, ServerFactory {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
@@ -58,7 +58,7 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
 
     private final RpcTransport transport;
     private final Map<RaftPeerId, NodeAddress> addresses;
-    private final VotingBarrier barrier;
+    private final VotingGuard guard;
     private final PeerFilter peerFilter;
     private final StorageWatchdog watchdog;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
@@ -68,21 +68,21 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
     RaftLink(
             RpcTransport transport,
             Map<RaftPeerId, NodeAddress> addresses,
-            VotingBarrier barrier,
+            VotingGuard guard,
             PeerFilter peerFilter,
             StorageWatchdog watchdog) {
         this.transport = transport;
         this.addresses = addresses;
-        this.barrier = barrier;
+        this.guard = guard;
         this.peerFilter = peerFilter;
         this.watchdog = watchdog;
     }
 
-    static void checkMayVote(VotingBarrier barrier, RequestVoteRequestProto request) throws IOException {
+    static void checkMayVote(VotingGuard guard, RequestVoteRequestProto request) throws IOException {
         TermIndex lastEntry = request.hasCandidateLastEntry()
                 ? TermIndex.valueOf(request.getCandidateLastEntry())
                 : TermIndex.INITIAL_VALUE;
-        if (!barrier.mayVote(request.getPreVote(), request.getCandidateTerm(), lastEntry)) {
+        if (!guard.mayVote(request.getPreVote(), request.getCandidateTerm(), lastEntry)) {
             throw new IOException("this replica has restarted and may not vote for log " + lastEntry + " in term "
                     + request.getCandidateTerm());
         }
@@ -143,12 +143,12 @@ final class RaftLink implements RaftServerRpc, ServerFactory {
         if (System.nanoTime() - candidacyNanos < 0) {
             throw new IOException("this replica has just given up the leadership");
         }
-        checkMayVote(barrier, request);
+        checkMayVote(guard, request);
         if (!request.getPreVote()) {
             watchdog.getDirectory().syncVote();
         }
         // Ratis ignores a vote whose last entry shows an empty log, so two empty replicas could never elect the intact
-        // one. The VotingBarrier has already made that vote safe.
+        // one. The VotingGuard has already made that vote safe.
         return RequestVoteReplyProto.parseFrom(
                         sendRequest(RaftMessages.REQUEST_VOTE, request.getServerRequest(), request))
                 .toBuilder()

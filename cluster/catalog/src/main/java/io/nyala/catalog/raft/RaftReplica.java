@@ -52,13 +52,13 @@ import org.apache.ratis.util.function.CheckedSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One run of a Ratis server on one directory, behind its VotingBarrier. Thread-safe. */
+/** One run of a Ratis server on one directory, behind its VotingGuard. Thread-safe. */
 final class RaftReplica implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
     private static final long LOG_LOCK_TIMEOUT_MILLIS = 10_000;
     private static final long ELECTION_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
 
-    private final VotingBarrier barrier;
+    private final VotingGuard guard;
     private final RaftLink link;
     private final ClusterIdentity clusterIdentity;
     private final CatalogStateMachine stateMachine;
@@ -81,7 +81,7 @@ final class RaftReplica implements Closeable {
         }
     }
 
-    /** Ratis formats a missing directory. That is safe, since the barrier treats an empty disk as a very old one. */
+    /** Ratis formats a missing directory. That is safe, since the guard treats an empty disk as a very old one. */
     RaftReplica(
             StorageWatchdog watchdog,
             List<NodeAddress> replicaAddresses,
@@ -95,11 +95,11 @@ final class RaftReplica implements Closeable {
         this.clusterIdentity = transport.getClusterIdentity();
         Map<RaftPeerId, NodeAddress> addresses = new LinkedHashMap<>();
         replicaAddresses.forEach(address -> addresses.put(getPeerId(addresses.size()), address));
-        barrier = new VotingBarrier(
+        guard = new VotingGuard(
                 replicaAddresses.stream().map(NodeAddress::toString).toList(),
                 transport.getLocalAddress().toString(),
                 localState);
-        link = new RaftLink(transport, addresses, barrier, peerFilter, watchdog);
+        link = new RaftLink(transport, addresses, guard, peerFilter, watchdog);
         Parameters parameters = new Parameters();
         parameters.put(TransportRpcType.FACTORY_PARAMETER, link, ServerFactory.class);
         server = RaftServer.newBuilder()
@@ -128,8 +128,8 @@ final class RaftReplica implements Closeable {
         }
     }
 
-    VotingBarrier getBarrier() {
-        return barrier;
+    VotingGuard getVotingGuard() {
+        return guard;
     }
 
     /** Returns why this server must be restarted. Call repeatedly. */
@@ -154,7 +154,7 @@ final class RaftReplica implements Closeable {
     }
 
     boolean hasAppliedBacklog() {
-        return barrier.isCaughtUpAt(division.getStateMachine().getLastAppliedTermIndex());
+        return guard.isCaughtUpAt(division.getStateMachine().getLastAppliedTermIndex());
     }
 
     boolean hasLeader() {
@@ -167,27 +167,26 @@ final class RaftReplica implements Closeable {
     }
 
     ReplicaStatus getStatus(boolean serving) {
-        return barrier.createStatus(
-                        division.getInfo().getCurrentTerm(), getLastEntry(), serving && getLeaderTerm() != 0)
+        return guard.createStatus(division.getInfo().getCurrentTerm(), getLastEntry(), serving && getLeaderTerm() != 0)
                 .setSupportedFeatureLevel(FeatureLevel.SUPPORTED)
                 .setClusterId(clusterIdentity.getId())
                 .build();
     }
 
-    /** Updates the barrier. The wall clock serves only as a source of a term that no lost history has used. */
+    /** Updates the guard. The wall clock serves only as a source of a term that no lost history has used. */
     void compareLogs(Map<String, ReplicaStatus> peerStatuses, Predicate<Map<String, RecoveryState>> hasEvidence)
             throws IOException {
         if (hasLeader() || peerStatuses.size() < 2) {
             electionStartNanos = System.nanoTime();
         }
         boolean electionStalled = System.nanoTime() - electionStartNanos > ELECTION_WAIT_NANOS;
-        barrier.recordStatuses(getLastEntry(), peerStatuses, electionStalled, hasEvidence, System.currentTimeMillis());
-        if (division.getInfo().getCurrentTerm() < barrier.getTerm()) {
+        guard.recordStatuses(getLastEntry(), peerStatuses, electionStalled, hasEvidence, System.currentTimeMillis());
+        if (division.getInfo().getCurrentTerm() < guard.getTerm()) {
             // A vote request is the only way to raise the term of a Ratis server. Nobody counts the answer.
             RaftPeerId otherId = getPeerId(server.getId().equals(getPeerId(0)) ? 1 : 0);
             server.requestVote(RequestVoteRequestProto.newBuilder()
                     .setServerRequest(createHeader(otherId, server.getId()))
-                    .setCandidateTerm(barrier.getTerm())
+                    .setCandidateTerm(guard.getTerm())
                     .build());
         }
     }
@@ -285,7 +284,7 @@ final class RaftReplica implements Closeable {
     }
 
     private MessageLite handleVote(RequestVoteRequestProto request) throws IOException {
-        RaftLink.checkMayVote(barrier, request);
+        RaftLink.checkMayVote(guard, request);
         MessageLite reply = server.requestVote(request);
         if (!request.getPreVote()) {
             watchdog.getDirectory().syncVote();
@@ -353,7 +352,7 @@ final class RaftReplica implements Closeable {
     }
 
     private void checkMayFollow(long leaderTerm) throws IOException {
-        if (!barrier.mayHandleAppend(leaderTerm, division.getInfo().getCurrentTerm())) {
+        if (!guard.mayHandleAppend(leaderTerm, division.getInfo().getCurrentTerm())) {
             throw new IOException(
                     "this replica has restarted and may not follow the leader of term " + leaderTerm + " yet");
         }
@@ -376,7 +375,7 @@ final class RaftReplica implements Closeable {
         // A restarted replica does not know its commit index, so Ratis would truncate committed entries too.
         for (LogEntryProto entry : request.getEntriesList()) {
             TermIndex localEntry = division.getRaftLog().getTermIndex(entry.getIndex());
-            if (localEntry != null && VotingBarrier.isAcrossTermJump(localEntry.getTerm(), entry.getTerm())) {
+            if (localEntry != null && VotingGuard.isAcrossTermJump(localEntry.getTerm(), entry.getTerm())) {
                 throw new DivergedLogException(
                         "the leader's entry " + TermIndex.valueOf(entry) + " would overwrite the entry " + localEntry);
             }
@@ -386,7 +385,7 @@ final class RaftReplica implements Closeable {
     /** A snapshot replaces the whole log, and does not tell whether it contains that log. */
     private void checkNotReplaced(long snapshotTerm) throws DivergedLogException {
         TermIndex lastEntry = getLastEntry();
-        if (lastEntry.getIndex() >= 0 && VotingBarrier.isAcrossTermJump(lastEntry.getTerm(), snapshotTerm)) {
+        if (lastEntry.getIndex() >= 0 && VotingGuard.isAcrossTermJump(lastEntry.getTerm(), snapshotTerm)) {
             throw new DivergedLogException(
                     "the leader's snapshot of term " + snapshotTerm + " may lack the entry " + lastEntry);
         }

@@ -2,11 +2,11 @@ package io.nyala.catalog.raft;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.nyala.catalog.context.CatalogConfig;
+import io.nyala.catalog.context.ReplicatedLog;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.proto.ReplicaStatus;
-import io.nyala.catalog.service.CatalogConfig;
 import io.nyala.catalog.service.CatalogService;
-import io.nyala.catalog.service.ReplicatedLog;
 import io.nyala.catalog.state.CatalogImage;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.common.DurableFiles;
@@ -53,7 +53,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The catalog's log on Apache Ratis. A supervisor thread compares logs with the other replicas for the VotingBarrier,
+ * The catalog's log on Apache Ratis. A supervisor thread compares logs with the other replicas for the VotingGuard,
  * purges the log, restarts a server after a disk error, and sets aside a log that is corrupt or has diverged from the leader's.
  */
 public final class RatisLog implements ReplicatedLog, Closeable {
@@ -168,19 +168,19 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         return current == null
                 ? config.replicaAddresses().stream()
                         .collect(Collectors.toMap(NodeAddress::toString, _ -> RecoveryState.SILENT))
-                : current.getBarrier().getReplicaStates(current.getLeaderTerm());
+                : current.getVotingGuard().getReplicaStates(current.getLeaderTerm());
     }
 
     @Override
     public int getCommonFeatureLevel() {
         RaftReplica current = replica;
-        return current == null ? 0 : current.getBarrier().getCommonFeatureLevel();
+        return current == null ? 0 : current.getVotingGuard().getCommonFeatureLevel();
     }
 
     @Override
     public boolean isCaughtUp() {
         RaftReplica current = replica;
-        return current != null && current.getBarrier().isCaughtUp();
+        return current != null && current.getVotingGuard().isCaughtUp();
     }
 
     /** Whether this replica has caught up, and has also applied what it received until then. Thread-safe. */
@@ -193,7 +193,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     public void markCaughtUp() {
         RaftReplica current = replica;
         if (current != null && current.getLeaderTerm() != 0) {
-            current.getBarrier().markCaughtUp();
+            current.getVotingGuard().markCaughtUp();
         }
     }
 
@@ -229,7 +229,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                         Stream.ofNullable(replica)
                                 .flatMap(current ->
                                         current
-                                                .getBarrier()
+                                                .getVotingGuard()
                                                 .listLevelAlerts(
                                                         store.getState().getFeatureLevel())
                                                 .stream()))
@@ -346,12 +346,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 current.checkLeadership(!service.isReachingWitnesses()
                         && LeadershipMonitor.isReachedByPeer(store.getState().getWitnessNames(), statuses.values()));
                 current.compareLogs(statuses, states -> waitedForPeers && service.hasElectionEvidence(states));
-                if (current.getBarrier().isCaughtUp()) {
+                if (current.getVotingGuard().isCaughtUp()) {
                     failureAlert = null;
                     deleteIncompleteFile();
                 }
                 witnessFile.saveNames(store.getState().getWitnessNames());
-                delay = current.getBarrier().isCaughtUp() ? POLL_INTERVAL : RECOVERY_POLL_INTERVAL;
+                delay = current.getVotingGuard().isCaughtUp() ? POLL_INTERVAL : RECOVERY_POLL_INTERVAL;
             } catch (IOException | RuntimeException e) {
                 recordFailure(e.toString());
                 delay = RESTART_DELAY;

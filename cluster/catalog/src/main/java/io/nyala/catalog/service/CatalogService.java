@@ -1,5 +1,15 @@
 package io.nyala.catalog.service;
 
+import io.nyala.catalog.commit.CommitHandler;
+import io.nyala.catalog.commit.ReplicaClock;
+import io.nyala.catalog.context.CatalogConfig;
+import io.nyala.catalog.context.CatalogRuntime;
+import io.nyala.catalog.context.LeaderAnnouncer;
+import io.nyala.catalog.context.RecoveryMessages;
+import io.nyala.catalog.context.WorkerRegistry;
+import io.nyala.catalog.recovery.ClusterEvidence;
+import io.nyala.catalog.recovery.ElectionEvidence;
+import io.nyala.catalog.recovery.LogVerifier;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.codec.Delta;
@@ -321,17 +331,18 @@ public final class CatalogService implements AutoCloseable {
         CompletableFuture<AdmissionResponse> response =
                 leader == null || request.getSizeBytes() <= Delta.MAX_INLINE_MANIFEST_BYTES
                         ? CompletableFuture.completedFuture(AdmissionResponse.getDefaultInstance())
-                        : leader.admitCommit(request);
+                        : leader.getCommitHandler().admitCommit(request);
         message.respondWhenComplete(response.thenApply(
                 answer -> answer.toBuilder().setReading(clock.createReading()).build()));
     }
 
     private void handleCommit(InboundMessage message, CommitRequest request) {
         if (leader == null) {
-            message.respond(ServingLeader.createRefusal(NOT_SERVING));
+            message.respond(CommitHandler.createRefusal(NOT_SERVING));
         } else {
             // The sender applies the commit before it answers its client.
-            CompletableFuture<CommitResponse> outcome = leader.commit(request);
+            CompletableFuture<CommitResponse> outcome =
+                    leader.getCommitHandler().handleCommit(request);
             Registration priority = publisher.expediteSubscriber(message.getConnection());
             outcome.whenComplete((_, _) -> priority.close());
             message.respondWhenComplete(outcome.thenApply(response ->

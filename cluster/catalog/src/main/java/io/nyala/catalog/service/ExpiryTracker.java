@@ -1,5 +1,7 @@
 package io.nyala.catalog.service;
 
+import io.nyala.catalog.context.CatalogConfig;
+import io.nyala.catalog.context.WorkerRegistry;
 import io.nyala.common.MonotonicClock;
 import io.nyala.metadata.state.MetadataState;
 import java.util.ArrayDeque;

@@ -2,6 +2,7 @@ package io.nyala.catalog.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.catalog.context.CatalogConfig;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;

@@ -36,7 +36,7 @@ final class PackDirectory {
     Map<BlobId, Blob> loadBlobs() throws IOException {
         Map<BlobId, Blob> blobs = new HashMap<>();
         for (Map.Entry<Long, Path> file :
-                FileReplicaStorage.listNumberedFiles(directory, "pack-").entrySet()) {
+                FileMetadataStorage.listNumberedFiles(directory, "pack-").entrySet()) {
             lastNumber.set(file.getKey());
             try {
                 PackFile pack = PackFile.open(file.getValue());

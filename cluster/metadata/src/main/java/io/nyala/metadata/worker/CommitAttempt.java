@@ -58,7 +58,7 @@ final class CommitAttempt {
     private final RpcTransport transport;
     private final ControlLoop controlLoop;
     private final CatalogLink link;
-    private final MetadataReplica replica;
+    private final LocalMetadata metadata;
     private final List<? extends Change> changes;
     private final @Nullable CommitClient client;
     private final Executor encodingExecutor;
@@ -92,12 +92,12 @@ final class CommitAttempt {
     CommitAttempt(
             RpcTransport transport,
             CatalogLink link,
-            MetadataReplica replica,
+            LocalMetadata metadata,
             CommitRequest.Builder requestBuilder,
             List<? extends Change> changes,
             @Nullable CommitClient client,
             Duration baseTimeout,
-            ReplicaRuntime runtime) {
+            MetadataRuntime runtime) {
         this.request =
                 requestBuilder.setChanges(ChangeWriter.encodeChanges(changes)).build();
         this.client = client;
@@ -109,7 +109,7 @@ final class CommitAttempt {
         this.transport = transport;
         this.controlLoop = transport.getControlLoop();
         this.link = link;
-        this.replica = replica;
+        this.metadata = metadata;
         this.lastObstacle = link.describeOutage();
         this.timeout = baseTimeout.plusSeconds(request.getChanges().size() / BYTES_PER_EXTRA_SECOND);
         this.startNanos = controlLoop.getNanos();
@@ -154,7 +154,7 @@ final class CommitAttempt {
         if (wasRefused && undecidedCount == 0 && deadlineNanos - controlLoop.getNanos() < LAST_ANSWER_NANOS) {
             return;
         }
-        Optional<String> levelObstacle = replica.findLevelObstacle();
+        Optional<String> levelObstacle = metadata.findLevelObstacle();
         if (levelObstacle.isPresent()) {
             lastObstacle = levelObstacle.get();
             return;

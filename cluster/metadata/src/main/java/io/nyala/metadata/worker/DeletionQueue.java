@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds deletion records until storage listens and the replica has caught up, so that a record which is replayed after a
+ * Holds deletion records until storage listens and the local metadata has caught up, so that a record which is replayed after a
  * restart is checked against the current replica sets. Thread-safe.
  */
 final class DeletionQueue {
@@ -34,7 +34,7 @@ final class DeletionQueue {
         deliverDeletions();
     }
 
-    /** Call when the replica leaves its history, whose aborts the new one may lack. */
+    /** Call when the local metadata leaves its history, whose aborts the new one may lack. */
     synchronized void discardHeldDeletions() {
         heldDeletions.clear();
     }

@@ -17,14 +17,14 @@ import java.util.concurrent.Executor;
 final class DurabilityWaiters {
     private record Waiter(LogPosition position, CompletableFuture<Void> result) {}
 
-    private final MetadataReplica replica;
+    private final LocalMetadata metadata;
     private final CatalogLink link;
     private final Executor controlLoop;
     private final List<Waiter> waiters = new ArrayList<>();
     private boolean requesting;
 
-    DurabilityWaiters(MetadataReplica replica, CatalogLink link, Executor controlLoop) {
-        this.replica = replica;
+    DurabilityWaiters(LocalMetadata metadata, CatalogLink link, Executor controlLoop) {
+        this.metadata = metadata;
         this.link = link;
         this.controlLoop = controlLoop;
     }
@@ -45,7 +45,7 @@ final class DurabilityWaiters {
         if (requesting || leader == null) {
             return;
         }
-        MetadataState state = replica.getState();
+        MetadataState state = metadata.getState();
         waiters.stream()
                 .filter(waiter -> !Histories.containsPosition(state, waiter.position))
                 .forEach(waiter -> waiter.result.cancel(false));

@@ -14,7 +14,7 @@ final class WitnessStatus {
 
     final StablePositions stablePositions = new StablePositions();
 
-    private final MetadataReplica replica;
+    private final LocalMetadata metadata;
     private final ControlLoop controlLoop;
     private final Executor applyExecutor;
     private volatile boolean caughtUp;
@@ -23,8 +23,8 @@ final class WitnessStatus {
     private long pauseCount;
     private long verifiedPauseCount;
 
-    WitnessStatus(MetadataReplica replica, ControlLoop controlLoop, Executor applyExecutor) {
-        this.replica = replica;
+    WitnessStatus(LocalMetadata metadata, ControlLoop controlLoop, Executor applyExecutor) {
+        this.metadata = metadata;
         this.controlLoop = controlLoop;
         this.applyExecutor = applyExecutor;
         lastTickNanos = controlLoop.getNanos();
@@ -38,7 +38,7 @@ final class WitnessStatus {
     void markCaughtUp() {
         if (!caughtUp) {
             caughtUp = true;
-            applyExecutor.execute(replica::markComplete);
+            applyExecutor.execute(metadata::markComplete);
         }
     }
 
@@ -71,20 +71,20 @@ final class WitnessStatus {
     /** Reads the flags first, so that the reply's position is at least as recent as its flags. */
     WitnessReply createReply() {
         return WitnessReply.newBuilder()
-                .setEmptyDisk(replica.isIncomplete())
+                .setEmptyDisk(metadata.isIncomplete())
                 .setCaughtUp(caughtUp)
                 .setPaused(wasPaused())
                 .setStable(stablePositions.getLatestPosition())
-                .setPosition(replica.getState().getPosition())
+                .setPosition(metadata.getState().getPosition())
                 .build();
     }
 
     WorkerReport.Builder createReport() {
         return WorkerReport.newBuilder()
-                .setEmptyDisk(replica.isIncomplete())
+                .setEmptyDisk(metadata.isIncomplete())
                 .setCaughtUp(caughtUp)
                 .setStable(stablePositions.getLatestPosition())
-                .setHasArchive(replica.hasArchive())
+                .setHasArchive(metadata.hasArchive())
                 .setRecoveryAnswerCount(recoveryAnswerCount);
     }
 }

@@ -36,8 +36,8 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
 
     private final RpcTransport transport;
     private final MembershipService membership;
-    private final MetadataReplica replica;
-    private final ReplicaSynchronizer synchronizer;
+    private final LocalMetadata metadata;
+    private final MetadataSynchronizer synchronizer;
     private final CatalogLink link;
     private final WitnessStatus status;
     private final Map<String, RecoveryState> replicaStates = new LinkedHashMap<>();
@@ -50,14 +50,14 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     WorkerFenceEnvironment(
             RpcTransport transport,
             MembershipService membership,
-            MetadataReplica replica,
-            ReplicaSynchronizer synchronizer,
+            LocalMetadata metadata,
+            MetadataSynchronizer synchronizer,
             CatalogLink link,
             WitnessStatus status,
-            ReplicaRuntime runtime) {
+            MetadataRuntime runtime) {
         this.transport = transport;
         this.membership = membership;
-        this.replica = replica;
+        this.metadata = metadata;
         this.synchronizer = synchronizer;
         this.link = link;
         this.status = status;
@@ -93,7 +93,7 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
 
     @Override
     public MetadataState getState() {
-        return replica.getState();
+        return metadata.getState();
     }
 
     @Override
@@ -167,7 +167,7 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
                 .thenCompose(read -> synchronizer.catchUp(
                         read.getKey(),
                         read.getValue(),
-                        new ReplicaSynchronizer.CatalogRead(stateBeforeRead.getPosition(), wasStable, isProvisional)))
+                        new MetadataSynchronizer.CatalogRead(stateBeforeRead.getPosition(), wasStable, isProvisional)))
                 .thenRun(status::markCaughtUp);
     }
 
@@ -201,8 +201,8 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     private CompletableFuture<ConfirmationResponse> confirmLocally(LogPosition position) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    LogPosition durable = replica.getDurablePosition();
-                    if (replica.haltReason.isDone()
+                    LogPosition durable = metadata.getDurablePosition();
+                    if (metadata.haltReason.isDone()
                             || durable.getVersion() < position.getVersion()
                             || !Histories.containsPosition(getState(), position)
                             || !Histories.containsPosition(getState(), durable)) {

@@ -27,8 +27,8 @@ import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.store.FileReplicaStorage;
-import io.nyala.metadata.store.ReplicaStorage;
+import io.nyala.metadata.store.FileMetadataStorage;
+import io.nyala.metadata.store.MetadataStorage;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Registration;
@@ -59,7 +59,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The entry class of this module on a worker: the replica, the visibility fence and the commit client. */
+/** The entry class of this module on a worker: the local metadata, the visibility fence and the commit client. */
 public final class WorkerMetadataService implements MetadataService, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(WorkerMetadataService.class);
@@ -70,14 +70,14 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     private final RpcTransport transport;
     private final MembershipService membership;
-    private final ReplicaRuntime runtime;
+    private final MetadataRuntime runtime;
     private final LongSupplier maxStoredWriteId;
     private final long startIncarnation;
     private final DeletionQueue deletions = new DeletionQueue();
-    private final MetadataReplica replica;
+    private final LocalMetadata metadata;
     private final WitnessStatus status;
     private final CatalogLink link;
-    private final ReplicaSynchronizer synchronizer;
+    private final MetadataSynchronizer synchronizer;
     private final WorkerFenceEnvironment environment;
     private final VisibilityFence fence;
     private final DurabilityWaiters durabilityWaiters;
@@ -96,7 +96,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             List<NodeAddress> catalogAddresses,
             RpcTransport transport,
             MembershipService membership,
-            ReplicaRuntime runtime,
+            MetadataRuntime runtime,
             LongSupplier maxStoredWriteId)
             throws IOException {
         this.maxStoredWriteId = maxStoredWriteId;
@@ -104,25 +104,25 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         this.membership = membership;
         this.runtime = runtime;
         startIncarnation = transport.getLocalIdentity().incarnation();
-        replica = new MetadataReplica(transport, runtime, deletions);
-        status = new WitnessStatus(replica, transport.getControlLoop(), runtime.applyExecutor());
+        metadata = new LocalMetadata(transport, runtime, deletions);
+        status = new WitnessStatus(metadata, transport.getControlLoop(), runtime.applyExecutor());
         link = new CatalogLink(transport, catalogAddresses, this::createReport, status);
         synchronizer =
-                new ReplicaSynchronizer(transport, replica, runtime, this::listPublishers, this::listBlobSources);
-        environment = new WorkerFenceEnvironment(transport, membership, replica, synchronizer, link, status, runtime);
+                new MetadataSynchronizer(transport, metadata, runtime, this::listPublishers, this::listBlobSources);
+        environment = new WorkerFenceEnvironment(transport, membership, metadata, synchronizer, link, status, runtime);
         fence = new VisibilityFence(environment, transport.getControlLoop(), runtime.rules());
-        durabilityWaiters = new DurabilityWaiters(replica, link, transport.getControlLoop());
+        durabilityWaiters = new DurabilityWaiters(metadata, link, transport.getControlLoop());
     }
 
-    /** Loads the local replica and returns. It needs no other node. */
+    /** Loads the local metadata and returns. It needs no other node. */
     public static WorkerMetadataService start(
             MetadataConfig config, RpcTransport transport, MembershipService membership) throws IOException {
         Executor applyExecutor = ThreadPools.createOnDemandPool("metadata-apply", 1);
         // Platform threads, since on one processor a virtual thread would wait behind the file work of other modules.
         Executor backgroundExecutor = ThreadPools.createOnDemandPool("metadata-background", BACKGROUND_THREAD_COUNT);
-        ReplicaStorage storage = new FileReplicaStorage(config.dataDirectory(), backgroundExecutor);
-        ReplicaRuntime runtime =
-                new ReplicaRuntime(storage, applyExecutor, backgroundExecutor, new SecureRandom(), FenceRule.ALL);
+        MetadataStorage storage = new FileMetadataStorage(config.dataDirectory(), backgroundExecutor);
+        MetadataRuntime runtime =
+                new MetadataRuntime(storage, applyExecutor, backgroundExecutor, new SecureRandom(), FenceRule.ALL);
         return new WorkerMetadataService(
                         config.catalogAddresses(), transport, membership, runtime, config.maxStoredWriteId())
                 .startComponents();
@@ -132,27 +132,27 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             List<NodeAddress> catalogAddresses,
             RpcTransport transport,
             MembershipService membership,
-            ReplicaRuntime runtime)
+            MetadataRuntime runtime)
             throws IOException {
         return new WorkerMetadataService(catalogAddresses, transport, membership, runtime, () -> 0).startComponents();
     }
 
     @Override
     public MetadataState getSnapshot() {
-        return replica.getState();
+        return metadata.getState();
     }
 
     @Override
     public CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale) {
-        return replica.haltReason.isDone()
+        return metadata.haltReason.isDone()
                 ? CompletableFuture.failedFuture(
-                        new NyalaException(SqlState.CANNOT_CONNECT_NOW, replica.haltReason.join()))
+                        new NyalaException(SqlState.CANNOT_CONNECT_NOW, metadata.haltReason.join()))
                 : fence.getFencedSnapshot(minVersion, allowStale);
     }
 
     @Override
     public void addSnapshotListener(Consumer<MetadataSnapshot> listener) {
-        replica.addSnapshotListener(listener);
+        metadata.addSnapshotListener(listener);
     }
 
     @Override
@@ -214,7 +214,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         return commitChanges(changes, writeIds, sync, null, timeout);
     }
 
-    /** Also waits briefly for the local replica, so that getSnapshot normally shows the commit. */
+    /** Also waits briefly for the local metadata, so that getSnapshot normally shows the commit. */
     @Override
     public CommitResult commitChanges(
             List<? extends Change> changes,
@@ -249,7 +249,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                 .setSync(sync)
                 .addAllWriteIds(writeIds);
         CompletableFuture<CommitResponse> response =
-                new CommitAttempt(transport, link, replica, request, changes, client, timeout, runtime).start();
+                new CommitAttempt(transport, link, metadata, request, changes, client, timeout, runtime).start();
         // An abort is harmless after an unknown outcome too: whichever of the two the catalog applies first wins.
         return response.whenComplete((_, error) -> {
                     if (error != null) {
@@ -282,7 +282,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     @Override
     public boolean hasStorageFailed() {
-        return replica.hasStorageFailed();
+        return metadata.hasStorageFailed();
     }
 
     @Override
@@ -297,12 +297,12 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     /** Completes with the reason if this worker's disk is of a fork or of another cluster. It is then disconnected. */
     public CompletableFuture<String> getHaltReason() {
-        return replica.haltReason;
+        return metadata.haltReason;
     }
 
     /** Returns the nodes for which reads or writes wait, and why. The reason is empty if nothing waits. */
     public RecoveryStatus getRecoveryStatus() {
-        Optional<String> levelObstacle = replica.findLevelObstacle().filter(_ -> isCatalogReachable());
+        Optional<String> levelObstacle = metadata.findLevelObstacle().filter(_ -> isCatalogReachable());
         if (levelObstacle.isPresent()) {
             return RecoveryStatus.newBuilder().setReason(levelObstacle.get()).build();
         }
@@ -323,7 +323,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                         + name);
         return Stream.concat(
                         archiveAlerts,
-                        replica.isStorageBlocked()
+                        metadata.isStorageBlocked()
                                 ? Stream.of("the disk blocks the writing of metadata")
                                 : Stream.empty())
                 .toList();
@@ -345,8 +345,8 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     private WorkerMetadataService startComponents() {
         ControlLoop controlLoop = transport.getControlLoop();
-        replica.setDurabilityListener(() -> controlLoop.execute(link::sendReports));
-        replica.addSnapshotListener(snapshot ->
+        metadata.setDurabilityListener(() -> controlLoop.execute(link::sendReports));
+        metadata.addSnapshotListener(snapshot ->
                 versionWaiters.headMap(snapshot.getVersion(), true).values().forEach(waiter -> waiter.complete(null)));
         registrations.add(link.addLeaderListener(() -> {
             synchronizer.resubscribe();
@@ -361,14 +361,14 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             durabilityWaiters.sendRequest();
             environment.discardStableCopy();
 
-            if (replica.hasStorageFailed()) {
-                runtime.applyExecutor().execute(replica::retryStorage);
+            if (metadata.hasStorageFailed()) {
+                runtime.applyExecutor().execute(metadata::retryStorage);
             }
         }));
-        replica.haltReason.thenAccept(transport::disconnect);
+        metadata.haltReason.thenAccept(transport::disconnect);
         transport.registerHandler(
                 MetadataMessages.REFUSE_WORKER,
-                message -> replica.haltReason.complete(
+                message -> metadata.haltReason.complete(
                         message.parsePayload(StringValue.parser()).getValue()));
         environment.start();
         synchronizer.start();
@@ -380,7 +380,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     private void verifyState() {
         boolean isUnverified = !isCatalogReachable()
                 && (!isCaughtUp() || !fence.getAwaitedNames().isEmpty());
-        if (!(status.wasPaused() || isUnverified) || !runningVerification.isDone() || replica.haltReason.isDone()) {
+        if (!(status.wasPaused() || isUnverified) || !runningVerification.isDone() || metadata.haltReason.isDone()) {
             return;
         }
         long pauseCount = status.countPauses();
@@ -391,7 +391,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             } else if (!isCaughtUp()) {
                 link.findClusterMismatch()
                         .ifPresent(
-                                mismatch -> replica.haltReason.complete(
+                                mismatch -> metadata.haltReason.complete(
                                         "the catalog refuses this worker: " + mismatch
                                                 + ". Find out which node has the wrong data directory, correct that, and restart the worker"));
             }
@@ -412,7 +412,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                     .thenRunAsync(
                             () -> {
                                 synchronizedLeader = leader;
-                                deletions.markCaughtUp(replica::getState);
+                                deletions.markCaughtUp(metadata::getState);
                                 link.sendReports();
                             },
                             transport.getControlLoop());
@@ -429,7 +429,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     private CompletableFuture<CommitResponse> sendOperations(
             List<Operation> operations, CommitRequest.Builder request, Duration timeout) {
-        return new CommitAttempt(transport, link, replica, request, operations, null, timeout, runtime).start();
+        return new CommitAttempt(transport, link, metadata, request, operations, null, timeout, runtime).start();
     }
 
     private CompletableFuture<Void> waitForVersion(long version) {
@@ -443,7 +443,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     private WorkerReport.Builder createReport() {
         WorkerReport.Builder report = status.createReport();
-        MetadataState state = replica.getState();
+        MetadataState state = metadata.getState();
         List<WorkerInfo> knownWorkers = membership.getView().getWorkers();
         if (state.getWitnessNames().size() <= RecoveryRule.TOLERATED_OLD_DISK_COUNT) {
             knownWorkers.forEach(worker -> report.addKnownWorkerNames(worker.name()));
@@ -451,19 +451,19 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         return report.setSupportedFeatureLevel(FeatureLevel.SUPPORTED)
                 .setUnregistered(!membership.isRegistered())
                 .setUnknownToPeers(!membership.isRegistered() && knownWorkers.size() == 1)
-                .setStorageFailed(replica.hasStorageFailed() || replica.isStorageBlocked())
+                .setStorageFailed(metadata.hasStorageFailed() || metadata.isStorageBlocked())
                 .setStartIncarnation(startIncarnation)
                 .setMaxStoredWriteId(maxStoredWriteId.getAsLong())
                 .setMaxHeapBytes(HeapBudget.getHeapBytes())
                 .addAllRetainedWriteIds(retainedWriteIds)
                 .setApplied(state.getPosition())
-                .setDurable(replica.getDurablePosition())
+                .setDurable(metadata.getDurablePosition())
                 .addAllWitnessNames(state.getWitnessNames())
                 .setRack(membership.getLocalWorker().rack())
                 .setAddress(transport.getLocalAddress().toString());
     }
 
-    /** An empty replica starts with the copy that synchronizeWithLeader makes. */
+    /** An empty worker starts with the copy that synchronizeWithLeader makes. */
     private List<NodeAddress> listPublishers() {
         return getSnapshot().getVersion() == 0 ? List.of() : listLeaderAddress();
     }

@@ -82,13 +82,13 @@ class StoredBlobsTest {
     @Test
     void smallDeltasThatRewriteLargeBlobsTakeBoundedHeapAlsoInAReplay() throws IOException {
         MetadataState state = createLargeTables();
-        try (FileReplicaStorage storage = new FileReplicaStorage(directory, _ -> {})) {
+        try (FileMetadataStorage storage = new FileMetadataStorage(directory, _ -> {})) {
             storage.loadState(_ -> {});
             storage.replaceState(state);
         }
 
         // The executor starts no checkpoint, as if the disk were slow, so this storage is not closed.
-        FileReplicaStorage storage = new FileReplicaStorage(directory, _ -> {});
+        FileMetadataStorage storage = new FileMetadataStorage(directory, _ -> {});
         state = storage.loadState(_ -> {});
         for (int index = 0; index < TABLE_COUNT; index++) {
             MetadataEditor.Result version = commit(state, new Change.RenameColumn(30_000 + index, 1, "mass"));
@@ -97,7 +97,7 @@ class StoredBlobsTest {
         }
         assertThat(getHeapBytes(state)).isLessThan(MAX_HEAP_BYTES);
 
-        try (FileReplicaStorage restarted = new FileReplicaStorage(directory, Runnable::run)) {
+        try (FileMetadataStorage restarted = new FileMetadataStorage(directory, Runnable::run)) {
             MetadataState replayed = restarted.loadState(_ -> {});
             assertThat(replayed.getPosition()).isEqualTo(state.getPosition());
             assertThat(getHeapBytes(replayed)).isLessThan(MAX_HEAP_BYTES);

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.TestLog;
 import io.nyala.metadata.fence.FenceRule;
-import io.nyala.metadata.store.FileReplicaStorage;
+import io.nyala.metadata.store.FileMetadataStorage;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
 import java.io.IOException;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CatchUpHeapTest {
-    /** Each delta rewrites 1 MiB, which the replica holds until it publishes the last version of the batch. */
+    /** Each delta rewrites 1 MiB, which the local metadata holds until it publishes the last version of the batch. */
     @Test
     void catchUpHoldsFewVersionsAtATime(@TempDir Path directory) throws IOException {
         TestLog log = new TestLog();
@@ -29,13 +29,13 @@ class CatchUpHeapTest {
         List<Long> publishedVersions = new ArrayList<>(List.of(0L));
 
         try (NettyTransport transport = NettyTransport.start(TransportConfig.forLoopback("worker"));
-                FileReplicaStorage storage = new FileReplicaStorage(directory, Runnable::run)) {
-            MetadataReplica replica = new MetadataReplica(
+                FileMetadataStorage storage = new FileMetadataStorage(directory, Runnable::run)) {
+            LocalMetadata metadata = new LocalMetadata(
                     transport,
-                    new ReplicaRuntime(storage, Runnable::run, Runnable::run, new Random(1), FenceRule.ALL),
+                    new MetadataRuntime(storage, Runnable::run, Runnable::run, new Random(1), FenceRule.ALL),
                     new DeletionQueue());
-            replica.addSnapshotListener(snapshot -> publishedVersions.add(snapshot.getVersion()));
-            replica.applyDeltas(
+            metadata.addSnapshotListener(snapshot -> publishedVersions.add(snapshot.getVersion()));
+            metadata.applyDeltas(
                     log.getVersions().stream()
                             .map(version -> version.delta().bytes())
                             .toList(),

@@ -9,7 +9,7 @@ import io.nyala.metadata.proto.RecoveryResponse;
 import io.nyala.metadata.protocol.FileSearch;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.worker.ReplicaRuntime;
+import io.nyala.metadata.worker.MetadataRuntime;
 import io.nyala.metadata.worker.WorkerMetadataService;
 import io.nyala.rpc.Lane;
 import io.nyala.testing.simulation.MembershipCluster;
@@ -85,7 +85,7 @@ final class MetadataCluster {
                             catalog.addresses,
                             process,
                             client,
-                            new ReplicaRuntime(getDisk(name), process, process, simulator.getRandom(), rules)));
+                            new MetadataRuntime(getDisk(name), process, process, simulator.getRandom(), rules)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

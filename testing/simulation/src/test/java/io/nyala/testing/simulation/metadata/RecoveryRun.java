@@ -9,7 +9,7 @@ import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.RecoveryRequest;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.store.ReplicaStorage.Marker;
+import io.nyala.metadata.store.MetadataStorage.Marker;
 import io.nyala.metadata.worker.WorkerMetadataService;
 import io.nyala.rpc.Registration;
 import io.nyala.testing.simulation.SimulatedTransport;

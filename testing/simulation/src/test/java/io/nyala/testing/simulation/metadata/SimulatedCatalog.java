@@ -1,7 +1,7 @@
 package io.nyala.testing.simulation.metadata;
 
-import io.nyala.catalog.service.CatalogConfig;
-import io.nyala.catalog.service.FirstStartPermit;
+import io.nyala.catalog.context.CatalogConfig;
+import io.nyala.catalog.context.FirstStartPermit;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;

@@ -3,7 +3,7 @@ package io.nyala.testing.simulation.metadata;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
-import io.nyala.metadata.store.ReplicaStorage;
+import io.nyala.metadata.store.MetadataStorage;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A worker's metadata disk. It remembers every content that it has held, so that a restart can find any older copy. */
-final class SimulatedDisk implements ReplicaStorage {
+final class SimulatedDisk implements MetadataStorage {
     private static final int LOG_VERSION_COUNT = 8;
 
     /** @param log the last versions, which a start replays */

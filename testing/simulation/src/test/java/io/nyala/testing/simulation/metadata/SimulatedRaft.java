@@ -1,14 +1,14 @@
 package io.nyala.testing.simulation.metadata;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.nyala.catalog.context.CatalogConfig;
+import io.nyala.catalog.context.CatalogRuntime;
+import io.nyala.catalog.context.ReplicatedLog;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.catalog.raft.PeerFilter;
-import io.nyala.catalog.raft.VotingBarrier;
-import io.nyala.catalog.service.CatalogConfig;
-import io.nyala.catalog.service.CatalogRuntime;
+import io.nyala.catalog.raft.VotingGuard;
 import io.nyala.catalog.service.CatalogService;
-import io.nyala.catalog.service.ReplicatedLog;
 import io.nyala.catalog.state.CatalogImage;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.common.NyalaException;
@@ -37,7 +37,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One catalog process: the real CatalogService, CatalogStore and VotingBarrier on a plain Raft with pre-votes in place
+ * One catalog process: the real CatalogService, CatalogStore and VotingGuard on a plain Raft with pre-votes in place
  * of Ratis, with the timeouts of RaftSettings and RatisLog. Like Ratis, it trusts its disk and has no snapshots here.
  */
 final class SimulatedRaft implements ReplicatedLog {
@@ -64,7 +64,7 @@ final class SimulatedRaft implements ReplicatedLog {
     private final Map<Integer, CompletableFuture<CommitResponse>> pendingAppends = new HashMap<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private Map<String, ReplicaStatus> peerStatuses = new TreeMap<>();
-    private VotingBarrier barrier;
+    private VotingGuard guard;
     private boolean leading;
     private int appliedCount;
     private long sendCount;
@@ -100,7 +100,7 @@ final class SimulatedRaft implements ReplicatedLog {
         this.disk = disk;
         name = process.getLocalIdentity().name();
         peerNames = catalog.names.stream().filter(other -> !other.equals(name)).toList();
-        barrier = createBarrier(RecoveryState.fromAnswer(false, disk.incomplete));
+        guard = createBarrier(RecoveryState.fromAnswer(false, disk.incomplete));
         process.getClusterIdentity().setId(disk.clusterId);
         process.getClusterIdentity()
                 .addListener(() -> disk.clusterId = process.getClusterIdentity().getId());
@@ -155,22 +155,22 @@ final class SimulatedRaft implements ReplicatedLog {
 
     @Override
     public Map<String, RecoveryState> getReplicaStates() {
-        return barrier.getReplicaStates(getLeaderTerm());
+        return guard.getReplicaStates(getLeaderTerm());
     }
 
     @Override
     public int getCommonFeatureLevel() {
-        return barrier.getCommonFeatureLevel();
+        return guard.getCommonFeatureLevel();
     }
 
     @Override
     public boolean isCaughtUp() {
-        return barrier.isCaughtUp();
+        return guard.isCaughtUp();
     }
 
     @Override
     public void markCaughtUp() {
-        barrier.markCaughtUp();
+        guard.markCaughtUp();
     }
 
     @Override
@@ -179,8 +179,8 @@ final class SimulatedRaft implements ReplicatedLog {
         return CompletableFuture.completedFuture(null);
     }
 
-    private VotingBarrier createBarrier(RecoveryState localState) {
-        return new VotingBarrier(
+    private VotingGuard createBarrier(RecoveryState localState) {
+        return new VotingGuard(
                 catalog.names.stream().map(SimulatedRaft::formatAddress).toList(), formatAddress(name), localState);
     }
 
@@ -203,24 +203,24 @@ final class SimulatedRaft implements ReplicatedLog {
         }
     }
 
-    /** Gives the barrier the answers to the previous poll, and sends the next. */
+    /** Gives the guard the answers to the previous poll, and sends the next. */
     private void compareLogs() {
         Map<String, ReplicaStatus> acceptedStatuses = peerFilter.filterStatuses(getStatus(), peerStatuses);
         if (hasLeader() || acceptedStatuses.size() < 2) {
             stallStartTick = tick;
         }
-        barrier.recordStatuses(
+        guard.recordStatuses(
                 disk.getLastEntry(),
                 acceptedStatuses,
                 tick - stallStartTick > STALLED_TICK_COUNT,
                 states -> tick > FULL_COMPARISON_TICK_COUNT && service.hasElectionEvidence(states),
                 FIRST_WALL_CLOCK_MILLIS + simulator.getNanos() / 1_000_000);
-        observeTerm(barrier.getTerm());
-        disk.incomplete &= !barrier.isCaughtUp();
+        observeTerm(guard.getTerm());
+        disk.incomplete &= !guard.isCaughtUp();
         if (!store.getState().getWitnessNames().isEmpty()) {
             disk.witnessNames = store.getState().getWitnessNames();
         }
-        statusTick = tick + (barrier.isCaughtUp() ? STATUS_TICK_COUNT : 1);
+        statusTick = tick + (guard.isCaughtUp() ? STATUS_TICK_COUNT : 1);
         Map<String, ReplicaStatus> statuses = new TreeMap<>();
         peerStatuses = statuses;
         for (String peerName : peerNames) {
@@ -233,7 +233,7 @@ final class SimulatedRaft implements ReplicatedLog {
     }
 
     private ReplicaStatus getStatus() {
-        return barrier.createStatus(disk.term, disk.getLastEntry(), service.isServing() && leading)
+        return guard.createStatus(disk.term, disk.getLastEntry(), service.isServing() && leading)
                 .setClusterId(process.getClusterIdentity().getId())
                 .addAllWitnessNames(disk.witnessNames)
                 .build();
@@ -246,7 +246,7 @@ final class SimulatedRaft implements ReplicatedLog {
     private void requestVotes(boolean preVote) {
         long term = disk.term + 1;
         TermIndex lastEntry = disk.getLastEntry();
-        if (!barrier.mayVote(preVote, term, lastEntry)) {
+        if (!guard.mayVote(preVote, term, lastEntry)) {
             return;
         }
         if (!preVote) {
@@ -274,7 +274,7 @@ final class SimulatedRaft implements ReplicatedLog {
     }
 
     private @Nullable VoteReply handleVoteRequest(boolean preVote, String candidate, long term, TermIndex lastEntry) {
-        if (!barrier.mayVote(preVote, term, lastEntry)) {
+        if (!guard.mayVote(preVote, term, lastEntry)) {
             return null;
         }
         boolean isCurrent = lastEntry.compareTo(disk.getLastEntry()) >= 0;
@@ -357,7 +357,7 @@ final class SimulatedRaft implements ReplicatedLog {
 
     private @Nullable AppendReply handleAppend(
             long term, int previousCount, long previousTerm, List<CatalogDisk.Entry> entries, int commitCount) {
-        if (!barrier.mayHandleAppend(term, disk.term)) {
+        if (!guard.mayHandleAppend(term, disk.term)) {
             return null;
         }
         observeTerm(term);
@@ -373,8 +373,7 @@ final class SimulatedRaft implements ReplicatedLog {
         for (CatalogDisk.Entry entry : entries) {
             if (index < disk.entries.size() && disk.entries.get(index).term() != entry.term()) {
                 if (index < appliedCount
-                        || VotingBarrier.isAcrossTermJump(
-                                disk.entries.get(index).term(), entry.term())) {
+                        || VotingGuard.isAcrossTermJump(disk.entries.get(index).term(), entry.term())) {
                     setLogAside();
                     return null;
                 }
@@ -393,7 +392,7 @@ final class SimulatedRaft implements ReplicatedLog {
         disk.setLogAside();
         appliedCount = 0;
         store.resetTo(CatalogImage.EMPTY);
-        barrier = createBarrier(RecoveryState.EMPTY);
+        guard = createBarrier(RecoveryState.EMPTY);
         peerStatuses = new TreeMap<>();
         statusTick = 0;
     }
