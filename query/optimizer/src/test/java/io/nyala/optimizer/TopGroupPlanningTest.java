@@ -1,9 +1,13 @@
 package io.nyala.optimizer;
 
 import static io.nyala.optimizer.PlannerFixture.explainQueryAtLevel;
+import static io.nyala.optimizer.PlannerFixture.formatPlan;
+import static io.nyala.optimizer.PlannerFixture.planQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.format.Feature;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,5 +39,12 @@ final class TopGroupPlanningTest {
             })
     void omitsAFilterThatIsInvalidOrSavesLittle(String sql) {
         assertThat(explainQueryAtLevel(LEVEL, sql)).doesNotContain("Top Group Filter");
+    }
+
+    @Test
+    void omitsTheFilterIfTheReportsOfManyWorkersCostMoreThanTheStates() {
+        String sql = GROUPING + "ORDER BY count(*) DESC LIMIT ";
+        assertThat(formatPlan(planQuery(sql + 100, 250, Set.of()))).contains("Top Group Filter");
+        assertThat(formatPlan(planQuery(sql + 2000, 250, Set.of()))).doesNotContain("Top Group Filter");
     }
 }

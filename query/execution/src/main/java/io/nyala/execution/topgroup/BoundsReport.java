@@ -82,7 +82,11 @@ final class BoundsReport implements AutoCloseable {
         return GroupScores.findScoreOfRank(groupScores.elements(), groupScores.size(), groupLimit) > cutoff;
     }
 
-    synchronized List<Batch> buildReport() {
+    /** Among many uniform groups, individual bounds would only cost the coordinator time. */
+    synchronized List<Batch> buildReport(int groupLimit) {
+        if (cutoff > scores.getIdentity() && !isSelective(groupLimit)) {
+            return List.of(createCommonRow(keyTypes, bounds.getCommonLowerBound(), bounds.findCutoff(0)));
+        }
         Int2IntMap bestGroupsByBucket = new Int2IntOpenHashMap();
         for (int group = 0; group < groupScores.size(); group++) {
             int bestGroup = bestGroupsByBucket.getOrDefault(groupBuckets.getInt(group), group);

@@ -224,7 +224,7 @@ public final class StateFilter implements AutoCloseable {
     private boolean publishReport(BoundsReport report) {
         try (report;
                 boundsReservation) {
-            reportFuture.complete(report.buildReport());
+            reportFuture.complete(report.buildReport(ranking.groupLimit()));
             return report.isSelective(ranking.groupLimit());
         }
     }

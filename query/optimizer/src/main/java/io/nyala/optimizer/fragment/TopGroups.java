@@ -19,6 +19,8 @@ final class TopGroups {
     private static final int MAX_GROUP_LIMIT = 2000;
     /** Fewer states cost less to send than two more fragments and a round trip to the coordinator. */
     private static final double MIN_STATES_PER_NODE = 100_000;
+    /** A row of a report costs about as much as this many states. */
+    private static final double STATES_PER_REPORT_ROW = 3;
     /** The reports of few nodes may be longer, which makes their bounds tighter. */
     private static final int TOTAL_EXTRA_BUCKET_COUNT = 1024;
 
@@ -35,7 +37,7 @@ final class TopGroups {
                 || topN.rowCount() < 1
                 || topN.rowCount() > MAX_GROUP_LIMIT
                 || !context.isEnabled(OptionalRule.FILTER_TOP_GROUPS)
-                || !context.acceptsRewrite(stateEstimate.rowCount() >= MIN_STATES_PER_NODE * nodeCount)
+                || !context.acceptsRewrite(isBeneficial(topN, stateEstimate, nodeCount))
                 || !context.snapshot().hasFeature(Feature.TOP_GROUP_FILTERS)
                 // A backup scan may supply the rows for the bounds that another node has reported.
                 || !PlanProperties.isDeterministic(aggregate.input())) {
@@ -49,14 +51,25 @@ final class TopGroups {
         if (call == null || order == null) {
             return null;
         }
-        int groupLimit = (int) topN.rowCount();
+
         return new GroupRanking(
                 aggregate.keys(),
                 order,
                 call.outputs(),
                 sortKey.isNullsFirst(),
-                groupLimit,
-                2 * groupLimit + Math.max(MIN_EXTRA_BUCKET_COUNT, TOTAL_EXTRA_BUCKET_COUNT / nodeCount));
+                (int) topN.rowCount(),
+                getReportedBucketCount(topN, nodeCount));
+    }
+
+    /** The coordinator alone reads all reports, while the nodes would send their states in parallel. */
+    private static boolean isBeneficial(TopN topN, Estimate stateEstimate, int nodeCount) {
+        double reportRowCount = (double) nodeCount * getReportedBucketCount(topN, nodeCount);
+        return stateEstimate.rowCount() / nodeCount
+                >= Math.max(MIN_STATES_PER_NODE, STATES_PER_REPORT_ROW * reportRowCount);
+    }
+
+    private static int getReportedBucketCount(TopN topN, int nodeCount) {
+        return 2 * (int) topN.rowCount() + Math.max(MIN_EXTRA_BUCKET_COUNT, TOTAL_EXTRA_BUCKET_COUNT / nodeCount);
     }
 
     private static @Nullable Order findOrder(AggregateCall partialCall, boolean isDescending) {
