@@ -19,7 +19,7 @@ work beside this release.
 1. A leader adds the rise to level 5 to the entry that starts its epoch, so it takes no commit below that level.
 2. It waits instead while a running worker or replica reports a lower level. Stopped nodes are not awaited: they refuse the metadata when they return.
 3. A worker sends no commit while its metadata is below level 5. Under an old leader, an upgraded follower would apply a
-   `VerifyDefinition` that the leader rejects, and the catalog would fork.
+   verification that the leader rejects, and the catalog would fork.
 4. A worker's fence does not count a witness that reports no stable position.
 5. A new cluster starts at the highest level.
 

@@ -6,7 +6,6 @@ import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.file.NewFile;
-import io.nyala.metadata.file.WriteHorizon;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.metadata.relation.PartitionSelection;
@@ -105,37 +104,8 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
         }
     }
 
-    /**
-     * A serialization failure unless selection holds exactly the rows that it held at baseVersion. Compaction does not
-     * change them. It must precede the changes of its commit that add or remove rows of the table.
-     */
-    record VerifyRows(
-            int tableId, PartitionSelection selection, long baseVersion, WriteHorizon baseHorizon, long baseRowCount)
-            implements Request {
-        /** @param base a committed snapshot that has the table */
-        public static VerifyRows of(MetadataSnapshot base, int tableId, PartitionSelection selection) {
-            return new VerifyRows(
-                    tableId,
-                    selection,
-                    base.getVersion(),
-                    base.getWriteHorizon(),
-                    base.findTable(tableId).orElseThrow().countRows(selection, base.getFeatureLevel()));
-        }
-    }
-
-    /** A serialization failure if the schema has a table other than tableIds. */
-    record VerifyTables(int schemaId, List<Integer> tableIds) implements Request {}
-
-    /** A serialization failure unless key has expectedValue. */
-    record VerifyDefinition(DefinitionKey key, long expectedValue) implements Request {}
-
-    /**
-     * A serialization failure if the name of the table, or of a column of columnNamesById, denotes another one. It is also
-     * one if such a name denotes none, and Extension.TABLE_MIGRATION_COUNT is no longer migrationCount.
-     */
-    record VerifyAppend(
-            int tableId, String schemaName, String tableName, Map<Integer, String> columnNamesById, int migrationCount)
-            implements Request {}
+    /** A serialization failure unless key has expectedValue. It must precede the changes of its commit that affect key. */
+    record Verify(ReadKey key, long expectedValue) implements Request {}
 
     /** The condition on the replica sets under which the workers leavingNames may be removed. */
     record VerifyReplicas(List<String> leavingNames, long baseVersion, List<String> keeperNames) implements Request {}

@@ -3,10 +3,10 @@ package io.nyala.metadata;
 import io.nyala.metadata.format.Tagged;
 
 /**
- * Names one fact about the definitions in a snapshot, whose value Change.VerifyDefinition compares. The fields that an
+ * Names one fact about the definitions in a snapshot, whose value Change.Verify compares. The fields that an
  * aspect does not use are 0 or empty.
  */
-public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String name) {
+public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String name) implements ReadKey {
     /** Log entries store the tag and the value, so never change how a value is computed. */
     public enum Aspect implements Tagged {
         /** The id of the schema with name. */

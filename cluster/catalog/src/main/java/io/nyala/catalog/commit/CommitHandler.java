@@ -8,6 +8,7 @@ import io.nyala.catalog.witness.SyncTracker;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.codec.ChangeReader;
 import io.nyala.metadata.codec.ChangeWriter;
@@ -326,7 +327,7 @@ public final class CommitHandler {
                         .allMatch(change -> change instanceof Change.SetWorkerLifecycle
                                 || change instanceof Change.RecordTime
                                 || change instanceof Change.VerifyReplicas
-                                || change instanceof Change.VerifyDefinition);
+                                || change instanceof Change.Verify(DefinitionKey _, long _));
     }
 
     private static NyalaException createStoppedError() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.Operation;
+import io.nyala.metadata.ReadKey;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
@@ -77,23 +78,22 @@ public final class ChangeReader {
             case DROP_PARTITIONS -> new Change.DropPartitions(in.readInt(), readKeyValues());
             case DROP_PARTITION_RANGE -> new Change.DropPartitions(in.readInt(), in.readKeyConditions());
             case VERIFY_ROWS ->
-                new Change.VerifyRows(
-                        in.readInt(), in.readPartitionSelection(), in.readLong(), in.readWriteHorizon(), in.readLong());
-            case VERIFY_TABLES -> new Change.VerifyTables(in.readInt(), in.readInts());
+                readVerification(new ReadKey.Rows(
+                        in.readInt(), in.readPartitionSelection(), in.readLong(), in.readWriteHorizon()));
+            case VERIFY_TABLES -> new Change.Verify(new ReadKey.OtherTables(in.readInt(), in.readInts()), 0);
             case VERIFY_REPLICAS -> new Change.VerifyReplicas(in.readStrings(), in.readLong(), in.readStrings());
             case SPLIT_REPLICA_SET ->
                 new Change.SplitReplicaSet(in.readInt(), in.readMap(in::readInt, () -> in.readList(in::readLong)));
             case VERIFY_DEFINITION ->
-                new Change.VerifyDefinition(
-                        new DefinitionKey(
-                                in.readEnum(DefinitionKey.Aspect.class), in.readInt(), in.readInt(), in.readString()),
-                        in.readLong());
+                readVerification(new DefinitionKey(
+                        in.readEnum(DefinitionKey.Aspect.class), in.readInt(), in.readInt(), in.readString()));
             case VERIFY_APPEND ->
-                new Change.VerifyAppend(
-                        in.readInt(),
-                        in.readString(),
-                        in.readString(),
-                        in.readMap(in::readInt, in::readString),
+                new Change.Verify(
+                        new ReadKey.AppendTarget(
+                                in.readInt(),
+                                in.readString(),
+                                in.readString(),
+                                in.readMap(in::readInt, in::readString)),
                         in.readInt());
             case RECORD_DIGESTED_LABEL -> new Change.RecordLabel(in.readInt(), in.readString(), in.readLong());
             case RECORD_IMPORT -> new Change.RecordImport(in.readInt(), in.readBytes(), in.readBoolean());
@@ -146,6 +146,10 @@ public final class ChangeReader {
 
     private Change.OverwritePartitions readOverwrite() {
         return new Change.OverwritePartitions(in.readInt(), readFiles(), readStatistics());
+    }
+
+    private Change.Verify readVerification(ReadKey key) {
+        return new Change.Verify(key, in.readLong());
     }
 
     private Change.LockFiles readLock() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.Operation;
+import io.nyala.metadata.ReadKey;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.vector.codec.ValueCodec;
@@ -117,14 +118,7 @@ public final class ChangeWriter {
             when areEqualities(c.conditions()) ->
                 List.of(ChangeTag.DROP_PARTITIONS, c.tableId(), encodeValues(c.conditions()));
             case Change.DropPartitions c -> List.of(ChangeTag.DROP_PARTITION_RANGE, c.tableId(), c.conditions());
-            case Change.VerifyRows c ->
-                List.of(
-                        ChangeTag.VERIFY_ROWS,
-                        c.tableId(),
-                        c.selection(),
-                        c.baseVersion(),
-                        c.baseHorizon(),
-                        c.baseRowCount());
+            case Change.Verify c -> listVerificationFields(c);
             case Change.UndropTable c -> List.of(ChangeTag.UNDROP_TABLE, c.tableId(), c.schemaId(), c.ownerId());
             case Change.RecordTime c -> List.of(ChangeTag.RECORD_TIME, c.timeMicros());
             case Change.DeleteFiles c -> List.of(ChangeTag.DELETE_FILES, c.tableId(), c.fileIds());
@@ -138,27 +132,10 @@ public final class ChangeWriter {
                         c.tableId(),
                         c.fileIds(),
                         FileCodec.encodeAttributes(c.attributes()));
-            case Change.VerifyTables c -> List.of(ChangeTag.VERIFY_TABLES, c.schemaId(), c.tableIds());
             case Change.VerifyReplicas c ->
                 List.of(ChangeTag.VERIFY_REPLICAS, c.leavingNames(), c.baseVersion(), c.keeperNames());
             case Change.SplitReplicaSet c ->
                 List.of(ChangeTag.SPLIT_REPLICA_SET, c.replicaSetId(), c.fileIdsByTableId());
-            case Change.VerifyDefinition(DefinitionKey key, long expectedValue) ->
-                List.of(
-                        ChangeTag.VERIFY_DEFINITION,
-                        key.aspect(),
-                        key.objectId(),
-                        key.secondaryId(),
-                        key.name(),
-                        expectedValue);
-            case Change.VerifyAppend c ->
-                List.of(
-                        ChangeTag.VERIFY_APPEND,
-                        c.tableId(),
-                        c.schemaName(),
-                        c.tableName(),
-                        c.columnNamesById(),
-                        c.migrationCount());
             case Change.RecordLabel c
             when c.contentDigest() != 0 ->
                 List.of(ChangeTag.RECORD_DIGESTED_LABEL, c.tableId(), c.label(), c.contentDigest());
@@ -173,6 +150,20 @@ public final class ChangeWriter {
                 List.of(ChangeTag.UPDATE_REPLICA_SET, c.replicaSetId(), c.baseModifiedVersion(), c.workerNames());
             case Change.RecordImport c -> List.of(ChangeTag.RECORD_IMPORT, c.tableId(), c.entries(), c.requiresNew());
             case Change.SetWorkerLifecycle c -> List.of(ChangeTag.SET_WORKER_LIFECYCLE, c.workerName(), c.lifecycle());
+        };
+    }
+
+    private static List<Object> listVerificationFields(Change.Verify change) {
+        long value = change.expectedValue();
+        return switch (change.key()) {
+            case DefinitionKey k ->
+                List.of(ChangeTag.VERIFY_DEFINITION, k.aspect(), k.objectId(), k.secondaryId(), k.name(), value);
+            case ReadKey.Rows k ->
+                List.of(ChangeTag.VERIFY_ROWS, k.tableId(), k.selection(), k.baseVersion(), k.baseHorizon(), value);
+            case ReadKey.OtherTables k -> List.of(ChangeTag.VERIFY_TABLES, k.schemaId(), k.tableIds());
+            case ReadKey.AppendTarget k ->
+                List.of(ChangeTag.VERIFY_APPEND, k.tableId(), k.schemaName(), k.tableName(), k.columnNamesById(), (int)
+                        value);
         };
     }
 

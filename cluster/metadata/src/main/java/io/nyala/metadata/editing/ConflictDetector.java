@@ -2,6 +2,7 @@ package io.nyala.metadata.editing;
 
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
+import io.nyala.metadata.ReadKey;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.metadata.legacy.FileFingerprints;
@@ -17,22 +18,22 @@ import java.util.Set;
 /** Decides whether the rows that a commit removes are still those that its transaction saw. */
 public record ConflictDetector(MutableState state) {
     /** If every present row existed at the base version and their number is unchanged, no row has been removed either. */
-    public void verifyRows(Change.VerifyRows change) {
-        TableState table = state.definitions.requireTable(change.tableId());
-        FileSelector selector = table.createSelector(change.selection(), state.featureLevel);
-        LongSet mergedFileIds = findMergesOfBaseRows(change);
+    public void verifyRows(ReadKey.Rows key, long expectedRowCount) {
+        TableState table = state.definitions.requireTable(key.tableId());
+        FileSelector selector = table.createSelector(key.selection(), state.featureLevel);
+        LongSet mergedFileIds = findMergesOfBaseRows(key);
         long rowCount = 0;
         for (Blob blob : table.manifestList.blobs()) {
             PackedManifest manifest = new PackedManifest(blob);
             for (int index : selector.selectFiles(manifest)) {
                 long fileId = manifest.getFileId(index);
-                if (!change.baseHorizon().includesFile(fileId) && !mergedFileIds.contains(fileId)) {
+                if (!key.baseHorizon().includesFile(fileId) && !mergedFileIds.contains(fileId)) {
                     throw Conflicts.createRowConflict(table);
                 }
                 rowCount += manifest.getLiveRowCount(index);
             }
         }
-        if (rowCount != change.baseRowCount()) {
+        if (rowCount != expectedRowCount) {
             throw Conflicts.createRowConflict(table);
         }
     }
@@ -51,11 +52,11 @@ public record ConflictDetector(MutableState state) {
         }
     }
 
-    public void verifyTables(Change.VerifyTables change) {
-        Set<Integer> tableIds = Set.copyOf(change.tableIds());
+    public void verifyTables(ReadKey.OtherTables key) {
+        Set<Integer> tableIds = Set.copyOf(key.tableIds());
         state.definitions.relations.values().stream()
                 .filter(TableState.class::isInstance)
-                .filter(table -> table.getSchemaId() == change.schemaId() && !tableIds.contains(table.getId()))
+                .filter(table -> table.getSchemaId() == key.schemaId() && !tableIds.contains(table.getId()))
                 .findFirst()
                 .ifPresent(table -> {
                     throw Conflicts.createConflict(
@@ -73,15 +74,14 @@ public record ConflictDetector(MutableState state) {
     }
 
     /** Returns the files that compaction has written since the base version, from rows of that version only. */
-    private LongSet findMergesOfBaseRows(Change.VerifyRows change) {
+    private LongSet findMergesOfBaseRows(ReadKey.Rows key) {
         LongSet mergedFileIds = new LongOpenHashSet();
         for (List<Operation.RecordMerge> merges :
-                state.merges.tailMap(change.baseVersion(), false).values()) {
+                state.merges.tailMap(key.baseVersion(), false).values()) {
             for (Operation.RecordMerge merge : merges) {
                 if (merge.sourceFileIds().stream()
                         .mapToLong(Long::longValue)
-                        .allMatch(fileId ->
-                                change.baseHorizon().includesFile(fileId) || mergedFileIds.contains(fileId))) {
+                        .allMatch(fileId -> key.baseHorizon().includesFile(fileId) || mergedFileIds.contains(fileId))) {
                     mergedFileIds.addAll(merge.mergedFileIds());
                 }
             }

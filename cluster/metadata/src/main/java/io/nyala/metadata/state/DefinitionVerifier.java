@@ -1,14 +1,10 @@
 package io.nyala.metadata.state;
 
-import com.google.protobuf.ByteString;
-import io.nyala.common.NyalaException;
-import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.blob.BlobId;
-import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.conflict.Conflicts;
@@ -16,48 +12,19 @@ import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableHistory.DroppedTable;
-import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewMetadata;
-import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Creates and decides the changes that verify the definitions from which a transaction derived its other changes. */
-public final class DefinitionVerifier {
+/** Computes and compares the values of DefinitionKey. */
+final class DefinitionVerifier {
     private static final long OWNERSHIP_BIT = 1L << 32;
 
     private DefinitionVerifier() {}
 
-    /** Returns the change that requires key to keep the value that it has in base. */
-    public static Change.VerifyDefinition createVerification(MetadataSnapshot base, DefinitionKey key) {
-        return new Change.VerifyDefinition(key, computeValue(base, key));
-    }
-
-    /** Whether error is the serialization failure of a Change.VerifyDefinition or a Change.VerifyAppend. */
-    public static boolean isConflict(NyalaException error) {
-        return Conflicts.isDefinitionConflict(error);
-    }
-
-    public static int getMigrationCount(TableMetadata table) {
-        ByteString value = table.getExtensions().getValue(Extension.TABLE_MIGRATION_COUNT);
-        return value.isEmpty() ? 0 : new BinaryReader(value).readInt();
-    }
-
-    /** Returns the change that increments the migration count of table. */
-    public static Change createMigrationRecord(TableMetadata table) {
-        return new Change.SetExtension(
-                table.getId(),
-                Extension.TABLE_MIGRATION_COUNT.getTag(),
-                new BinaryWriter().writeFields(getMigrationCount(table) + 1).toBytes(),
-                table.getExtensions().getValue(Extension.TABLE_MIGRATION_COUNT));
-    }
-
     /** A relation or schema that has been dropped, and whose name is free, gives the error of a change of it. */
-    static void verifyDefinition(MetadataState state, Change.VerifyDefinition change) {
-        DefinitionKey key = change.key();
-        long expectedValue = change.expectedValue();
+    static void verifyDefinition(MetadataState state, DefinitionKey key, long expectedValue) {
         long value = computeValue(state, key);
         if (key.aspect() == DefinitionKey.Aspect.RIGHTS ? (expectedValue & ~value) == 0 : expectedValue == value) {
             return;
@@ -73,29 +40,8 @@ public final class DefinitionVerifier {
         throw Conflicts.createDefinitionConflict(describeKey(state, key));
     }
 
-    static void verifyAppend(MetadataState state, Change.VerifyAppend change) {
-        Optional<Relation> namedRelation = state.findRelation(change.schemaName(), change.tableName());
-        String tableDescription = "table \"" + change.tableName() + "\"";
-        if (namedRelation.filter(named -> named.getId() != change.tableId()).isPresent()) {
-            throw Conflicts.createDefinitionConflict("the name of " + tableDescription);
-        }
-        TableMetadata table = state.content.definitions.requireTable(change.tableId());
-        boolean isMigrated = getMigrationCount(table) != change.migrationCount();
-        if (isMigrated && namedRelation.isEmpty()) {
-            throw Conflicts.createDefinitionConflict("the name of " + tableDescription);
-        }
-        Map<String, Integer> columnIdsByName =
-                table.getColumns().stream().collect(Collectors.toMap(Column::name, Column::id));
-        change.columnNamesById().forEach((columnId, name) -> {
-            Integer namedId = columnIdsByName.get(name);
-            if (namedId == null ? isMigrated : !namedId.equals(columnId)) {
-                throw Conflicts.createDefinitionConflict("column \"" + name + "\" of " + tableDescription);
-            }
-        });
-    }
-
     /** Returns 0 if the object of key does not exist. */
-    private static long computeValue(MetadataSnapshot snapshot, DefinitionKey key) {
+    static long computeValue(MetadataSnapshot snapshot, DefinitionKey key) {
         int objectId = key.objectId();
         Optional<? extends Number> value = switch (key.aspect()) {
             case SCHEMA_NAME -> snapshot.findSchema(key.name()).map(Schema::id);

@@ -100,11 +100,8 @@ public final class MetadataEditor {
         switch (change) {
             case Change.AddFiles add -> resolver.addFiles(add.tableId(), add.files(), false);
             case Change.OverwritePartitions overwrite -> resolver.overwritePartitions(overwrite);
-            case Change.VerifyRows verify -> detector.verifyRows(verify);
+            case Change.Verify verify -> ReadVerifier.verifyRead(snapshot, verify);
             case Change.VerifyReplicas verify -> ReplicaVerifier.verifyReplicas(snapshot, verify);
-            case Change.VerifyTables verify -> detector.verifyTables(verify);
-            case Change.VerifyDefinition verify -> DefinitionVerifier.verifyDefinition(snapshot, verify);
-            case Change.VerifyAppend verify -> DefinitionVerifier.verifyAppend(snapshot, verify);
             case Change.FingerprintedRequest.Verify verify ->
                 detector.verifyFingerprint(
                         verify.tableId(),
@@ -202,10 +199,7 @@ public final class MetadataEditor {
             case Change.AddFiles _,
                     Change.DeleteFiles _,
                     Change.OverwritePartitions _,
-                    Change.VerifyRows _,
-                    Change.VerifyTables _,
-                    Change.VerifyDefinition _,
-                    Change.VerifyAppend _,
+                    Change.Verify _,
                     Change.VerifyReplicas _,
                     Change.FingerprintedRequest _,
                     Change.ReplaceFiles _ ->

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
+import io.nyala.metadata.ReadKey;
 import io.nyala.metadata.TestLog;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.codec.ChangeReader;
@@ -34,7 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares VerifyRows with a model that knows the identity of every row. */
+/** Compares the verification of ReadKey.Rows with a model that knows the identity of every row. */
 class ConflictDetectorTest {
     private static final int DAY_COLUMN_ID = 2;
     private static final int DAY_COUNT = 3;
@@ -60,10 +61,10 @@ class ConflictDetectorTest {
                                 WriteStatistics.EMPTY),
                         new Operation.CloseWrite(1))
                 .state();
-        Change.VerifyRows verification =
-                Change.VerifyRows.of(state, tableId, new PartitionSelection.Listed(List.of(List.of(1L, "NO"))));
+        Change.Verify verification =
+                createVerification(state, tableId, new PartitionSelection.Listed(List.of(List.of(1L, "NO"))));
 
-        assertThat(verification.baseRowCount()).isEqualTo(featureLevel == 4 ? 20 : 10);
+        assertThat(verification.expectedValue()).isEqualTo(featureLevel == 4 ? 20 : 10);
         log.commit(verification);
     }
 
@@ -85,7 +86,7 @@ class ConflictDetectorTest {
                         ? new PartitionSelection.Listed(List.of(List.of(day, "north")))
                         : new PartitionSelection.Matching(KeyCondition.ofEqualities(Map.of(DAY_COLUMN_ID, day)));
                 List<Change> verification = ChangeReader.decodeChanges(
-                        ChangeWriter.encodeChanges(List.of(Change.VerifyRows.of(base, TABLE_ID, selection))));
+                        ChangeWriter.encodeChanges(List.of(createVerification(base, TABLE_ID, selection))));
                 if (collectRowIds(findFiles(base, day)).equals(collectRowIds(findFiles(current, day)))) {
                     current.withUncommitted(verification);
                     toleratedMergeCount += findFiles(base, day).equals(findFiles(current, day)) ? 0 : 1;
@@ -181,5 +182,9 @@ class ConflictDetectorTest {
 
     private static List<DataFile> findFiles(MetadataState state, long day) {
         return state.findTable(TABLE_ID).orElseThrow().findFiles(Map.of(DAY_COLUMN_ID, day));
+    }
+
+    private static Change.Verify createVerification(MetadataState base, int tableId, PartitionSelection selection) {
+        return ReadVerifier.createVerification(base, ReadKey.Rows.of(base, tableId, selection));
     }
 }

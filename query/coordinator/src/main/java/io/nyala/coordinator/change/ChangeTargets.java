@@ -48,10 +48,7 @@ public final class ChangeTargets {
             case Change.AlterRole change -> change.role().id();
             case Change.DropRole change -> change.roleId();
             case Change.SetMembership change -> change.memberId();
-            case Change.VerifyRows _,
-                    Change.VerifyTables _,
-                    Change.VerifyDefinition _,
-                    Change.VerifyAppend _,
+            case Change.Verify _,
                     Change.SplitReplicaSet _,
                     Change.VerifyReplicas _,
                     Change.QueueLock _,

@@ -5,12 +5,12 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.DefinitionKey.Aspect;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.ReadKey;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.TableMetadata;
-import io.nyala.metadata.state.DefinitionVerifier;
 import io.nyala.metadata.statistics.ColumnSketch;
 import io.nyala.metadata.statistics.WriteStatistics;
 import java.util.ArrayList;
@@ -22,19 +22,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Derives, from one change, the verifications of the names, definitions and rights that its statement resolved. An object
+ * Derives, from one change, the keys of the names, definitions and rights that its statement resolved. An object
  * that base lacks is the transaction's own, and needs none. See journal/bugs/commit-1-verified-definitions.md.
  */
-public final class DefinitionChecks {
+final class DefinitionChecks {
     private final MetadataSnapshot base;
     private final ActingRoles roles;
-    private final List<Change> verifications = new ArrayList<>();
-
-    /** @param currentRoleId the role whose privileges apply, which SET ROLE changes */
-    public record ActingRoles(int sessionRoleId, int currentRoleId) {
-        /** For appends and for changes of temporary relations, whose rights are not verified. */
-        public static final ActingRoles NONE = new ActingRoles(0, 0);
-    }
+    private final List<ReadKey> keys = new ArrayList<>();
 
     private DefinitionChecks(MetadataSnapshot base, ActingRoles roles) {
         this.base = base;
@@ -42,17 +36,17 @@ public final class DefinitionChecks {
     }
 
     /** @param base the committed snapshot on which the statement of change was analyzed */
-    public static List<Change> listVerifications(Change change, MetadataSnapshot base, ActingRoles roles) {
+    static List<ReadKey> listKeys(Change change, MetadataSnapshot base, ActingRoles roles) {
         DefinitionChecks checks = new DefinitionChecks(base, roles);
         checks.addChange(change);
-        return checks.verifications;
+        return checks.keys;
     }
 
-    /** Returns the verifications of the permanent columns that a temporary view uses, whose types it stores. */
-    public static List<Change> listColumnVerifications(Change.CreateView view, MetadataSnapshot base) {
+    /** Returns the keys of the permanent columns that a temporary view uses, whose types it stores. */
+    static List<ReadKey> listColumnKeys(Change.CreateView view, MetadataSnapshot base) {
         DefinitionChecks checks = new DefinitionChecks(base, ActingRoles.NONE);
         checks.addUsedColumns(view);
-        return checks.verifications;
+        return checks.keys;
     }
 
     /** A kind of change without a case verifies the name and the whole definition of its target, and the rights to it. */
@@ -97,7 +91,7 @@ public final class DefinitionChecks {
                 addObject(undrop.schemaId());
                 base.getHistory()
                         .findDroppedTable(targetId)
-                        .ifPresent(table -> addKey(new DefinitionKey(
+                        .ifPresent(table -> keys.add(new DefinitionKey(
                                 Aspect.LAST_DROP,
                                 targetId,
                                 undrop.schemaId(),
@@ -111,12 +105,12 @@ public final class DefinitionChecks {
     private void addObject(int objectId) {
         base.findRelation(objectId).ifPresent(relation -> {
             addObject(relation.getSchemaId());
-            addKey(DefinitionKey.ofRelationName(relation.getSchemaId(), relation.getName()));
-            addKey(DefinitionKey.ofRights(objectId, roles.currentRoleId()));
+            keys.add(DefinitionKey.ofRelationName(relation.getSchemaId(), relation.getName()));
+            keys.add(DefinitionKey.ofRights(objectId, roles.currentRoleId()));
         });
         base.findSchema(objectId).ifPresent(schema -> {
-            addKey(DefinitionKey.ofSchemaName(schema.name()));
-            addKey(DefinitionKey.ofRights(objectId, roles.currentRoleId()));
+            keys.add(DefinitionKey.ofSchemaName(schema.name()));
+            keys.add(DefinitionKey.ofRights(objectId, roles.currentRoleId()));
         });
     }
 
@@ -125,15 +119,15 @@ public final class DefinitionChecks {
         if (base.hasFeature(Feature.MEMBERSHIP_KEYS)
                 && base.findRole(roleId).filter(role -> !role.superuser()).isPresent()) {
             base.collectInheritedRoleIds(roleId)
-                    .forEach(groupId -> addKey(DefinitionKey.ofMembership(roleId, groupId)));
+                    .forEach(groupId -> keys.add(DefinitionKey.ofMembership(roleId, groupId)));
         } else {
-            addKey(DefinitionKey.ofObject(Aspect.ROLE, roleId));
+            keys.add(DefinitionKey.ofObject(Aspect.ROLE, roleId));
         }
     }
 
     private void addDefinition(int relationId) {
         if (base.findRelation(relationId).isPresent()) {
-            addKey(DefinitionKey.ofObject(Aspect.RELATION_DEFINITION, relationId));
+            keys.add(DefinitionKey.ofObject(Aspect.RELATION_DEFINITION, relationId));
         }
     }
 
@@ -141,7 +135,7 @@ public final class DefinitionChecks {
         if (base.findRelation(relationId)
                 .flatMap(relation -> relation.findColumn(columnId))
                 .isPresent()) {
-            addKey(DefinitionKey.ofColumn(relationId, columnId));
+            keys.add(DefinitionKey.ofColumn(relationId, columnId));
         }
     }
 
@@ -153,22 +147,17 @@ public final class DefinitionChecks {
     }
 
     private void addDefaultPrivileges(int ownerId) {
-        addKey(DefinitionKey.ofObject(Aspect.DEFAULT_PRIVILEGES, ownerId));
-    }
-
-    private void addKey(DefinitionKey key) {
-        verifications.add(DefinitionVerifier.createVerification(base, key));
+        keys.add(DefinitionKey.ofObject(Aspect.DEFAULT_PRIVILEGES, ownerId));
     }
 
     private void addAppend(int tableId, List<NewFile> files, WriteStatistics statistics) {
         base.findTable(tableId)
                 .filter(_ -> !files.isEmpty())
-                .ifPresent(table -> verifications.add(new Change.VerifyAppend(
+                .ifPresent(table -> keys.add(new ReadKey.AppendTarget(
                         tableId,
                         base.getSchemaName(table),
                         table.getName(),
-                        findWrittenColumns(table, files, statistics),
-                        DefinitionVerifier.getMigrationCount(table))));
+                        findWrittenColumns(table, files, statistics))));
     }
 
     /** Omits the columns that are NULL in every row. The statistics of an import, which has no digest, are a sample. */

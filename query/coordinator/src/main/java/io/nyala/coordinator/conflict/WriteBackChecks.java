@@ -1,10 +1,9 @@
 package io.nyala.coordinator.conflict;
 
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.metadata.relation.TableMetadata;
 import java.util.HashMap;
 import java.util.List;
@@ -24,12 +23,6 @@ final class WriteBackChecks {
 
     /** The index of the first change that removes rows from each table. */
     private final Map<Integer, Integer> removalIndexesByTableId = new HashMap<>();
-
-    static NyalaException createConflict(String cause) {
-        return new NyalaException(
-                        SqlState.SERIALIZATION_FAILURE, "could not serialize access due to the concurrent " + cause)
-                .withHint("The transaction might succeed if retried.");
-    }
 
     /**
      * Throws if change depends on columns, and one of them has the name that another had in readTable.
@@ -54,7 +47,7 @@ final class WriteBackChecks {
         for (Column column : columns) {
             boolean hasTakenName = readIdsByName.getOrDefault(column.name(), column.id()) != column.id();
             if (hasTakenName && readIdsByName.containsValue(column.id())) {
-                throw createConflict("renaming of another column of table \"%s\" to \"%s\""
+                throw Conflicts.createConflict("the concurrent renaming of another column of table \"%s\" to \"%s\""
                         .formatted(table.getName(), column.name()));
             }
             isShifted |= hasTakenName;
@@ -85,7 +78,8 @@ final class WriteBackChecks {
         }
         Insertion insertion = shiftedInsertionsByTableId.get(tableId);
         if (insertion != null && removalIndexesByTableId.containsKey(tableId)) {
-            throw createConflict("change of the columns of table \"" + insertion.tableName() + "\"");
+            throw Conflicts.createConflict(
+                    "the concurrent change of the columns of table \"" + insertion.tableName() + "\"");
         }
     }
 

@@ -2,7 +2,7 @@ package io.nyala.coordinator.session;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.conflict.RemovalChecks;
+import io.nyala.coordinator.conflict.ReadSet;
 import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.system.SnapshotScope;
@@ -55,7 +55,7 @@ public final class PlanRunner implements SourceQuery.Runner {
 
     public Plan createPlan(SnapshotScope planScope, PlanNode root, List<Expression.Column> resultColumns) {
         session.getTemporarySchema().checkReads(root);
-        for (int tableId : RemovalChecks.findReadTableIds(root)) {
+        for (int tableId : ReadSet.findReadTableIds(root)) {
             readTableIds.add(tableId);
             statement.recordRead(planScope.committedSnapshot(), tableId, true);
         }

@@ -3,7 +3,7 @@ package io.nyala.coordinator.session;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.conflict.DefinitionChecks.ActingRoles;
+import io.nyala.coordinator.conflict.ActingRoles;
 import io.nyala.coordinator.label.WriteStatement;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.transaction.InsertBuffer;

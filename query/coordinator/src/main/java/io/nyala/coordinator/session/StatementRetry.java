@@ -2,7 +2,7 @@ package io.nyala.coordinator.session;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.state.DefinitionVerifier;
+import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.Statement;
 import java.util.List;
@@ -45,7 +45,7 @@ final class StatementRetry {
             } catch (NyalaException e) {
                 if (repeater == null
                         || attemptCount == MAX_ATTEMPT_COUNT
-                        || !(DefinitionVerifier.isConflict(e) || EXISTENCE_ERRORS.contains(e.getSqlState()))) {
+                        || !(Conflicts.isDefinitionConflict(e) || EXISTENCE_ERRORS.contains(e.getSqlState()))) {
                     throw e;
                 }
                 awaitCatalogVersion(session, e);

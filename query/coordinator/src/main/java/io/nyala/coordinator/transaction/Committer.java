@@ -1,6 +1,6 @@
 package io.nyala.coordinator.transaction;
 
-import io.nyala.coordinator.conflict.DefinitionChecks.ActingRoles;
+import io.nyala.coordinator.conflict.ActingRoles;
 import io.nyala.coordinator.label.CommitLabels;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitClient;

@@ -2,25 +2,21 @@ package io.nyala.coordinator.transaction;
 
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.coordinator.change.ChangeTargets;
-import io.nyala.coordinator.conflict.DefinitionChecks;
-import io.nyala.coordinator.conflict.DefinitionChecks.ActingRoles;
-import io.nyala.coordinator.conflict.RemovalChecks;
+import io.nyala.coordinator.conflict.ActingRoles;
+import io.nyala.coordinator.conflict.ReadSet;
 import io.nyala.coordinator.label.TransactionLabels;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Operation;
-import io.nyala.metadata.state.DefinitionVerifier;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** The changes of one transaction, the rows that it has buffered, and the conditions that its commit must verify. */
 public final class PendingChanges {
     /** The sizes to which a rollback to a savepoint returns. */
-    record Mark(int changeCount, int statementCount, int verificationCount, int removalCount) {
-        static final Mark START = new Mark(0, 0, 0, 0);
+    record Mark(int changeCount, int statementCount, ReadSet.Mark readSetMark) {
+        static final Mark START = new Mark(0, 0, ReadSet.Mark.START);
     }
 
     private final MetadataService metadata;
@@ -37,9 +33,8 @@ public final class PendingChanges {
     private final TransactionLabels labels;
     private final List<Change> changes = new ArrayList<>();
     private final BitSet temporaryChangeIndexes = new BitSet();
-    private final SequencedSet<Change> definitionChecks = new LinkedHashSet<>();
     private final Map<Integer, InsertBuffer> insertBuffers = new LinkedHashMap<>();
-    private final RemovalChecks removalChecks = new RemovalChecks();
+    private final ReadSet readSet = new ReadSet();
 
     /** The last argument and result of applyChanges. */
     private @Nullable MetadataSnapshot baseSnapshot;
@@ -73,11 +68,11 @@ public final class PendingChanges {
      * @param readsRows false if statement reads only the columns of the table
      */
     public void recordRead(Object statement, MetadataSnapshot committedSnapshot, int tableId, boolean readsRows) {
-        removalChecks.recordRead(statement, committedSnapshot, tableId, readsRows);
+        readSet.recordRead(statement, committedSnapshot, tableId, readsRows);
     }
 
     public void checkUsedColumns(MetadataSnapshot committedSnapshot, ChangedRows rows) {
-        removalChecks.checkUsedColumns(committedSnapshot, applyChanges(committedSnapshot), rows);
+        readSet.checkUsedColumns(committedSnapshot, applyChanges(committedSnapshot), rows);
     }
 
     /** Returns committedSnapshot with this transaction's changes. Throws if they conflict with it. */
@@ -106,7 +101,7 @@ public final class PendingChanges {
                 .map(change -> insertBuffers.get(ChangeTargets.getObjectId(change)))
                 .orElse(null);
         MetadataSnapshot analyzedSnapshot = buffer == null ? committedSnapshot : buffer.getCommittedSnapshot();
-        removalChecks.addChecks(newChanges, analyzedSnapshot, previousSnapshot);
+        readSet.addRowKeys(newChanges, analyzedSnapshot, previousSnapshot);
         changedSnapshot = newSnapshot;
         baseSnapshot = committedSnapshot;
         for (Change change : newChanges) {
@@ -115,11 +110,7 @@ public final class PendingChanges {
             if (buffer == null) {
                 labels.recordChange(change, previousSnapshot, newSnapshot, isTemporary);
             }
-            if (!isTemporary) {
-                definitionChecks.addAll(DefinitionChecks.listVerifications(change, analyzedSnapshot, roles));
-            } else if (change instanceof Change.CreateView view) {
-                definitionChecks.addAll(DefinitionChecks.listColumnVerifications(view, committedSnapshot));
-            }
+            readSet.addDefinitionKeys(change, analyzedSnapshot, roles, isTemporary);
             temporaryChangeIndexes.set(changes.size(), isTemporary);
             changes.add(change);
         }
@@ -132,8 +123,8 @@ public final class PendingChanges {
         boolean isTemporary = TemporarySchema.isTemporaryChange(change, snapshot, snapshot);
         labels.recordSkippedChange(change, snapshot, isTemporary);
         if (!isTemporary) {
-            removalChecks.addChecks(List.of(change), committedSnapshot, snapshot);
-            definitionChecks.addAll(DefinitionChecks.listVerifications(change, committedSnapshot, roles));
+            readSet.addRowKeys(List.of(change), committedSnapshot, snapshot);
+            readSet.addDefinitionKeys(change, committedSnapshot, roles, false);
         }
     }
 
@@ -141,12 +132,12 @@ public final class PendingChanges {
     public void skipObject(MetadataSnapshot committedSnapshot, List<DefinitionKey> keys, boolean isTemporary) {
         labels.recordSkip(keys, applyChanges(committedSnapshot), isTemporary);
         if (!isTemporary) {
-            keys.forEach(key -> definitionChecks.add(DefinitionVerifier.createVerification(committedSnapshot, key)));
+            readSet.addKeys(committedSnapshot, keys);
         }
     }
 
     Stream<Change> streamVerifications(boolean isSingleRemoval) {
-        return Stream.concat(definitionChecks.stream(), removalChecks.listVerifications(isSingleRemoval).stream());
+        return readSet.streamVerifications(isSingleRemoval);
     }
 
     /** Returns the committed snapshot against which the changes were last validated. */
@@ -162,11 +153,11 @@ public final class PendingChanges {
     }
 
     List<Change> listMigrationRecords() {
-        return removalChecks.listMigrationRecords();
+        return readSet.listMigrationRecords();
     }
 
     Mark createMark() {
-        return new Mark(changes.size(), labels.getSize(), definitionChecks.size(), removalChecks.getChangeCount());
+        return new Mark(changes.size(), labels.getSize(), readSet.createMark());
     }
 
     /** Also discards all buffered rows. */
@@ -174,10 +165,7 @@ public final class PendingChanges {
         changes.subList(mark.changeCount(), changes.size()).clear();
         insertBuffers.clear();
         changedSnapshot = null;
-        removalChecks.discardChecks(mark.removalCount());
+        readSet.discardAfter(mark.readSetMark());
         labels.truncate(mark.statementCount());
-        while (definitionChecks.size() > mark.verificationCount()) {
-            definitionChecks.removeLast();
-        }
     }
 }

@@ -142,10 +142,7 @@ class TransactionPairTest {
     @Test
     void everyChangeThatSqlProducesHasATransaction() {
         List<Class<?>> internalClasses = List.of(
-                Change.VerifyRows.class,
-                Change.VerifyTables.class,
-                Change.VerifyDefinition.class,
-                Change.VerifyAppend.class,
+                Change.Verify.class,
                 Change.SplitReplicaSet.class,
                 Change.VerifyReplicas.class,
                 Change.RecordTime.class,
