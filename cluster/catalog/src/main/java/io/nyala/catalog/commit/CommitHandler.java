@@ -1,5 +1,6 @@
 package io.nyala.catalog.commit;
 
+import io.nyala.common.HeapBudget;
 import io.nyala.catalog.context.CatalogRuntime;
 import io.nyala.catalog.context.RecoveryMessages;
 import io.nyala.catalog.context.WorkerRegistry;
@@ -29,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
 /** Takes the commits of one serving leader, from their admission to their acknowledgement. Confined to the control loop. */
 public final class CommitHandler {
     /** A decoded file list takes about 15 times its encoded size. An entry that exhausts the heap would do so at every replay. */
-    private static final long MAX_PENDING_COMMIT_BYTES = Runtime.getRuntime().maxMemory() / 32;
+    private static final long MAX_PENDING_COMMIT_BYTES = HeapBudget.getHeapBytes() / 32;
 
     private static final CommitResponse OVERTAKEN_REFUSAL =
             createRefusal("other sessions keep changing the same objects").toBuilder()
