@@ -1,11 +1,11 @@
 package io.nyala.catalog.commit;
 
-import io.nyala.common.HeapBudget;
 import io.nyala.catalog.context.CatalogRuntime;
 import io.nyala.catalog.context.RecoveryMessages;
 import io.nyala.catalog.context.WorkerRegistry;
 import io.nyala.catalog.witness.StabilityMonitor;
 import io.nyala.catalog.witness.SyncTracker;
+import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;

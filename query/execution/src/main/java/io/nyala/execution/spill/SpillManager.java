@@ -4,15 +4,21 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.storage.disk.DiskWatchdog;
+import io.nyala.storage.local.ScratchDirectory;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 
 /** The spill files of one worker: their disk quota, and the threads that read and write them. Thread-safe. */
 public final class SpillManager implements AutoCloseable {
+    private static final long CLOSE_TIMEOUT_SECONDS = 3;
     private static final int MIN_IO_THREAD_COUNT = 2;
     private static final long STACK_BYTES = 8 << 20;
 
@@ -33,6 +39,8 @@ public final class SpillManager implements AutoCloseable {
 
     @GuardedBy("this")
     private long backgroundBytes;
+
+    private final ReadWriteLock creationLock = new ReentrantReadWriteLock();
 
     public SpillManager(SpillConfig config, int queryThreadCount) {
         this.config = config;
@@ -62,10 +70,30 @@ public final class SpillManager implements AutoCloseable {
         return queryBytes + backgroundBytes;
     }
 
+    /** Waits for the files that are being created, each of which has a name for a moment, and refuses further ones. */
     @Override
     public void close() {
         ioExecutor.shutdown();
         blockingExecutor.shutdown();
+        try {
+            if (creationLock.writeLock().tryLock(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+                creationLock.writeLock().unlock();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    SpillFile createFile(ScratchDirectory directory) throws IOException {
+        creationLock.readLock().lock();
+        try {
+            if (ioExecutor.isShutdown()) {
+                throw new NyalaException(SqlState.ADMIN_SHUTDOWN, "the worker is shutting down");
+            }
+            return new SpillFile(directory, watchdog::recordProgress);
+        } finally {
+            creationLock.readLock().unlock();
+        }
     }
 
     /** A query may take the space of background work, which is then stopped. The quota is exceeded until it has. */

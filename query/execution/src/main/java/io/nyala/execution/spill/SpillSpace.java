@@ -183,9 +183,7 @@ public final class SpillSpace implements AutoCloseable {
             manager.checkQuota(this, byteCount);
             ScratchDirectory directory = manager.config.directoryChooser().get();
             return appendToNewFile(
-                    runFileCall(directory, "write", () -> new SpillFile(directory, manager.watchdog::recordProgress)),
-                    byteCount,
-                    checksum);
+                    runFileCall(directory, "write", () -> manager.createFile(directory)), byteCount, checksum);
         } finally {
             appendLock.unlock();
         }
