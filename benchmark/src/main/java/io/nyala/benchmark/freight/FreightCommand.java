@@ -12,6 +12,7 @@ import io.nyala.benchmark.freight.driver.TrafficOptions;
 import io.nyala.benchmark.freight.driver.WorkloadDriver;
 import io.nyala.benchmark.freight.peer.CacheCommand;
 import io.nyala.benchmark.freight.peer.CompareCommand;
+import io.nyala.benchmark.freight.plan.PlansCommand;
 import io.nyala.benchmark.freight.slice.SliceCommand;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "freight",
         description = "The benchmark of the main job",
-        subcommands = {CompareCommand.class, CacheCommand.class, SliceCommand.class})
+        subcommands = {CompareCommand.class, CacheCommand.class, PlansCommand.class, SliceCommand.class})
 public final class FreightCommand {
     private static final String URLS_DESCRIPTION = "A file with the SQL URL of one worker per line";
 

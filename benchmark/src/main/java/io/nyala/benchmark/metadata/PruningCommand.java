@@ -1,11 +1,6 @@
 package io.nyala.benchmark.metadata;
 
-import io.nyala.analyzer.Analyzer;
-import io.nyala.analyzer.context.AnalysisContext;
-import io.nyala.analyzer.context.AnalyzedQuery;
-import io.nyala.analyzer.context.Parameters;
-import io.nyala.function.EvaluationContext;
-import io.nyala.function.SessionFunctions;
+import io.nyala.benchmark.planning.OfflinePlanner;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
@@ -17,17 +12,10 @@ import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.statistics.WriteStatistics;
-import io.nyala.optimizer.PlannedQuery;
-import io.nyala.optimizer.PlanningContext;
-import io.nyala.optimizer.planner.QueryPlanner;
-import io.nyala.parser.SqlParser;
-import io.nyala.plan.ColumnAllocator;
 import io.nyala.vector.type.DataType;
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -42,8 +30,6 @@ public final class PruningCommand implements Runnable {
     private static final int TABLE_ID = MetadataSnapshot.FIRST_OBJECT_ID;
     private static final int FILES_PER_COMMIT = 100_000;
     private static final Duration DURATION_PER_QUERY = Duration.ofSeconds(1);
-    private static final EvaluationContext CONTEXT =
-            new EvaluationContext(ZoneId.of("Europe/Berlin"), 0, 0, SessionFunctions.UNAVAILABLE);
     private static final List<String> QUERIES = List.of(
             "SELECT * FROM t WHERE day = '2020-06-01' AND gateway = 7 AND temperature > 0",
             "SELECT * FROM t WHERE id = 123456789",
@@ -82,23 +68,12 @@ public final class PruningCommand implements Runnable {
                         + length.scaleDuration(DURATION_PER_QUERY).toNanos();
                 times.isEmpty() || System.nanoTime() < endNanos; ) {
             long startNanos = System.nanoTime();
-            selectedCount = planQuery(snapshot, sql).scans().stream()
+            selectedCount = OfflinePlanner.planQuery(snapshot, sql, 250).scans().stream()
                     .mapToInt(scan -> scan.files().size())
                     .sum();
             times.add(Figures.getElapsedMillis(startNanos));
         }
         figures.addDistribution(prefix + sql + " reads " + selectedCount, times, "ms");
-    }
-
-    private static PlannedQuery planQuery(MetadataSnapshot snapshot, String sql) {
-        ColumnAllocator allocator = new ColumnAllocator();
-        AnalyzedQuery query = new Analyzer(new AnalysisContext(
-                        snapshot, List.of("public"), "admin", (_, _) -> null, CONTEXT, Parameters.NONE, allocator))
-                .analyzeQuery(SqlParser.parseQuery(sql));
-        return QueryPlanner.planQuery(
-                query.root(),
-                query.getResultColumns(),
-                new PlanningContext(snapshot, CONTEXT, allocator, 250, 1L << 30, Set.of()));
     }
 
     /** @param isDayFirst whether day or gateway leads the partition key, and so the order of each commit's manifests */

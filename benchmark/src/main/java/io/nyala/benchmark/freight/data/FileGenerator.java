@@ -55,7 +55,7 @@ public final class FileGenerator {
 
     private void generateFile(TableSpec table, FileSpec file) throws IOException {
         String relativePath = table.name() + "/" + file.getRelativePath();
-        List<Path> directories = new ArrayList<>(chooseWorkers(relativePath)
+        List<Path> directories = new ArrayList<>(chooseWorkers(relativePath, workerCount)
                 .mapToObj(importDirectories::get)
                 .filter(Objects::nonNull)
                 .toList());
@@ -79,7 +79,7 @@ public final class FileGenerator {
     }
 
     /** Neighbouring workers are in different racks. A few strides keep the number of distinct replica sets small. */
-    private IntStream chooseWorkers(String relativePath) {
+    public static IntStream chooseWorkers(String relativePath, int workerCount) {
         SplittableRandom random = new SplittableRandom(relativePath.hashCode());
         int firstIndex = random.nextInt(workerCount);
         int stride = workerCount > REPLICA_COUNT * MAX_STRIDE ? 1 + random.nextInt(MAX_STRIDE) : 1;

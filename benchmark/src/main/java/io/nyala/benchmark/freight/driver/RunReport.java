@@ -92,6 +92,13 @@ public final class RunReport {
                 .forEach((queryClass, queries) ->
                         printRow(output, queryClass.name().toLowerCase(Locale.ROOT), getLatencies(queries)));
         printRow(output, "all", getLatencies(measured));
+        groupQueries(measured, QueryOutcome::queryClass).forEach((queryClass, queries) -> {
+            List<QueryOutcome> answered =
+                    queries.stream().filter(query -> query.error() == null).toList();
+            if (answered.size() < queries.size()) {
+                printRow(output, "answered " + queryClass.name().toLowerCase(Locale.ROOT), getLatencies(answered));
+            }
+        });
         output.println(formatSummary());
     }
 

@@ -68,7 +68,11 @@ final class WriteTraffic {
 
     void startWrites(ExecutorService executor, TrafficOptions options, ShipmentUpserts shipmentUpserts, long endNanos) {
         List<Series> allSeries = new ArrayList<>(List.of(
-                new Series("load a partition", LOAD_INTERVAL, partitionLoads, this::createLoad),
+                new Series(
+                        "load a partition",
+                        Duration.ofNanos((long) (LOAD_INTERVAL.toNanos() / data.sliceShare)),
+                        partitionLoads,
+                        this::createLoad),
                 new Series(
                         "insert or overwrite",
                         CHANGE_INTERVAL,

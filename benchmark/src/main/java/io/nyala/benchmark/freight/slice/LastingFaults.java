@@ -42,6 +42,8 @@ final class LastingFaults {
         PACKET_LOSS,
         /** One worker's disk calls take ten times as long. */
         SLOW_DISK,
+        /** Another process takes half of one worker's processor. */
+        SLOW_PROCESSOR,
         /** Each node in turn is stopped, and started with the benchmark's own build. */
         ROLLING_UPGRADE
     }
@@ -76,6 +78,8 @@ final class LastingFaults {
                                     Field.DISK_SLOWDOWN,
                                     DISK_SLOWDOWN,
                                     timeline);
+                        case SLOW_PROCESSOR ->
+                            occupyProcessor(cluster.machines.get(cluster.machines.size() / 3), timeline);
                         case ROLLING_UPGRADE -> upgradeNodes(cluster, timeline);
                     };
                 })
@@ -124,6 +128,20 @@ final class LastingFaults {
         return indexes.stream()
                 .map(index -> new Fault(index, startSeconds, timeline.getElapsedSeconds()))
                 .toList();
+    }
+
+    /** Returns no fault, since the machines of a healthy fleet differ as much. */
+    private static List<Fault> occupyProcessor(EmulatedMachine machine, Timeline timeline)
+            throws IOException, InterruptedException {
+        long seconds = Math.max(
+                1,
+                Duration.ofNanos(timeline.endNanos() - timeline.measuredNanos()).toSeconds());
+        // Query threads run at nice 4.
+        ProcessBuilder builder = new ProcessBuilder(
+                "nice", "-n", "4", "timeout", Long.toString(seconds), "sh", "-c", "while :; do :; done");
+        machine.configureProcess(builder);
+        builder.start().waitFor();
+        return List.of();
     }
 
     private static List<Fault> upgradeNodes(SliceCluster cluster, Timeline timeline)

@@ -14,13 +14,19 @@ class FreightBenchmarkTest extends BenchmarkTestBase {
         // Queries may fail, since the faults together can make every replica of a file unavailable.
         String output = runBenchmark(
                 "freight slice --dir . --workers 4 --scale 0.01 --skip-old-days --live --rate 10 --sessions 8 --tracking-rate 4"
-                        + " --greedy-rate 5 --warmup-seconds 5 --seconds 3 --seed 1 --faults worker_loss,packet_loss,slow_disk --cluster-argument=--catalog-replicas=1"
+                        + " --greedy-rate 5 --warmup-seconds 5 --seconds 3 --seed 1 --faults worker_loss,packet_loss,slow_disk,slow_processor --cluster-argument=--catalog-replicas=1"
                         + getClusterArguments(),
                 List.of(0, 1));
         assertThat(output)
                 .contains("worker-1 was down", "The greedy role:", "\ntracking ", "\nappend ", "\nupsert ")
                 .containsPattern("checked ([1-9]\\d*) of \\1 answers: 0 wrong")
                 .containsPattern("second: [1-9]\\d* socket calls");
+    }
+
+    @Test
+    void plansSchedulesEveryClassForTheFleet() throws Exception {
+        assertThat(runBenchmark("freight plans --configuration small --workers 250 --queries 100"))
+                .contains("\nsweep ", "\nheavy ", "The busiest worker has");
     }
 
     @Test
