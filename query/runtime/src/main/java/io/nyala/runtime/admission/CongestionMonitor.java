@@ -6,10 +6,12 @@ import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.runtime.schedule.LoadLevels;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,6 +34,15 @@ public final class CongestionMonitor {
 
     private static final long RECOVERY_NANOS = Duration.ofSeconds(30).toNanos();
 
+    /** At LoadLevels.CONGESTED, every read up to this cost per available worker is admitted. */
+    private static final double ADMITTED_COST_NANOS = 40e6;
+
+    /** A read below this cost per available worker overtakes the others on a worker, so their queue says little about it. */
+    private static final double EXEMPT_COST_NANOS = 2e6;
+
+    /** If a backlog outlasts the shedding of the other reads by more views, each of those halves the exempt cost. */
+    private static final int TOLERATED_BACKLOG_VIEW_COUNT = 15;
+
     private final MonotonicClock clock;
     private final Map<String, Long> changeNanosByWorkerName = new HashMap<>();
 
@@ -40,6 +51,9 @@ public final class CongestionMonitor {
 
     @GuardedBy("this")
     private int congestedViewCount;
+
+    @GuardedBy("this")
+    private int backlogViewCount;
 
     @GuardedBy("this")
     private long lastCongestedNanos;
@@ -51,12 +65,11 @@ public final class CongestionMonitor {
     /** Call it once a second. */
     public synchronized void recordView(MembershipView view) {
         List<WorkerInfo> workers = view.getAvailableWorkers();
-        boolean isClusterCongested = workers.size() >= MIN_WORKER_COUNT
-                && CONGESTED_SHARE_DIVISOR
-                                * workers.stream()
-                                        .filter(CongestionMonitor::isCongested)
-                                        .count()
-                        > workers.size();
+        boolean isClusterCongested = isLoadWidespread(workers, LoadLevels.CONGESTED);
+        backlogViewCount = Math.clamp(
+                backlogViewCount + (isShedding() && isLoadWidespread(workers, LoadLevels.UNBOUNDED_BACKLOG) ? 1L : -1L),
+                0,
+                2 * TOLERATED_BACKLOG_VIEW_COUNT);
         recordAvailability(workers);
         if (!isShedding() && CHANGED_SHARE_DIVISOR * changeNanosByWorkerName.size() >= workers.size()) {
             congestedViewCount = 0;
@@ -73,18 +86,39 @@ public final class CongestionMonitor {
     }
 
     /**
-     * Refuses a read that cannot avoid a congested worker. Waiting would hold a session that other queries could use.
+     * Refuses some of the reads that cannot avoid a congested worker: the more, the higher their cost and its load. Waiting
+     * would hold a session that other queries could use. See journal/shedding-by-cost.md.
      *
      * @param workers the coordinator, and then the other participants
+     * @param costNanos the estimated time of the query, summed over its workers
      */
-    public static void checkWorkers(List<WorkerInfo> workers) {
-        for (WorkerInfo worker : workers.subList(1, workers.size())) {
-            if (isCongested(worker)) {
-                throw AdmissionController.createOverloadError(
-                        "the query needs %s, where %d queries per processor are waiting"
-                                .formatted(worker.name(), worker.load() / 100));
-            }
+    public synchronized void checkRead(List<WorkerInfo> workers, double costNanos, RandomGenerator random) {
+        WorkerInfo busiest = workers.stream()
+                .skip(1)
+                .max(Comparator.comparingInt(WorkerInfo::load))
+                .orElse(null);
+        double meanCostNanos = costNanos / availableWorkerNames.size();
+        if (busiest == null
+                || !isCongested(busiest)
+                || meanCostNanos
+                        < Math.scalb(EXEMPT_COST_NANOS, Math.min(0, TOLERATED_BACKLOG_VIEW_COUNT - backlogViewCount))) {
+            return;
         }
+        double admittedCostNanos = ADMITTED_COST_NANOS * Math.pow((double) LoadLevels.CONGESTED / busiest.load(), 3);
+        if (random.nextDouble() >= Math.sqrt(admittedCostNanos / meanCostNanos)) {
+            throw AdmissionController.createOverloadError(
+                    "the query needs %s, where %d queries per processor are waiting"
+                            .formatted(busiest.name(), busiest.load() / 100));
+        }
+    }
+
+    private static boolean isLoadWidespread(List<WorkerInfo> workers, int minLoad) {
+        return workers.size() >= MIN_WORKER_COUNT
+                && CONGESTED_SHARE_DIVISOR
+                                * workers.stream()
+                                        .filter(worker -> worker.load() >= minLoad)
+                                        .count()
+                        > workers.size();
     }
 
     @GuardedBy("this")

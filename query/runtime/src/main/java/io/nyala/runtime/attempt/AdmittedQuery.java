@@ -95,9 +95,13 @@ final class AdmittedQuery {
                 awaitGrant(permits.acquirePermits(estimateNodeBytes(request, schedule)), PERMIT_POLL_NANOS);
                 schedule = isCurrent(schedule) ? schedule : supervisor.createSchedule();
             } else if (services.congestion().isShedding() && !request.isWrite()) {
-                CongestionMonitor.checkWorkers(schedule.participants().stream()
-                        .map(Participant::getWorker)
-                        .toList());
+                services.congestion()
+                        .checkRead(
+                                schedule.participants().stream()
+                                        .map(Participant::getWorker)
+                                        .toList(),
+                                schedule.estimateCostNanos(),
+                                environment.random());
             }
             if (isExpectedToSpill(request, schedule)) {
                 supervisor.disableHedging();

@@ -29,5 +29,8 @@ public final class LoadLevels {
     /** The load at which arrivals outrun a worker, so that its queue only grows. */
     public static final int CONGESTED = 600;
 
+    /** The load at which nearly all costly reads are refused, so that cheap ones are the cause if it lasts. */
+    public static final int UNBOUNDED_BACKLOG = 5000;
+
     private LoadLevels() {}
 }

@@ -25,6 +25,16 @@ public record Schedule(
         Map<Integer, RouteTable> routeTables) {
     public record ReplicatedFile(ScanFile file, List<String> workerNames) {}
 
+    /** The messages of one participant, and the set-up of its fragments. */
+    private static final double PARTICIPANT_NANOS = 1e6;
+
+    /** Returns the estimated time of the attempt, summed over its workers. */
+    public double estimateCostNanos() {
+        return participants.stream()
+                .mapToDouble(node -> PARTICIPANT_NANOS + node.workNanos + node.receivingNanos)
+                .sum();
+    }
+
     /** Returns the receivers of a fragment's output; none for the root, or if it has a route table. */
     public List<Endpoint> getReceivers(int fragmentId) {
         Integer consumerId = consumerIds.get(fragmentId);

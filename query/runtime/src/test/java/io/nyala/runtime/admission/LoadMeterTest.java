@@ -2,12 +2,14 @@ package io.nyala.runtime.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.rpc.NodeAddress;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -88,10 +90,38 @@ class LoadMeterTest {
         WorkerInfo congested = createView(1, 2000).findWorker("worker-0");
         WorkerInfo idle = createView(1, 2000).findWorker("worker-1");
 
-        CongestionMonitor.checkWorkers(List.of(congested, idle));
-        assertThatThrownBy(() -> CongestionMonitor.checkWorkers(List.of(idle, congested)))
+        CongestionMonitor monitor = createMonitor(createView(WORKER_COUNT, 2000), 60);
+        monitor.checkRead(List.of(congested, idle), Double.MAX_VALUE, new SplittableRandom(1));
+        assertThatThrownBy(() -> monitor.checkRead(List.of(idle, congested), Double.MAX_VALUE, new SplittableRandom(1)))
                 .hasMessage(
                         "the cluster is overloaded: the query needs worker-0, where 20 queries per processor are waiting");
+    }
+
+    @Test
+    void costlyReadsAreShedFirstButNotAllOfThem() {
+        MembershipView view = createView(WORKER_COUNT, 1500);
+        CongestionMonitor monitor = createMonitor(view, 60);
+        assertThat(countAdmittedReads(monitor, view, 100e6)).isEqualTo(1000);
+        assertThat(countAdmittedReads(monitor, view, 1e9)).isBetween(450L, 550L);
+        assertThat(countAdmittedReads(monitor, view, 4e9)).isBetween(200L, 300L);
+    }
+
+    @Test
+    void cheapReadsAreShedOnlyWhileABacklogLasts() {
+        MembershipView view = createView(WORKER_COUNT, 20_000);
+        CongestionMonitor monitor = createMonitor(view, 15);
+        assertThat(countAdmittedReads(monitor, view, 30e6)).isEqualTo(1000);
+        recordViews(monitor, view, 60);
+        assertThat(countAdmittedReads(monitor, view, 30e6)).isLessThan(100);
+        recordViews(monitor, createView(WORKER_COUNT, 1500), 15);
+        assertThat(countAdmittedReads(monitor, view, 30e6)).isEqualTo(1000);
+    }
+
+    private static long countAdmittedReads(CongestionMonitor monitor, MembershipView view, double costNanos) {
+        SplittableRandom random = new SplittableRandom(1);
+        return IntStream.range(0, 1000)
+                .filter(_ -> catchThrowable(() -> monitor.checkRead(view.getWorkers(), costNanos, random)) == null)
+                .count();
     }
 
     private CongestionMonitor createMonitor(MembershipView view, int seconds) {
