@@ -32,6 +32,14 @@ final class FairQueue<T> {
 
         /** On the scale of virtualNanos. */
         long usedNanos = Long.MIN_VALUE;
+
+        private boolean isThrottledTurn;
+
+        /** Returns false at every second call while the role has queries in commonQueue too, which would otherwise starve. */
+        boolean takeThrottledTurn() {
+            isThrottledTurn = !isThrottledTurn || throttledCount == waitingCount;
+            return isThrottledTurn;
+        }
     }
 
     private final RunQueue<Entry<T>> commonQueue = new RunQueue<>();
@@ -83,13 +91,13 @@ final class FairQueue<T> {
         }
         virtualNanos = Math.max(virtualNanos, minUsedNanos);
         long maxUsedNanos = minUsedNanos + MAX_LEAD_NANOS;
-        if (firstThrottled != null && firstThrottled.usedNanos <= maxUsedNanos) {
+        if (firstThrottled != null && firstThrottled.usedNanos <= maxUsedNanos && firstThrottled.takeThrottledTurn()) {
             firstThrottled.throttledCount--;
             firstThrottled.waitingCount--;
             return Objects.requireNonNull(firstThrottled.throttledQueue.pollQuery())
                     .query();
         }
-        // The role with the least use has its queries in commonQueue, so this ends.
+        // A role within maxUsedNanos has a query in commonQueue, so this ends.
         while (true) {
             Entry<T> entry = Objects.requireNonNull(commonQueue.pollQuery());
             Share<T> share = getShare(entry.priority().roleId());

@@ -61,6 +61,20 @@ class FairQueueTest {
     }
 
     @Test
+    void aRolesThrottledQueriesDoNotStarveItsOtherQueries() {
+        Query report = new Query(1, Lane.LONG);
+        addQueries(1, report);
+        addQueries(5, new Query(1, Lane.SHORT));
+        runSlices(50 * RunQueue.LONG_LANE_PERIOD);
+        Query lookup = new Query(2, Lane.SHORT);
+        addQueries(1, lookup);
+        assertThat(queue.pollQuery(nowNanos)).isEqualTo(lookup);
+
+        assertThat(Collections.frequency(runSlices(100 * RunQueue.LONG_LANE_PERIOD), report))
+                .isBetween(90, 110);
+    }
+
+    @Test
     void idleTimeRepaysEarlierUse() {
         addQueries(1, new Query(1, Lane.LONG));
         runSlices(1000);
