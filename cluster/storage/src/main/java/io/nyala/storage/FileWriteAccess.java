@@ -1,14 +1,19 @@
 package io.nyala.storage;
 
+import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.parquet.write.WrittenFile;
 import io.nyala.rpc.Registration;
+import io.nyala.storage.disk.DiskCall;
+import io.nyala.storage.disk.StorageErrors;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Creates and replicates data files. Thread-safe. Methods that return a future do not block. */
 public interface FileWriteAccess {
@@ -30,6 +35,24 @@ public interface FileWriteAccess {
     /** Returns future, which writes to temporaryPath, and fails if the disk of that path is blocked before it completes. */
     default <T> CompletableFuture<T> watchTemporaryFile(Path temporaryPath, CompletableFuture<T> future) {
         return future;
+    }
+
+    /** Returns future, which may use any disk that is online now, and fails if one of those is blocked before it completes. */
+    default <T> CompletableFuture<T> watchOnlineDisks(CompletableFuture<T> future) {
+        return future;
+    }
+
+    /** Blocks. Runs call on a thread of its own, and throws as watchOnlineDisks does. call may then still complete later. */
+    default <T> T runUnlessBlocked(DiskCall<T> call) {
+        Supplier<T> job = () -> {
+            try {
+                return call.runCall();
+            } catch (IOException e) {
+                throw StorageErrors.convertWriteError(e);
+            }
+        };
+        return Futures.awaitResult(watchOnlineDisks(new CompletableFuture<T>())
+                .completeAsync(job, Thread.ofPlatform().daemon().name("storage-job")::start));
     }
 
     /** Blocks. Returns an unused path for a new file. The caller deletes the file unless it passes it to storeFile. */

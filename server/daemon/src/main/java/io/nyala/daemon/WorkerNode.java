@@ -101,7 +101,8 @@ final class WorkerNode implements Node {
         // A recovering catalog acts on this worker's first report, so the data files are listed before it is sent.
         disks = context.addResource(new StorageDirectories(
                         dataDirectory,
-                        settings.findValue(DaemonSetting.STORAGE_DIRECTORIES).orElse(List.of(dataDirectory))))
+                        settings.findValue(DaemonSetting.STORAGE_DIRECTORIES).orElse(List.of(dataDirectory)),
+                        transport.getClusterIdentity()))
                 .openDisks(transport.getLocalIdentity().name(), storageConfig.reservedBytes());
         LocalReplicas replicas = new LocalReplicas(disks);
         FileSearch.registerHandler(transport, replicas::containsFile);

@@ -110,11 +110,11 @@ public final class Compactor {
         long writeId = services.metadata().beginWrite();
         Change.ReplaceFiles change;
         try {
-            change = isSorted
+            change = store.runUnlessBlocked(() -> isSorted
                     ? new Change.ReplaceFiles(
                             table.getId(), listFileIds(files), writeSortedFiles(snapshot, table, files, writeId))
-                    : writeMergedFile(snapshot, table, files, FileIds.createFileId(writeId, 0));
-        } catch (IOException | RuntimeException e) {
+                    : writeMergedFile(snapshot, table, files, FileIds.createFileId(writeId, 0)));
+        } catch (RuntimeException e) {
             services.metadata().abortWrite(writeId);
             throw StorageErrors.convertWriteError(e);
         }

@@ -79,6 +79,13 @@ public final class GuardedMetadataService implements MetadataService {
         return announcedFiles.findHolders(fileId);
     }
 
+    /** Makes the commits of the open writes ask workerName to confirm its replicas, as after its restart. */
+    public void recordDiskChange(String workerName) {
+        initialViewsByWriteId.replaceAll((_, view) -> new MembershipView(view.getWorkers().stream()
+                .filter(worker -> !worker.name().equals(workerName))
+                .toList()));
+    }
+
     public AnnouncedFiles getAnnouncedFiles() {
         return announcedFiles;
     }

@@ -181,6 +181,9 @@ public final class Disk {
 
     /** A disk that has failed may have been replaced since. */
     private void probeDisk(Runnable progressListener) throws IOException {
+        if (!health.hasFailed() && directory.isReplaced()) {
+            health.markFailed(path + " has been replaced");
+        }
         if (!health.hasFailed()) {
             directory.getProbes().probeSyncedWrite(progressListener);
             return;

@@ -333,15 +333,25 @@ public final class DiskSet {
         return future;
     }
 
+    /** Returns future, which fails if a disk that is online now goes offline as blocked before future completes. */
+    public <T> CompletableFuture<T> watchOnlineDisks(CompletableFuture<T> future) {
+        streamOnlineDisks().forEach(disk -> failWhenBlocked(disk, future));
+        return future;
+    }
+
+    private static void failWhenBlocked(Disk disk, CompletableFuture<?> future) {
+        Registration watch = disk.getExecutor()
+                .addBlockListener(() -> future.completeExceptionally(
+                        StorageErrors.createWriteError(DiskExecutor.createBlockedError())));
+        future.whenComplete((_, _) -> watch.close());
+    }
+
     /** Returns future, which fails if the disk of temporaryPath is blocked first. An I/O error in future starts a probe. */
     public <T> CompletableFuture<T> watchTemporaryFile(Path temporaryPath, CompletableFuture<T> future) {
         Disk disk = getDisk(temporaryPath);
         DiskHealth health = disk.getHealth();
-        Registration watch = disk.getExecutor()
-                .addBlockListener(() -> future.completeExceptionally(
-                        StorageErrors.createWriteError(DiskExecutor.createBlockedError())));
+        failWhenBlocked(disk, future);
         future.whenComplete((_, error) -> {
-            watch.close();
             if (error != null
                     && Set.of(SqlState.IO_ERROR, SqlState.DISK_FULL)
                             .contains(NyalaException.from(error).getSqlState())) {

@@ -116,7 +116,7 @@ public final class LocalReplicas {
             List<Disk> holders = streamHolders(fileId).toList();
             for (Disk disk : holders) {
                 if (disk != keeper && holders.contains(keeper)) {
-                    disk.runAction(() -> disk.getDirectory().deleteFile(fileId));
+                    disk.runAction(() -> disk.getDirectory().deleteDuplicate(fileId, keeper.getDirectory()));
                 }
             }
         } finally {

@@ -13,13 +13,16 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HexFormat;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -33,6 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaDirectory {
     private static final String FORMAT_VERSION = "1";
+    private static final String VERSION_FILE_NAME = "format-version";
     private static final String SUFFIX = ".parquet";
 
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaDirectory.class);
@@ -55,6 +59,7 @@ public final class ReplicaDirectory {
 
     private volatile long maxWriteId;
     private volatile long initialEndWriteId;
+    private volatile String listedIdentity = "";
 
     /** Does no I/O. The directory is empty until loadFileIds. */
     public ReplicaDirectory(Path root) {
@@ -91,6 +96,7 @@ public final class ReplicaDirectory {
 
     /** Lists the replicas on disk, and forgets those that are no longer there. */
     void loadFileIds() throws IOException {
+        String identity = readIdentity();
         LongSet absentIds = copyFileIds();
         long endWriteId = 1;
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(fileDirectory)) {
@@ -108,6 +114,24 @@ public final class ReplicaDirectory {
         }
         absentIds.forEach(this::unregisterFile);
         initialEndWriteId = endWriteId;
+        listedIdentity = identity;
+    }
+
+    /** Whether root now leads to another directory than at loadFileIds, as after two disks have swapped their mount points. */
+    boolean isReplaced() throws IOException {
+        String identity = readIdentity();
+        return !identity.isEmpty() && !identity.equals(listedIdentity);
+    }
+
+    /** Device and inode numbers can repeat on another disk. Returns "" if there is no layout. */
+    private String readIdentity() throws IOException {
+        try {
+            BasicFileAttributes attributes =
+                    Files.readAttributes(root.resolve(VERSION_FILE_NAME), BasicFileAttributes.class);
+            return attributes.fileKey() + " " + attributes.lastModifiedTime();
+        } catch (NoSuchFileException _) {
+            return "";
+        }
     }
 
     public DiskProbes getProbes() {
@@ -146,6 +170,16 @@ public final class ReplicaDirectory {
             LOG.warn("Could not add a checksum to {}: {}", ownerFile, e.toString());
         }
         return firstWriteId;
+    }
+
+    /** Returns the clusterId of the last claimForCluster, or 0 if that is unknown. */
+    long readClusterId() throws IOException {
+        return OWNER_FORMAT
+                .findContent(ownerFile)
+                .map(content -> new BigInteger(
+                                content.body().substring(0, content.body().indexOf(' ')))
+                        .longValue())
+                .orElse(0L);
     }
 
     public Path getPath(long fileId) {
@@ -213,6 +247,15 @@ public final class ReplicaDirectory {
     public void deleteFile(long fileId) throws IOException {
         ChecksumFiles.deleteDataFile(getPath(fileId));
         unregisterFile(fileId);
+    }
+
+    /** As deleteFile, but only forgets the file if keeper is another path to this directory, so that it has a single copy. */
+    void deleteDuplicate(long fileId, ReplicaDirectory keeper) throws IOException {
+        if (FileLookups.exists(fileDirectory) && Files.isSameFile(fileDirectory, keeper.fileDirectory)) {
+            unregisterFile(fileId);
+        } else {
+            deleteFile(fileId);
+        }
     }
 
     /** Whether this process has found or stored the file. It may have been deleted from outside since. */
@@ -288,7 +331,7 @@ public final class ReplicaDirectory {
     }
 
     private static void checkFormatVersion(Path root) throws IOException {
-        Path versionFile = root.resolve("format-version");
+        Path versionFile = root.resolve(VERSION_FILE_NAME);
         if (!FileLookups.exists(versionFile)) {
             DurableFiles.replaceFile(versionFile, (FORMAT_VERSION + "\n").getBytes(StandardCharsets.UTF_8));
             DurableFiles.syncPath(root.resolve(".."));

@@ -5,6 +5,7 @@ import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.common.VersionedFile;
+import io.nyala.rpc.ClusterIdentity;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -32,19 +33,23 @@ public final class StorageDirectories implements AutoCloseable {
 
     private final Path dataDirectory;
     private final List<Path> paths;
+    private final ClusterIdentity clusterIdentity;
     private final MountFinder mountFinder;
     private final Map<Path, Path> mountPointsByPath = new ConcurrentHashMap<>();
     private final Map<Path, FileChannel> lockFilesByPath = new ConcurrentHashMap<>();
 
     /** @param paths may include dataDirectory, which the caller has locked */
-    public StorageDirectories(Path dataDirectory, List<Path> paths) throws IOException {
-        this(dataDirectory, paths, StorageDirectories::findMountPoint);
+    public StorageDirectories(Path dataDirectory, List<Path> paths, ClusterIdentity clusterIdentity)
+            throws IOException {
+        this(dataDirectory, paths, clusterIdentity, StorageDirectories::findMountPoint);
     }
 
-    StorageDirectories(Path dataDirectory, List<Path> paths, MountFinder mountFinder) throws IOException {
+    StorageDirectories(Path dataDirectory, List<Path> paths, ClusterIdentity clusterIdentity, MountFinder mountFinder)
+            throws IOException {
         this.dataDirectory = dataDirectory.toAbsolutePath().normalize();
         this.paths =
                 paths.stream().map(path -> path.toAbsolutePath().normalize()).toList();
+        this.clusterIdentity = clusterIdentity;
         this.mountFinder = mountFinder;
         checkNoReplicaIsOmitted();
         loadMountPoints();
@@ -63,7 +68,7 @@ public final class StorageDirectories implements AutoCloseable {
         }
     }
 
-    /** Creates path only at its first use. Throws if its disk is not mounted, or if another process uses it. */
+    /** Creates path only at its first use. Throws if its disk is not mounted, or if another process or cluster uses it. */
     void prepareDirectory(Path path) throws IOException {
         Path knownMountPoint = mountPointsByPath.get(path);
         if (knownMountPoint == null && !path.equals(dataDirectory)) {
@@ -83,8 +88,32 @@ public final class StorageDirectories implements AutoCloseable {
             throw new IOException("no file system is mounted at " + knownMountPoint);
         }
         lockDirectory(path);
+        checkCluster(path);
         if (!mountPoint.equals(mountPointsByPath.put(path, mountPoint))) {
             saveMountPoints();
+        }
+    }
+
+    /** All clusters use the same file ids, so this worker would replace or delete the files of another one. */
+    private void checkCluster(Path path) throws IOException {
+        long ownerId = new ReplicaDirectory(Disk.getReplicaRoot(path)).readClusterId();
+        if (clusterIdentity.getId() == ClusterIdentity.UNKNOWN && ownerId != ClusterIdentity.UNKNOWN) {
+            LOG.warn(
+                    "The data directory takes the cluster id {} from storage directory {}",
+                    ClusterIdentity.formatId(ownerId),
+                    path);
+        }
+        try {
+            clusterIdentity.setId(ownerId);
+        } catch (NyalaException e) {
+            unlockDirectory(path);
+            throw new IOException(
+                    "%s belongs to cluster %s, and this worker to cluster %s. Empty it to use it here"
+                            .formatted(
+                                    path,
+                                    ClusterIdentity.formatId(ownerId),
+                                    ClusterIdentity.formatId(clusterIdentity.getId())),
+                    e);
         }
     }
 
@@ -104,12 +133,16 @@ public final class StorageDirectories implements AutoCloseable {
         }
     }
 
+    private void unlockDirectory(Path path) throws IOException {
+        FileChannel lockFile = lockFilesByPath.remove(path);
+        if (lockFile != null) {
+            lockFile.close();
+        }
+    }
+
     /** The lock file of a replaced disk is a new one. */
     private void lockDirectory(Path path) throws IOException {
-        FileChannel previousLockFile = lockFilesByPath.remove(path);
-        if (previousLockFile != null) {
-            previousLockFile.close();
-        }
+        unlockDirectory(path);
         FileChannel lockFile =
                 FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         lockFilesByPath.put(path, lockFile);

@@ -105,6 +105,7 @@ public final class StorageService implements FileStore, AutoCloseable {
         copier = new ReplicaCopier(config, services, replicas, suspects, pins, restoreSource, blockingExecutor);
         reports = new ReplicaReports(services, suspects);
         guardedMetadata = new GuardedMetadataService(services, copier);
+        reports.setDiskChangeListener(guardedMetadata::recordDiskChange);
         replicator = new FileReplicator(services, replicas, copier);
         maintenance = new Maintenance(config, services, replicas, copier, suspects, reports, pins, blockingExecutor);
         cache = new RemoteFileCache(
@@ -240,6 +241,11 @@ public final class StorageService implements FileStore, AutoCloseable {
     @Override
     public <T> CompletableFuture<T> watchTemporaryFile(Path temporaryPath, CompletableFuture<T> future) {
         return disks.watchTemporaryFile(temporaryPath, future);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> watchOnlineDisks(CompletableFuture<T> future) {
+        return disks.watchOnlineDisks(future);
     }
 
     @Override

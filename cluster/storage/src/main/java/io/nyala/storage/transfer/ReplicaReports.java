@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,7 @@ public final class ReplicaReports {
     private final Set<String> failedDiskNames = ConcurrentHashMap.newKeySet();
 
     private final ReportPublisher publisher;
+    private volatile Consumer<String> diskChangeListener = _ -> {};
     private volatile long diskChangeCount;
     private volatile boolean isDiskChecked;
     private volatile boolean hasFailedDisk;
@@ -111,7 +113,15 @@ public final class ReplicaReports {
         return subscription == null ? 0 : subscription.header.getDiskChangeCount();
     }
 
+    /** listener receives the name of each worker, this one included, of which a disk has failed or returned. It must not block. */
+    public void setDiskChangeListener(Consumer<String> listener) {
+        diskChangeListener = listener;
+    }
+
     public void setDiskState(boolean hasFailed, long changeCount) {
+        if (changeCount != diskChangeCount) {
+            diskChangeListener.accept(services.getLocalName());
+        }
         diskChangeCount = changeCount;
         hasFailedDisk = hasFailed;
     }
@@ -200,6 +210,10 @@ public final class ReplicaReports {
     private void handleReport(InboundMessage message) {
         ReplicaReport report = message.parsePayload(ReplicaReport.parser());
 
+        Subscription previous = subscriptionsByName.get(message.getSender().name());
+        if (previous != null && previous.header.getDiskChangeCount() != report.getDiskChangeCount()) {
+            diskChangeListener.accept(message.getSender().name());
+        }
         if (report.getHasFailedDisk()) {
             failedDiskNames.add(message.getSender().name());
         } else {

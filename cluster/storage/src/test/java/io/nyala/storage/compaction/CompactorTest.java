@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.fail;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.storage.FileStore;
 import io.nyala.storage.LocalFileStore;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.layout.WriteLayout;
+import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.write.FileIdRange;
 import io.nyala.storage.write.TableWriter;
 import io.nyala.vector.Batch;
@@ -17,16 +19,21 @@ import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Compacts a table of four files, which have one row each with the ids 0 to 3. */
@@ -90,6 +97,31 @@ class CompactorTest {
         assertThat(workers.getState().isWriteClosed(writeId)).isTrue();
     }
 
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void abortsItsWriteIfADiskBlocksDuringTheMerge(@TempDir Path root) {
+        DiskSet disks = DiskSet.openDisks("a", List.of(root.resolve("disk-1"), root.resolve("disk-2")), 0);
+        Executor blockingExecutor =
+                _ -> disks.getDisks().getFirst().getExecutor().setBlocked(true);
+        FileStore blockingStore = (FileStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {FileStore.class},
+                (proxy, method, arguments) -> switch (method.getName()) {
+                    case "getFileExecutor" -> blockingExecutor;
+                    case "watchOnlineDisks" -> disks.watchOnlineDisks((CompletableFuture<?>) arguments[0]);
+                    case "runUnlessBlocked" -> InvocationHandler.invokeDefault(proxy, method, arguments);
+                    default -> method.invoke(store, arguments);
+                });
+        Compactor blockedCompactor = createCompactor(blockingStore);
+        long writeId = workers.getState().getNextWriteId();
+
+        blockedCompactor.runRound();
+        blockedCompactor.runRound();
+
+        assertThat(listFiles()).hasSize(4);
+        assertThat(workers.getState().isWriteClosed(writeId)).isTrue();
+    }
+
     /** The paths of the added columns have 74 MB. */
     @Test
     void neverCommitsAFileWhoseFooterNoScanAccepts() {
@@ -115,9 +147,13 @@ class CompactorTest {
     }
 
     private Compactor createCompactor() {
+        return createCompactor(store);
+    }
+
+    private Compactor createCompactor(FileStore fileStore) {
         return new Compactor(
                 workers.getWorker("a").services(),
-                store,
+                fileStore,
                 (_, _, _) -> fail("the table has no SORT BY"),
                 mergedFileCount);
     }

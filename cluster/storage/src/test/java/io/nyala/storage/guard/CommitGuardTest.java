@@ -69,6 +69,18 @@ class CommitGuardTest {
     }
 
     @Test
+    void refusesAFileWhoseRunningHoldersAllLostItsDisk() throws IOException {
+        NewFile file = workers.storeFile(beginWrite(), "a", "b", "c");
+        for (String name : file.workerNames()) {
+            workers.getWorker(name).replicas().deleteFile(file.fileId());
+            metadata.recordDiskChange(name);
+        }
+
+        assertThatThrownBy(() -> commitFile(file))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.SERIALIZATION_FAILURE);
+    }
+
+    @Test
     void restoresLostReplicasBeforeTheCommit() {
         NewFile file = workers.storeFile(beginWrite(), "a", "b", "c");
         List.of("a", "b").forEach(workers::restartWithEmptyDisk);

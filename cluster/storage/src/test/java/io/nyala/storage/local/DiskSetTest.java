@@ -187,6 +187,37 @@ class DiskSetTest {
         assertThat(replicas.isOwnFile(foreignId)).isFalse();
     }
 
+    @Test
+    void disksThatAreSwappedBetweenTwoProbesAreListedAgain() throws IOException {
+        DiskSet disks = openDisks("a", "b");
+        LocalReplicas replicas = new LocalReplicas(disks);
+        storeFile(replicas, 1);
+        Files.move(root.resolve("a"), root.resolve("unmounted"));
+        Files.move(root.resolve("b"), root.resolve("a"));
+        Files.move(root.resolve("unmounted"), root.resolve("b"));
+
+        runChecks(disks, DiskSet.IDLE_PROBE_CHECK_COUNT);
+
+        assertThat(replicas.getPath(1)).hasBinaryContent(CONTENT);
+        assertThat(disks.getChangeCount()).isPositive();
+        assertThat(disks.hasOfflineDisk()).isFalse();
+    }
+
+    @Test
+    void aDiskThatIsMountedTwiceKeepsItsOnlyCopy() throws IOException {
+        DiskSet disks = openDisks("a", "b");
+        LocalReplicas replicas = new LocalReplicas(disks);
+        replicas.installFile(
+                1, Files.write(disks.getDisks().getFirst().getDirectory().createTemporaryPath(), CONTENT));
+        Files.move(root.resolve("a"), root.resolve("unmounted"));
+        Files.createSymbolicLink(root.resolve("a"), root.resolve("b"));
+
+        replicas.installFile(
+                1, Files.write(disks.getDisks().getLast().getDirectory().createTemporaryPath(), CONTENT));
+
+        assertThat(replicas.getPath(1)).hasBinaryContent(CONTENT);
+    }
+
     private DiskSet openDisks(String... names) throws IOException {
         List<Path> paths = Stream.of(names).map(root::resolve).toList();
         for (Path path : paths) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.FileTrees;
+import io.nyala.rpc.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,29 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StorageDirectoriesTest {
+    private final ClusterIdentity clusterIdentity = new ClusterIdentity();
+
+    @Test
+    void aDirectoryOfAnotherClusterIsNotUsed(@TempDir Path root) throws IOException {
+        ReplicaDirectory.openDirectory(root.resolve("own/files")).claimForCluster(1);
+        ReplicaDirectory.openDirectory(root.resolve("foreign/files")).claimForCluster(-2);
+        clusterIdentity.setId(1);
+
+        assertThat(listAlerts(root, List.of(root.resolve("own"), root.resolve("foreign")), root))
+                .singleElement()
+                .asString()
+                .contains("foreign belongs to cluster fffffffffffffffe");
+    }
+
+    @Test
+    void anEmptyDataDirectoryTakesTheClusterIdOfItsStorageDirectories(@TempDir Path root) throws IOException {
+        ReplicaDirectory.openDirectory(root.resolve("used/files")).claimForCluster(7);
+
+        assertThat(listAlerts(root, List.of(root.resolve("empty"), root.resolve("used")), root))
+                .isEmpty();
+        assertThat(clusterIdentity.getId()).isEqualTo(7);
+    }
+
     @Test
     void anEmptyMountPointIsNotTakenForANewDisk(@TempDir Path root) throws IOException {
         Path disk = root.resolve("disk");
@@ -52,8 +76,9 @@ class StorageDirectoriesTest {
         assertThatThrownBy(() -> listAlerts(root, paths, root)).hasMessageContaining("cannot open storage directory");
     }
 
-    private static List<String> listAlerts(Path dataDirectory, List<Path> paths, Path mountPoint) throws IOException {
-        try (StorageDirectories directories = new StorageDirectories(dataDirectory, paths, _ -> mountPoint)) {
+    private List<String> listAlerts(Path dataDirectory, List<Path> paths, Path mountPoint) throws IOException {
+        try (StorageDirectories directories =
+                new StorageDirectories(dataDirectory, paths, clusterIdentity, _ -> mountPoint)) {
             return directories.openDisks("worker", 0).listAlerts();
         }
     }
