@@ -57,6 +57,11 @@ public class NyalaException extends RuntimeException {
         return this;
     }
 
+    public boolean hasKind(ErrorKind kind) {
+        return kind.sqlStates.contains(sqlState);
+    }
+
+    /** For reporting the error. Logic that acts on its cause calls hasKind. */
     public SqlState getSqlState() {
         return sqlState;
     }

@@ -1,7 +1,7 @@
 package io.nyala.execution;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.execution.compile.FragmentAssignment;
 import io.nyala.execution.compile.SharedResults;
 import io.nyala.execution.exchange.ExchangeSink;
@@ -126,7 +126,7 @@ final class QueryExecution implements QueryHandle {
 
     private void reportError(Throwable error) {
         NyalaException exception = NyalaException.from(error);
-        if (exception.getSqlState() == SqlState.INTERNAL_ERROR) {
+        if (exception.hasKind(ErrorKind.BUG)) {
             LOG.error("Internal error in a query fragment", error);
         }
         cancelQuery(exception);

@@ -1,5 +1,6 @@
 package io.nyala.worker;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.memory.MemoryContentionException;
@@ -25,13 +26,12 @@ public final class Failures {
                     .setFileId(replica.getFileId())
                     .build();
         }
-        if (exception.getSqlState() == SqlState.INTERNAL_ERROR) {
+        if (exception.hasKind(ErrorKind.BUG)) {
             LOG.error("A fragment of query {} failed", queryId, exception);
         }
-        Failure.Kind kind = switch (exception.getSqlState()) {
-            case CONNECTION_FAILURE, CANNOT_CONNECT_NOW, ADMIN_SHUTDOWN, IO_ERROR, DISK_FULL -> Failure.Kind.NODE;
-            default -> Failure.Kind.STATEMENT;
-        };
+        Failure.Kind kind = exception.hasKind(ErrorKind.STOPPED_NODE) || exception.hasKind(ErrorKind.DISK_FAILURE)
+                ? Failure.Kind.NODE
+                : Failure.Kind.STATEMENT;
         return createFailure(kind, localName, exception);
     }
 

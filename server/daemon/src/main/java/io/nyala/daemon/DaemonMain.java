@@ -1,5 +1,6 @@
 package io.nyala.daemon;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.FatalErrors;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -50,7 +51,7 @@ public final class DaemonMain {
             NyalaException error = e instanceof IOException
                     ? new NyalaException(SqlState.IO_ERROR, e.toString())
                     : NyalaException.from(e);
-            if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+            if (error.hasKind(ErrorKind.BUG)) {
                 LoggerFactory.getLogger(DaemonMain.class).error("Cannot start", e);
             }
             System.err.println(

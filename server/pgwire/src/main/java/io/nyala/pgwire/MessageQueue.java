@@ -1,7 +1,7 @@
 package io.nyala.pgwire;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -78,7 +78,7 @@ final class MessageQueue {
                 readAhead();
                 failQueue(ConnectionException.ofLostConnection());
             } catch (ConnectionException e) {
-                if (e.getSqlState() == SqlState.CONNECTION_FAILURE) {
+                if (e.hasKind(ErrorKind.UNREACHABLE_PEER)) {
                     failureListener.accept(e);
                 }
                 failQueue(e);

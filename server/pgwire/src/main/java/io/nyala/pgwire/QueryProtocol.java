@@ -1,5 +1,6 @@
 package io.nyala.pgwire;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientSession;
@@ -42,7 +43,7 @@ final class QueryProtocol {
     /** Converts error for the client, and logs it if it indicates a defect. */
     static NyalaException toClientError(Throwable error) {
         NyalaException exception = NyalaException.from(error);
-        if (exception.getSqlState() == SqlState.INTERNAL_ERROR) {
+        if (exception.hasKind(ErrorKind.BUG)) {
             LOG.error("A statement failed with an internal error", error);
         }
         return exception;

@@ -2,9 +2,9 @@ package io.nyala.catalog.commit;
 
 import io.nyala.catalog.context.CatalogRuntime;
 import io.nyala.catalog.context.WorkerRegistry;
+import io.nyala.common.ErrorKind;
 import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.codec.ChangeReader;
@@ -63,7 +63,7 @@ final class CommitPreparer {
             reservation = budget.reserveBytes(request, changes, minHeapBytes);
         } catch (NyalaException e) {
             // Any other cause is that of an invalid request, which its commit rejects, or of this replica's disk.
-            return e.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+            return e.hasKind(ErrorKind.SIZE_LIMIT)
                     ? CompletableFuture.completedFuture(createLimitResponse(request, e))
                     : appender.get();
         }

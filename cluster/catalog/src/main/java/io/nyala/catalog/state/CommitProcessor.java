@@ -1,5 +1,6 @@
 package io.nyala.catalog.state;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
@@ -58,7 +59,7 @@ final class CommitProcessor {
             throw e;
         } catch (RuntimeException e) {
             NyalaException error = NyalaException.from(e);
-            if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+            if (error.hasKind(ErrorKind.BUG)) {
                 LOG.error("Rejecting a commit after an internal error", e);
             }
             MetadataEditor editor = new MetadataEditor(base);

@@ -1,5 +1,6 @@
 package io.nyala.metadata.conflict;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.relation.TableMetadata;
@@ -26,7 +27,7 @@ public final class Conflicts {
 
     /** Whether error is a result of createDefinitionConflict. The catalog sends only its SQLSTATE and text. */
     public static boolean isDefinitionConflict(NyalaException error) {
-        return error.getSqlState() == SqlState.SERIALIZATION_FAILURE
+        return error.hasKind(ErrorKind.CONFLICT)
                 && String.valueOf(error.getMessage()).startsWith(PREFIX + DEFINITION_CAUSE);
     }
 }

@@ -2,6 +2,7 @@ package io.nyala.metadata.worker;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -124,7 +125,7 @@ final class MetadataSynchronizer implements TopicSink, AutoCloseable {
                         return CompletableFuture.completedFuture(null);
                     }
                     boolean unreachable =
-                            error != null && NyalaException.from(error).getSqlState() == SqlState.CONNECTION_FAILURE;
+                            error != null && NyalaException.from(error).hasKind(ErrorKind.UNREACHABLE_PEER);
                     return unreachable
                             ? CompletableFuture.failedFuture(error)
                             : copyState(source)

@@ -1,5 +1,6 @@
 package io.nyala.storage.disk;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.io.IOException;
@@ -98,7 +99,7 @@ public final class DiskHealth {
             syncedProbe.runProbe(progressListener);
             recordWorkingDisk(false);
         } catch (IOException | NyalaException e) {
-            if (StorageErrors.convertWriteError(e).getSqlState() == SqlState.DISK_FULL) {
+            if (StorageErrors.convertWriteError(e).hasKind(ErrorKind.NO_DISK_SPACE)) {
                 recordWorkingDisk(true);
                 return;
             }

@@ -1,5 +1,6 @@
 package io.nyala.storage.guard;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -250,7 +251,7 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
     }
 
     private static long countUnknownFiles(String coordinatorName, NyalaException error) {
-        if (error.getSqlState() != SqlState.CANNOT_CONNECT_NOW) {
+        if (!error.hasKind(ErrorKind.NOT_SERVING)) {
             throw new NyalaException(
                     SqlState.OBJECT_IN_USE,
                     "%s has not reported the files of its temporary tables: %s"

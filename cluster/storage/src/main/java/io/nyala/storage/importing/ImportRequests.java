@@ -2,9 +2,9 @@ package io.nyala.storage.importing;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.Registration;
@@ -12,7 +12,6 @@ import io.nyala.storage.transfer.ClusterServices;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -22,10 +21,6 @@ final class ImportRequests {
     private static final Duration REQUEST_TIMEOUT = Duration.ofDays(2);
 
     private static final int MAX_HANDSHAKE_COUNT = 5;
-
-    /** A starting worker has no handler yet, and answers CANNOT_CONNECT_NOW. */
-    private static final Set<SqlState> STOPPED_WORKER_STATES =
-            Set.of(SqlState.CONNECTION_FAILURE, SqlState.ADMIN_SHUTDOWN, SqlState.CANNOT_CONNECT_NOW);
 
     private ImportRequests() {}
 
@@ -72,7 +67,7 @@ final class ImportRequests {
     }
 
     private static boolean isStoppedWorkerError(Throwable error) {
-        return STOPPED_WORKER_STATES.contains(NyalaException.from(error).getSqlState());
+        return NyalaException.from(error).hasKind(ErrorKind.STOPPED_NODE);
     }
 
     /**
@@ -110,7 +105,7 @@ final class ImportRequests {
     }
 
     private static NyalaException addWorkerName(String workerName, NyalaException error) {
-        boolean isUnreachable = error.getSqlState() == SqlState.CONNECTION_FAILURE;
+        boolean isUnreachable = error.hasKind(ErrorKind.UNREACHABLE_PEER);
         return new NyalaException(
                         error.getSqlState(), "import failed on worker " + workerName + ": " + error.getMessage(), error)
                 .withHint(

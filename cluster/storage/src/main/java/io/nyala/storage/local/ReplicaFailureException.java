@@ -1,5 +1,6 @@
 package io.nyala.storage.local;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ public final class ReplicaFailureException extends NyalaException {
 
     public ReplicaFailureException(String workerName, long fileId, String problem, @Nullable Throwable cause) {
         super(
-                cause instanceof NyalaException error && error.getSqlState() != SqlState.DATA_CORRUPTED
+                cause instanceof NyalaException error && !error.hasKind(ErrorKind.CORRUPTION)
                         ? SqlState.CONNECTION_FAILURE
                         : SqlState.DATA_CORRUPTED,
                 "cannot read data file %s on worker %s: %s"

@@ -1,5 +1,6 @@
 package io.nyala.storage.repair;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -63,7 +64,7 @@ public record OpenWriteHandover(
                         HANDOVER_TIMEOUT)
                 .exceptionally(error -> {
                     NyalaException cause = NyalaException.from(error);
-                    boolean isStopped = !isDraining && cause.getSqlState() == SqlState.CONNECTION_FAILURE;
+                    boolean isStopped = !isDraining && cause.hasKind(ErrorKind.UNREACHABLE_PEER);
                     if (!isStopped) {
                         throw createWaitError(leavingName, cause.getMessage());
                     }

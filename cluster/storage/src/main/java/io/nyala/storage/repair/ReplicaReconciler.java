@@ -1,5 +1,6 @@
 package io.nyala.storage.repair;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
@@ -186,7 +187,7 @@ public final class ReplicaReconciler {
                         move.workerNames());
                 return;
             } catch (NyalaException e) {
-                if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+                if (!e.hasKind(ErrorKind.CONFLICT)) {
                     throw e;
                 } else if (attempt == MAX_COMMIT_ATTEMPTS) {
                     splitBusySet(move);

@@ -1,8 +1,8 @@
 package io.nyala.storage.repair;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataSnapshot;
@@ -73,7 +73,7 @@ public final class ReplicaRestorer {
         List<StoredFile> files = filesByIsLive.getOrDefault(true, List.of());
         files.forEach(file -> fileIds.remove(file.getFileId()));
         List<Failure> errors = restoreInBatches(files, snapshot);
-        lacksSpace = errors.stream().anyMatch(failure -> failure.error.getSqlState() == SqlState.DISK_FULL);
+        lacksSpace = errors.stream().anyMatch(failure -> failure.error.hasKind(ErrorKind.NO_DISK_SPACE));
         if (!errors.isEmpty()) {
             LOG.error(
                     "Could not restore {} of {} replicas; will retry. First error: {}",

@@ -2,6 +2,7 @@ package io.nyala.storage.transfer;
 
 import com.google.protobuf.Empty;
 import io.netty.buffer.ByteBufUtil;
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -135,7 +136,7 @@ public final class FileDownloader {
                 candidates.add(sourceName);
                 sortSources(candidates);
             } catch (NyalaException e) {
-                if (failure == null || failure.getSqlState() == SqlState.DATA_CORRUPTED) {
+                if (failure == null || failure.hasKind(ErrorKind.CORRUPTION)) {
                     failure = new ReplicaFailureException(sourceName, file.fileId(), e);
                 }
                 recordFailure(sourceName, e);

@@ -1,5 +1,6 @@
 package io.nyala.storage.transfer;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
@@ -122,8 +123,8 @@ public final class FileReplicator {
             }
             long slowFailureCount = stalledCopies.size()
                     + failures.values().stream()
-                            .filter(failure -> failure.getSqlState() != SqlState.DISK_FULL
-                                    && failure.getSqlState() != SqlState.CANNOT_CONNECT_NOW)
+                            .filter(failure -> !failure.hasKind(ErrorKind.NO_DISK_SPACE)
+                                    && !failure.hasKind(ErrorKind.NOT_SERVING))
                             .count();
             if (targetNames.isEmpty()
                     || slowFailureCount >= MAX_FAILURE_COUNT
@@ -166,7 +167,7 @@ public final class FileReplicator {
             Futures.awaitResult(copy);
             holderNames.add(targetName);
         } catch (NyalaException e) {
-            if (e.getSqlState() == SqlState.QUERY_CANCELED) {
+            if (e.hasKind(ErrorKind.CANCELLATION)) {
                 throw e;
             }
             failures.put(targetName, e);
@@ -190,12 +191,12 @@ public final class FileReplicator {
             return;
         }
         NyalaException cause = failures.values().stream()
-                .filter(failure -> failure.getSqlState() == SqlState.DISK_FULL)
+                .filter(failure -> failure.hasKind(ErrorKind.NO_DISK_SPACE))
                 .findFirst()
                 .or(() -> failures.values().stream().findFirst())
                 .orElse(new NyalaException(SqlState.CONNECTION_FAILURE, "too few workers are running"));
         throw new NyalaException(
-                cause.getSqlState() == SqlState.DISK_FULL ? SqlState.DISK_FULL : SqlState.CONNECTION_FAILURE,
+                cause.hasKind(ErrorKind.NO_DISK_SPACE) ? SqlState.DISK_FULL : SqlState.CONNECTION_FAILURE,
                 "a data file could be stored on %d of the required %d workers: %s"
                         .formatted(replicaCount, minimumCount, cause.getMessage()),
                 cause);

@@ -1,9 +1,9 @@
 package io.nyala.storage.transfer;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.ErrorKind;
 import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.MemoryInput;
 import io.nyala.parquet.ParquetInput;
@@ -167,8 +167,7 @@ public final class RemoteFileCache {
     /** Throws cacheError unless it comes from the local disk, and file fits in memory. */
     private OpenFile openInMemory(FileIdentity file, List<String> sourceNames, NyalaException cacheError) {
         int sizeBytes = Math.clamp(file.sizeBytes(), 0, Integer.MAX_VALUE);
-        if ((cacheError.getSqlState() != SqlState.DISK_FULL && cacheError.getSqlState() != SqlState.IO_ERROR)
-                || !memoryPermits.tryAcquire(sizeBytes)) {
+        if (!cacheError.hasKind(ErrorKind.DISK_FAILURE) || !memoryPermits.tryAcquire(sizeBytes)) {
             throw cacheError;
         }
         try {

@@ -1,6 +1,7 @@
 package io.nyala.storage.transfer;
 
 import io.nyala.common.DurableFiles;
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.common.ThreadPools;
@@ -292,7 +293,7 @@ public final class ReplicaCopier {
         }
         replicas.syncDirectories(copiedIds.longStream());
         for (NyalaException error : errors) {
-            if (error.getSqlState() != SqlState.DATA_CORRUPTED) {
+            if (!error.hasKind(ErrorKind.CORRUPTION)) {
                 throw new NyalaException(UNREACHABLE_SOURCE_STATE, error.getMessage(), error);
             }
         }

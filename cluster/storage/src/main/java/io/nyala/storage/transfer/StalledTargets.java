@@ -1,9 +1,9 @@
 package io.nyala.storage.transfer;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.health.MembershipService;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
@@ -105,7 +105,7 @@ final class StalledTargets {
 
     private static boolean isTimeout(NyalaException error, long elapsedNanos) {
         return isSilence(error)
-                || (error.getSqlState() == SqlState.CONNECTION_FAILURE && elapsedNanos > SLOW_FAILURE_TIME.toNanos());
+                || (error.hasKind(ErrorKind.UNREACHABLE_PEER) && elapsedNanos > SLOW_FAILURE_TIME.toNanos());
     }
 
     private boolean isSuspect(long writeId, String name) {

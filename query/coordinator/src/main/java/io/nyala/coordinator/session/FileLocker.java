@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
@@ -107,7 +108,7 @@ public final class FileLocker {
             return isLocked;
         } catch (NyalaException e) {
             // The failed request has used up the statement's time for the catalog.
-            mayWithdraw = e.getSqlState() != SqlState.CANNOT_CONNECT_NOW;
+            mayWithdraw = !e.hasKind(ErrorKind.NOT_SERVING);
             throw e;
         } finally {
             if (mayWithdraw && hasAnnouncedWait) {
@@ -169,9 +170,7 @@ public final class FileLocker {
             return true;
         } catch (NyalaException e) {
             boolean isAborted = snapshot.getWriteHorizon().includesFile(FileIds.createFileId(lock.writeId(), 0));
-            if (isAborted
-                    || (e.getSqlState() != SqlState.SERIALIZATION_FAILURE
-                            && e.getSqlState() != SqlState.UNDEFINED_TABLE)) {
+            if (isAborted || (!e.hasKind(ErrorKind.CONFLICT) && !e.hasKind(ErrorKind.MISSING_TABLE))) {
                 throw e;
             }
             return false;
@@ -220,7 +219,7 @@ public final class FileLocker {
                             .version());
         } catch (NyalaException e) {
             // No row has changed, whatever became of this commit.
-            throw e.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+            throw e.hasKind(ErrorKind.UNKNOWN_OUTCOME)
                     ? new NyalaException(
                             SqlState.CANNOT_CONNECT_NOW,
                             "the catalog service did not confirm a lock; nothing was changed",

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.transaction;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
@@ -88,8 +89,8 @@ public final class CatalogCalls {
     /** Turns a failure of this process after a commit was sent, which says nothing about that commit, into 40003. */
     public static NyalaException qualifyLocalFailure(NyalaException error) {
         if (!(error.getCause() instanceof OutOfMemoryError)
-                && error.getSqlState() != SqlState.STATEMENT_TOO_COMPLEX
-                && (error.getSqlState() != SqlState.INTERNAL_ERROR || error.getCause() == null)) {
+                && !error.hasKind(ErrorKind.STACK_OVERFLOW)
+                && (!error.hasKind(ErrorKind.BUG) || error.getCause() == null)) {
             return error;
         }
         return new NyalaException(

@@ -1,7 +1,7 @@
 package io.nyala.execution.operator;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.pipeline.NodeStatistics;
 import io.nyala.execution.pipeline.Operator;
@@ -52,7 +52,7 @@ public final class ProjectOperator implements Operator {
             nextRow += rowCount;
             return output;
         } catch (NyalaException e) {
-            if (e.getSqlState() != SqlState.OUT_OF_MEMORY || rowCount == 1) {
+            if (!e.hasKind(ErrorKind.NO_MEMORY) || rowCount == 1) {
                 throw e;
             }
             maxRowCount = Math.ceilDiv(rowCount, SLICE_DIVISOR);

@@ -1,7 +1,7 @@
 package io.nyala.execution.window;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.vector.Batch;
 
@@ -34,7 +34,7 @@ final class BoundedOutputReader implements RangeSourceFactory.RangeReader {
                     Math.min(MAX_CHANGE_FACTOR * maxRowCount, Batch.TARGET_ROW_COUNT));
             return batch;
         } catch (NyalaException e) {
-            if (e.getSqlState() != SqlState.OUT_OF_MEMORY || readRowCount == 1) {
+            if (!e.hasKind(ErrorKind.NO_MEMORY) || readRowCount == 1) {
                 throw e;
             }
             maxRowCount = Math.ceilDiv(readRowCount, MAX_CHANGE_FACTOR);

@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds a cast to a primitive loop, or to ValueCasts if it has none. */
 public final class CastKernels {
-    private static final String DATA_EXCEPTION_CLASS = "22";
 
     private CastKernels() {}
 
@@ -147,7 +146,7 @@ public final class CastKernels {
         try {
             return conversion.get();
         } catch (NyalaException exception) {
-            if (!exception.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS)) {
+            if (!exception.getSqlState().isDataException()) {
                 throw exception;
             }
             return null;

@@ -1,5 +1,6 @@
 package io.nyala.runtime.attempt;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipService;
@@ -184,7 +185,7 @@ public final class QuerySupervisor implements AutoCloseable {
         if (failure.getKind() != Failure.Kind.STATEMENT) {
             LOG.info("An attempt of query {} failed: {}", environment.queryId(), error.getMessage());
             excludeFault(failure, reporter);
-        } else if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+        } else if (error.hasKind(ErrorKind.BUG)) {
             LOG.error(
                     "Query {} failed on {}, whose log has the stack trace: {}",
                     environment.queryId(),
@@ -196,7 +197,7 @@ public final class QuerySupervisor implements AutoCloseable {
         }
         // Each such failure excludes another replica, and an attempt stops at its first one.
         if (failure.getKind() == Failure.Kind.REPLICA
-                && error.getSqlState() == SqlState.DATA_CORRUPTED
+                && error.hasKind(ErrorKind.CORRUPTION)
                 && request.options().maxAttemptCount() > 1
                 && damagedReplicaCount < MAX_DAMAGED_REPLICA_COUNT) {
             damagedReplicaCount++;
@@ -222,8 +223,7 @@ public final class QuerySupervisor implements AutoCloseable {
             startAttempt(createSchedule());
         } catch (NyalaException retryError) {
             // A file counts as corrupt only if none of its other holders is merely down.
-            SqlState state =
-                    cause.getSqlState() == SqlState.DATA_CORRUPTED ? retryError.getSqlState() : cause.getSqlState();
+            SqlState state = cause.hasKind(ErrorKind.CORRUPTION) ? retryError.getSqlState() : cause.getSqlState();
             throw new NyalaException(
                     state, cause.getMessage() + "; cannot retry: " + retryError.getMessage(), retryError);
         }
@@ -252,7 +252,7 @@ public final class QuerySupervisor implements AutoCloseable {
         }
         if (failure.getKind() == Failure.Kind.REPLICA) {
             exclusions.excludeReplica(failure.getWorkerName(), failure.getFileId());
-            if (Failures.createException(failure).getSqlState() == SqlState.DATA_CORRUPTED) {
+            if (Failures.createException(failure).hasKind(ErrorKind.CORRUPTION)) {
                 exclusions.markDamaged(failure.getWorkerName(), failure.getFileId());
             }
             // A worker that has lost one file has often lost more.
