@@ -14,6 +14,8 @@ public enum HeapBudget {
     UNSPILLED_BLOBS(16, 0, 64 << 20),
     FOOTER_CACHE(24),
     IMPORT_CHECKSUM_CACHE(32),
+    /** The records of a system log that are not yet on disk, and as much for those that one commit loads. */
+    SYSTEM_LOG(32, 0, 128 << 20),
     /** One row of COPY, which is in the heap several times while it is decoded. */
     COPY_ROW(32, 64 << 20, 512 << 20),
     /**

@@ -65,6 +65,10 @@ public final class Coordinator implements SessionProvider {
                 executionConfig.queryMemoryLimitBytes());
     }
 
+    public SessionServices getServices() {
+        return services;
+    }
+
     public QueryRunner getQueryRunner() {
         return services.runner();
     }

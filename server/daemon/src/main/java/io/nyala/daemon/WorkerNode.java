@@ -3,8 +3,11 @@ package io.nyala.daemon;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.Coordinator;
+import io.nyala.coordinator.log.LogRecorder;
+import io.nyala.coordinator.log.SystemLogService;
 import io.nyala.coordinator.security.Authenticator;
 import io.nyala.coordinator.security.HiddenRows;
+import io.nyala.coordinator.system.SystemLog;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.proto.NodeStatus;
@@ -152,11 +155,7 @@ final class WorkerNode implements Node {
                 .getControlLoop()
                 .scheduleRepeating(
                         CACHE_CHARGE_INTERVAL, () -> cacheCharge.setBytes(storage.getCachedMetadataBytes())));
-        StatementLog statementLog = new StatementLog(settings.getValue(DaemonSetting.SLOW_STATEMENT_THRESHOLD));
-        coordinator.getQueryHistory().setCompletionListener(query -> {
-            queryMetrics.recordQuery(query);
-            statementLog.logStatement(query);
-        });
+        startQueryHistory(dataDirectory);
         ClusterOverview overview =
                 new ClusterOverview(transport, membership, metadata, queryMetrics.latencyHistory, settings);
         authenticator = new Authenticator(metadata, context.network.transport().secret());
@@ -299,6 +298,26 @@ final class WorkerNode implements Node {
         if (context.removal.isDone()) {
             storage.drainMovedSources(timeout);
         }
+    }
+
+    private void startQueryHistory(Path dataDirectory) throws IOException {
+        Settings settings = context.settings;
+        SystemLogService logs = context.addResource(new SystemLogService(
+                coordinator.getServices(),
+                context.transport,
+                dataDirectory.resolve("system-logs"),
+                settings.getValue(DaemonSetting.QUERY_HISTORY_INTERVAL)));
+        int retentionDays = settings.getValue(DaemonSetting.QUERY_HISTORY_DAYS);
+        LogRecorder recorder = retentionDays == 0 ? null : logs.openLog(SystemLog.QUERY_HISTORY, retentionDays);
+        Duration slowStatementThreshold = settings.getValue(DaemonSetting.SLOW_STATEMENT_THRESHOLD);
+        StatementLog statementLog = new StatementLog(slowStatementThreshold);
+        coordinator.getQueryHistory().setCompletionListener(slowStatementThreshold, query -> {
+            queryMetrics.recordQuery(query.getInfo());
+            statementLog.logStatement(query.getInfo());
+            if (recorder != null) {
+                recorder.addRecord(query.estimateHeapBytes(), query::isFinal, query::createRecord);
+            }
+        });
     }
 
     private void drainQueries(Duration timeout) throws InterruptedException {

@@ -44,6 +44,10 @@ final class MessageReceiver {
         decoder = new MessageDecoder(input);
     }
 
+    String getClientAddress() {
+        return socket.getInetAddress().getHostAddress();
+    }
+
     /** Returns how often input has arrived after MIN_SILENCE without any. For any thread. */
     long getSilenceCount() {
         return silenceCount.get();

@@ -17,6 +17,7 @@ final class WireChannel implements ClientChannel {
     private static final int LONG_PROBE_COUNT = 5;
 
     private final int processId;
+    private final String clientAddress;
     private final MessageReceiver receiver;
     private final MessageQueue messages;
     private final MessageWriter writer;
@@ -38,6 +39,7 @@ final class WireChannel implements ClientChannel {
         this.terminator = terminator;
         this.processId = processId;
         this.receiver = receiver;
+        clientAddress = receiver.getClientAddress();
         this.messages = messages;
         this.writer = writer;
     }
@@ -45,6 +47,11 @@ final class WireChannel implements ClientChannel {
     @Override
     public int getProcessId() {
         return processId;
+    }
+
+    @Override
+    public String getClientAddress() {
+        return clientAddress;
     }
 
     @Override

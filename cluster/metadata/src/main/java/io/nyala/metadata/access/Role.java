@@ -23,6 +23,9 @@ public record Role(
     /** The id of the superuser that bootstrap creates. */
     public static final int ADMINISTRATOR_ID = 10;
 
+    /** Its members read the history of all roles. It is stored once it has been granted. */
+    public static final Role MONITOR = new Role(3373, "pg_monitor", false, false, null, List.of());
+
     /** Creates a role without extensions. */
     public Role(
             int id,

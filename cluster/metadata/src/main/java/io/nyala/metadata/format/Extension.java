@@ -24,6 +24,8 @@ public enum Extension implements Tagged {
     CLUSTER_RESTORED_WITH_OWN_ID(23),
     /** Written only below feature level 4. */
     CLUSTER_LAST_REMOVAL(24),
+    /** The last segment of each worker that system.query_history has. */
+    CLUSTER_QUERY_HISTORY_WATERMARKS(50),
 
     /** The number of transactions that read the table's rows and renamed it, or renamed or dropped one of its columns. */
     TABLE_MIGRATION_COUNT(21),

@@ -25,6 +25,8 @@ public enum Feature {
     NESTED_VIEW_SCALE_CHANGES(5),
     /** A commit may verify DefinitionKey.Aspect.MEMBERSHIP. */
     MEMBERSHIP_KEYS(6),
+    /** Workers load the durable system logs into Schema.LOGS. */
+    SYSTEM_LOGS(6),
     /** Plans may call the aggregates $wide_sum and $wide_avg. */
     WIDE_SUMS(6),
     /** Plans may contain a TopGroupFilter. */

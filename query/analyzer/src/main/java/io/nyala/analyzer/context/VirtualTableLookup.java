@@ -1,5 +1,7 @@
 package io.nyala.analyzer.context;
 
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
 import io.nyala.plan.VirtualTable;
 import org.jspecify.annotations.Nullable;
 
@@ -8,4 +10,9 @@ import org.jspecify.annotations.Nullable;
 public interface VirtualTableLookup {
     @Nullable
     VirtualTable findTable(String schemaName, String tableName);
+
+    /** Returns a plan with the outputs of scan. That of a table with stored rows reads those. */
+    default PlanNode planScan(PlanNode.VirtualScan scan, ColumnAllocator allocator) {
+        return scan;
+    }
 }

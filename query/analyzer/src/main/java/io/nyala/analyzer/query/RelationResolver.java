@@ -129,7 +129,9 @@ public final class RelationResolver {
     }
 
     private @Nullable Relation findStoredRelation(String schemaName, QualifiedName name) {
-        Schema schema = snapshot.findSchema(schemaName).orElse(null);
+        Schema schema = snapshot.findSchema(schemaName)
+                .filter(found -> found.id() != Schema.LOGS.id())
+                .orElse(null);
         if (schema != null && canUseSchema(schema)) {
             return snapshot.findRelation(schema.id(), name.getName()).orElse(null);
         } else if (schema != null && name.getQualifier() != null) {
@@ -185,8 +187,14 @@ public final class RelationResolver {
         for (String columnName : table.getColumnNames()) {
             columns.add(scope.allocateColumn(columnName, table.getColumnTypes().get(columns.size())));
         }
-        PlanNode scan = new VirtualScan(
-                table, columns, IntStream.range(0, columns.size()).boxed().toList(), Literal.TRUE);
+        PlanNode scan = context.virtualTables()
+                .planScan(
+                        new VirtualScan(
+                                table,
+                                columns,
+                                IntStream.range(0, columns.size()).boxed().toList(),
+                                Literal.TRUE),
+                        context.columnAllocator());
         List<Field> currentFields = QueryPlan.ofColumns(scan, columns).getFields().stream()
                 .map(field -> new Field(
                         field.name(),

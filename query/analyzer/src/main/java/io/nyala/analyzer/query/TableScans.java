@@ -17,7 +17,7 @@ import java.util.List;
 public final class TableScans {
     private TableScans() {}
 
-    static TableScan createScan(TableMetadata table, long scanTableId, ColumnAllocator allocator) {
+    public static TableScan createScan(TableMetadata table, long scanTableId, ColumnAllocator allocator) {
         return createScan(table, scanTableId, listColumns(table, allocator));
     }
 

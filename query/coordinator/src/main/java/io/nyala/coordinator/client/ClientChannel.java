@@ -8,6 +8,11 @@ public interface ClientChannel {
     /** Returns the id that the client received in BackendKeyData. */
     int getProcessId();
 
+    /** Returns the client's IP address, or an empty string for a session inside the worker. */
+    default String getClientAddress() {
+        return "";
+    }
+
     /** Returns a System.nanoTime value at which the current request had been received completely. */
     long getRequestNanos();
 

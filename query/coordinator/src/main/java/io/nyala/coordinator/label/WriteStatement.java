@@ -115,12 +115,12 @@ public final class WriteStatement {
                 : null;
         isConditional = (statement instanceof Statement.Drop drop && drop.ifExists())
                 || (statement instanceof Statement.Alter change && change.ifExists());
-        searchPath = isConditional && !label.isEmpty() ? settings.getSearchPath(getRoleName(settings)) : List.of();
+        searchPath = isConditional && !label.isEmpty() ? settings.getSearchPath(settings.getRoleName()) : List.of();
         importsNewFiles = statement instanceof Statement.Alter alter
                 && alter.actions().stream()
                         .allMatch(action -> action instanceof AlterAction.ImportFiles files && files.isNewOnly());
         digestComputation = () -> {
-            String roleName = getRoleName(settings);
+            String roleName = settings.getRoleName();
             ByteString tokens = encodeTokens(parsed, parameters);
             boolean appliesToRole = statement instanceof Statement.AlterDefaultPrivileges;
             // "$user" stays unresolved, since its schema may exist in only one of two executions.
@@ -174,13 +174,6 @@ public final class WriteStatement {
         if (schema.id() != Schema.TEMPORARY.id()) {
             names.add(schema.name());
         }
-    }
-
-    private static String getRoleName(SessionSettings settings) {
-        String roleName = settings.getValue(Setting.ROLE);
-        return roleName.equals(Setting.ROLE.getDefaultValue())
-                ? settings.getValue(Setting.SESSION_AUTHORIZATION)
-                : roleName;
     }
 
     private static Map<String, String> listCustomValues(SessionSettings settings) {

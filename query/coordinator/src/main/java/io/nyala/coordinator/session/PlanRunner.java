@@ -14,6 +14,8 @@ import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.planner.SecurityBarriers;
+import io.nyala.plan.DistributedPlan;
+import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.runtime.attempt.QueryRequest;
@@ -23,6 +25,7 @@ import io.nyala.runtime.history.TrackedQuery;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
 import io.nyala.vector.type.DataType;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -96,6 +99,13 @@ public final class PlanRunner implements SourceQuery.Runner {
     public QueryResult runPlan(Plan plan, RunOptions options) {
         int barrierCount = SecurityBarriers.countBarriers(plan.analyzedRoot());
         statement.updateInfo(info -> info.setBarrierViewCount(info.getBarrierViewCount() + barrierCount));
+        statement.recordTables(plan.scope().getSnapshot(), readTableIds);
+        long fingerprint = computeFingerprint(plan.query().plan());
+        statement.getTrackedQuery().updateRecord(record -> {
+            if (record.getPlanFingerprint() == 0) {
+                record.setPlanFingerprint(fingerprint);
+            }
+        });
         PlannedQuery restricted = plan.query();
         for (KeyQuery keyQuery : plan.query().keyQueries()) {
             restricted = applyKeyQuery(keyQuery, restricted, plan);
@@ -153,5 +163,22 @@ public final class PlanRunner implements SourceQuery.Runner {
                 .flatMap(fragment -> PlanTraversal.findNodes(fragment.root(), PlanNode.TableScan.class).stream())
                 .forEach(scan -> history.checkRetained(
                         ScanTableIds.getVersion(plan.scope().getSnapshot(), scan.tableId())));
+    }
+
+    /** Covers the kinds of the operators, and the tables and columns that they scan. */
+    private static long computeFingerprint(DistributedPlan plan) {
+        long hash = 0;
+        for (Fragment fragment : plan.fragments()) {
+            for (PlanNode node : PlanTraversal.listNodes(fragment.root())) {
+                hash = HashCommon.mix(hash + node.getClass().getSimpleName().hashCode());
+                if (node instanceof PlanNode.TableScan scan) {
+                    hash = HashCommon.mix(hash + scan.tableName().hashCode());
+                    for (PlanNode.ScanColumn column : scan.columns()) {
+                        hash = HashCommon.mix(hash + column.tableColumnId());
+                    }
+                }
+            }
+        }
+        return hash;
     }
 }

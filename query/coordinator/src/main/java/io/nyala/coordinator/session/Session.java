@@ -21,6 +21,7 @@ import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class Session {
     private final StatementRegistry statements = new StatementRegistry();
     private final PortalRegistry portals = new PortalRegistry();
     private @Nullable Transaction transaction;
+    private @Nullable StatementContext uncommittedStatement;
 
     /** Whether a commit may have been sent since the last statement began or was parsed. */
     private boolean isCommitUnreported;
@@ -149,9 +151,9 @@ public final class Session {
     }
 
     /** Ends the transaction, also if the commit fails. Cancellation has no effect once the commit has been sent. */
-    public void commitTransaction() {
+    public void commitTransaction(StatementContext statement) {
         Transaction current = getTransaction();
-        StatementContext context = new StatementContext(this, "COMMIT", Parameters.NONE);
+        StatementContext context = statement.createCommitContext();
         try {
             if (current.hasChanges()) {
                 cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT));
@@ -166,17 +168,48 @@ public final class Session {
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
             NyalaException error = qualifyError(NyalaException.from(e));
             context.finishStatement(error);
-            current.getWriteQueryIds().forEach(queryId -> services.history().recordCommitFailure(queryId, error));
+            current.getWriteQueryIds().forEach(queryId -> services.history().recordTransactionEnd(queryId, error));
             rollbackTransaction();
             throw e;
         }
         context.finishStatement(null);
+        current.getWriteQueryIds().forEach(queryId -> services.history().recordTransactionEnd(queryId, null));
         transaction = null;
         portals.finishTransaction(true);
     }
 
+    /** Commits as part of the last statement, whose row of the query history then has the commit's time and outcome. */
+    void commitImplicitly() {
+        StatementContext statement = Objects.requireNonNullElseGet(
+                uncommittedStatement, () -> new StatementContext(this, "", Parameters.NONE));
+        uncommittedStatement = null;
+        commitTransaction(statement);
+    }
+
+    /** Ends the row of statement in the query history, unless an implicit commit may follow. */
+    void recordSuccess(StatementContext statement) {
+        finishUncommittedStatement();
+        if (statement.isTracked()
+                && transaction != null
+                && !transaction.isBlock()
+                && !transaction.getWriteQueryIds().isEmpty()) {
+            uncommittedStatement = statement;
+        } else {
+            statement.finishStatement(null);
+        }
+    }
+
+    private void finishUncommittedStatement() {
+        if (uncommittedStatement != null) {
+            uncommittedStatement.finishStatement(null);
+            uncommittedStatement = null;
+        }
+    }
+
     public void rollbackTransaction() {
+        finishUncommittedStatement();
         if (transaction != null) {
+            transaction.getWriteQueryIds().forEach(queryId -> services.history().recordTransactionEnd(queryId, null));
             transaction.rollback();
             transaction = null;
         }
@@ -205,6 +238,7 @@ public final class Session {
     /** Throws if statement may not run now, and otherwise makes it cancellable. */
     void beginStatement(Statement statement) {
         PreparedStatement.checkRunnable(statement, getTransaction());
+        finishUncommittedStatement();
         isCommitUnreported = false;
         catalogCalls.beginStatement();
         cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT));

@@ -3,6 +3,7 @@ package io.nyala.coordinator.session;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.coordinator.conflict.ActingRoles;
 import io.nyala.coordinator.label.WriteStatement;
 import io.nyala.coordinator.system.SnapshotScope;
@@ -17,10 +18,12 @@ import io.nyala.optimizer.PlannedQuery;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.PlanNode;
+import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.history.TrackedQuery;
 import io.nyala.runtime.proto.QueryInfo;
 import io.nyala.runtime.setting.Setting;
 import io.nyala.vector.type.DataType;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** One execution of a statement: its changes to the transaction, and its entry in the query history. */
 public final class StatementContext {
     private static final long MAX_BUFFERED_BYTES = 16 << 20;
+    private static final int MAX_RECORDED_TABLE_COUNT = 100;
 
     private final Session session;
     private final String text;
@@ -140,6 +144,7 @@ public final class StatementContext {
             session.getMemory().checkTransactionQuota(getTransaction(), !writesRows);
             WriteStatement statement =
                     new WriteStatement(parsed, parameters, session.getSettings(), runner.getReadTableIds());
+            getTrackedQuery().markWrite();
             getTransaction().recordWriteStatement(getTrackedQuery().getQueryId(), statement);
         }
     }
@@ -156,6 +161,10 @@ public final class StatementContext {
                                 () -> getTransaction().getPendingChanges().applyChanges(snapshot), changes),
                         getActingRoles());
         scopes.refreshScope();
+        List<Integer> targetIds =
+                changes.stream().map(ChangeTargets::getObjectId).toList();
+        recordTables(snapshot, targetIds);
+        scopes.findScope().ifPresent(scope -> recordTables(scope.getSnapshot(), targetIds));
     }
 
     public void addChange(Change change) {
@@ -198,6 +207,7 @@ public final class StatementContext {
             flushRows();
         }
         MetadataSnapshot committedSnapshot = scopes.findScope().orElseThrow().committedSnapshot();
+        recordTables(scopes.findScope().orElseThrow().getSnapshot(), List.of(table.getId()));
         rows.forEach(buffers.computeIfAbsent(table.getId(), _ -> new InsertBuffer(table, committedSnapshot))::addRow);
         if (buffers.values().stream().mapToLong(InsertBuffer::getByteCount).sum() > MAX_BUFFERED_BYTES
                 || session.isOverMemoryQuota()) {
@@ -218,14 +228,22 @@ public final class StatementContext {
         }
     }
 
-    /** Enters the statement into the query history on the first call. */
+    /** Enters the statement into the query history on the first call. One without text is not listed there. */
     public TrackedQuery getTrackedQuery() {
         if (trackedQuery == null) {
             trackedQuery = session.getServices()
                     .history()
                     .startQuery(session.getSettings().getValue(Setting.SESSION_AUTHORIZATION), text);
             trackedQuery.updateInfo(info -> info.setRoleId(session.getRoleId())
-                    .setProcessId(session.getChannel().getProcessId()));
+                    .setProcessId(
+                            text.isEmpty()
+                                    ? QueryHistory.UNLISTED_PROCESS_ID
+                                    : session.getChannel().getProcessId()));
+            trackedQuery.updateRecord(
+                    record -> record.setRoleName(session.getSettings().getRoleName())
+                            .setClientAddress(session.getChannel().getClientAddress())
+                            .setApplicationName(QueryHistory.truncateText(
+                                    session.getSettings().getValue(Setting.APPLICATION_NAME))));
         }
         return trackedQuery;
     }
@@ -233,6 +251,29 @@ public final class StatementContext {
     /** Returns nothing if the statement has not been analyzed. */
     Optional<List<DataType>> getInferredTypes() {
         return scopes.findScope().map(current -> current.analyzer().getParameterTypes());
+    }
+
+    /** Returns a context without a snapshot, which takes over the statement's row of the query history. */
+    StatementContext createCommitContext() {
+        StatementContext context = new StatementContext(session, text, Parameters.NONE);
+        context.trackedQuery = trackedQuery;
+        trackedQuery = null;
+        return context;
+    }
+
+    boolean isTracked() {
+        return trackedQuery != null;
+    }
+
+    /** Adds the names of the tables and views of objectIds to the statement's row of the query history. */
+    void recordTables(MetadataSnapshot snapshot, Collection<Integer> objectIds) {
+        getTrackedQuery()
+                .updateRecord(record -> objectIds.stream()
+                        .flatMap(objectId -> snapshot.findRelation(objectId).stream())
+                        .map(relation -> snapshot.getSchemaName(relation) + "." + relation.getName())
+                        .filter(name -> record.getTableNamesCount() < MAX_RECORDED_TABLE_COUNT
+                                && !record.getTableNamesList().contains(name))
+                        .forEach(record::addTableNames));
     }
 
     void finishStatement(@Nullable Throwable error) {

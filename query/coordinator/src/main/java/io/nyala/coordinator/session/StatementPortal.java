@@ -117,7 +117,7 @@ public final class StatementPortal implements Portal {
             Execution current = getExecution();
             isUnfinished = true;
             result = runStep(current.context(), () -> executeCommand(current));
-            current.context().finishStatement(null);
+            session.recordSuccess(current.context());
             isUnfinished = false;
             execution = null;
             session.finishStatement(columns.isEmpty() && StatementRetry.isRepeatable(parsed.statement()) ? this : null);

@@ -40,7 +40,7 @@ final class StatementRetry {
         for (int attemptCount = 1; ; attemptCount++) {
             BooleanSupplier repeater = session.getTransaction().findStatementRepeater();
             try {
-                session.commitTransaction();
+                session.commitImplicitly();
                 return;
             } catch (NyalaException e) {
                 if (repeater == null

@@ -182,6 +182,7 @@ record CatalogFunctions(CatalogView catalog) {
     private long getDatabaseSize() {
         return catalog.getSnapshot()
                 .getTables()
+                .filter(CatalogView::isUserRelation)
                 .mapToLong(table -> table.getStatistics().sizeBytes())
                 .sum();
     }

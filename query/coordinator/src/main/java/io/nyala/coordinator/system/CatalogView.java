@@ -14,6 +14,8 @@ import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
 import io.nyala.plan.VirtualTable;
 import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.setting.SessionSettings;
@@ -78,6 +80,13 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     }
 
     @Override
+    public PlanNode planScan(PlanNode.VirtualScan scan, ColumnAllocator allocator) {
+        return scan.table().getName().equals(SystemLog.QUERY_HISTORY.name())
+                ? QueryHistoryScan.createPlan(this, scan, allocator)
+                : scan;
+    }
+
+    @Override
     public @Nullable Object invokeFunction(String name, List<Object> arguments) {
         return new CatalogFunctions(this).invokeFunction(name, arguments);
     }
@@ -127,7 +136,9 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
 
     /** Throws for a system schema, which no statement may change. */
     public Optional<Schema> findSchema(String name) {
-        if (SystemSchema.findByName(name).isPresent() || Schema.isTemporaryName(name)) {
+        if (SystemSchema.findByName(name).isPresent()
+                || Schema.isTemporaryName(name)
+                || name.equals(Schema.LOGS.name())) {
             throw new NyalaException(
                     SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + name + "\" is a system schema");
         }
@@ -295,13 +306,18 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
         return path;
     }
 
+    static boolean isUserRelation(Relation relation) {
+        return relation.getSchemaId() != Schema.LOGS.id();
+    }
+
     boolean hasTemporarySchema() {
         return snapshot.findSchema(Schema.TEMPORARY.id()).isPresent();
     }
 
     Stream<Schema> streamSchemas() {
         return Stream.concat(
-                Arrays.stream(SystemSchema.values()).map(SystemSchema::toSchema), snapshot.getSchemas().stream());
+                Arrays.stream(SystemSchema.values()).map(SystemSchema::toSchema),
+                snapshot.getSchemas().stream().filter(schema -> schema.id() != Schema.LOGS.id()));
     }
 
     /** Returns the relations that restrictions allows, given the names of the columns that hold their OID and name. An empty name stands for a column that the table lacks. */
@@ -320,6 +336,7 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
                 SystemTables.getRelations().stream()
                         .filter(relation -> oidTest.test((long) relation.oid()) && nameTest.test(relation.name())),
                 candidates
+                        .filter(CatalogView::isUserRelation)
                         .filter(relation -> oidTest.test((long) relation.getId()) && nameTest.test(relation.getName()))
                         .map(relation -> CatalogRelation.of(snapshot, relation)));
     }
@@ -347,11 +364,13 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     private Optional<CatalogRelation> findInSchema(String schemaName, String name) {
         return SystemSchema.mayContainTable(schemaName, name)
                 ? SystemTables.findRelation(schemaName, name)
-                : snapshot.findRelation(schemaName, name).map(relation -> CatalogRelation.of(snapshot, relation));
+                : snapshot.findRelation(schemaName, name)
+                        .filter(CatalogView::isUserRelation)
+                        .map(relation -> CatalogRelation.of(snapshot, relation));
     }
 
     private boolean canUseSchema(Schema schema) {
-        return snapshot.hasPrivilege(role.id(), schema.id(), Privilege.USAGE);
+        return schema.id() != Schema.LOGS.id() && snapshot.hasPrivilege(role.id(), schema.id(), Privilege.USAGE);
     }
 
     private void checkSchemaPrivilege(Schema schema, Privilege privilege) {

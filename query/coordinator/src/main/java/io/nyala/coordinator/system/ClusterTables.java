@@ -1,6 +1,5 @@
 package io.nyala.coordinator.system;
 
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.text.TextFormat;
 import io.nyala.health.MembershipView;
@@ -142,7 +141,7 @@ final class ClusterTables {
                 "files",
                 100,
                 (catalog, restrictions) -> Stream.concat(
-                        streamTables(catalog, restrictions)
+                        streamTablesAndLogs(catalog, restrictions)
                                 .flatMap(table -> table.getManifests().stream()
                                         .flatMap(manifest -> manifest.getFiles().stream())
                                         .map(file -> new TableFile(table, file))),
@@ -186,22 +185,7 @@ final class ClusterTables {
         SystemTable<QueryInfo> table = SystemTable.ofSmall(
                         "queries", catalog -> catalog.getVisibleQueries().listQueries().stream())
                 .markBlocking();
-        for (FieldDescriptor field : QueryInfo.getDescriptor().getFields()) {
-            String name = field.getName();
-            if (name.endsWith("_nanos")) {
-                table.addColumns(
-                        name.replace("_nanos", "_ms float8"), info -> (Long) info.getField(field) / 1000 / 1e3);
-            } else if (name.endsWith("_micros")) {
-                table.addColumns(name.replace("_micros", "_time timestamptz"), info -> info.getField(field));
-            } else if (field.getJavaType() == FieldDescriptor.JavaType.STRING) {
-                table.addColumns(name + " text", info -> info.hasField(field) ? info.getField(field) : null);
-            } else {
-                table.addColumns(
-                        name + (field.getJavaType() == FieldDescriptor.JavaType.INT ? " int4" : " int8"),
-                        info -> info.getField(field));
-            }
-        }
-        return table;
+        return MessageColumn.addColumns(table, QueryInfo.getDescriptor());
     }
 
     private static <T> SystemTable<T> addTableName(
@@ -219,6 +203,10 @@ final class ClusterTables {
     }
 
     private static Stream<TableMetadata> streamTables(CatalogView catalog, ScanRestrictions restrictions) {
+        return streamTablesAndLogs(catalog, restrictions).filter(CatalogView::isUserRelation);
+    }
+
+    private static Stream<TableMetadata> streamTablesAndLogs(CatalogView catalog, ScanRestrictions restrictions) {
         MetadataSnapshot snapshot = catalog.getSnapshot();
         int roleId = catalog.getRole().id();
         return snapshot.getTables()

@@ -169,7 +169,7 @@ final class SystemTable<T> {
         return this;
     }
 
-    private static DataType parseType(String typeName) {
+    static DataType parseType(String typeName) {
         if (typeName.endsWith("[]")) {
             return DataType.ofArray(parseType(typeName.substring(0, typeName.length() - 2)));
         }

@@ -71,6 +71,7 @@ final class SystemTables {
         addEntries(entries, SystemSchema.PG_CATALOG, PgDependencyTables.defineTables());
         addEntries(entries, SystemSchema.PG_CATALOG, List.of(AccessLists.defineDefaultsTable()));
         addEntries(entries, SystemSchema.SYSTEM, List.of(ClusterTables.defineDisks()));
+        addEntries(entries, SystemSchema.SYSTEM, List.of(SystemLog.QUERY_HISTORY.defineEmptyTable()));
         return entries;
     }
 

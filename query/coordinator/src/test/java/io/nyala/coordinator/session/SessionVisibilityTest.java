@@ -253,6 +253,7 @@ class SessionVisibilityTest {
         ClientChannel channel = createFake(ClientChannel.class, (_, method, _) -> switch (method.getName()) {
             case "getRequestNanos", "getConnectedNanos" -> requestNanos;
             case "getProcessId" -> 1;
+            case "getClientAddress" -> "";
             default -> null;
         });
         SessionServices services = new SessionServices(

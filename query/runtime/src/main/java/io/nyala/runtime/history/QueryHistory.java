@@ -10,6 +10,7 @@ import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.runtime.proto.QueryInfo;
 import io.nyala.runtime.proto.QueryList;
+import io.nyala.runtime.proto.QueryRecord;
 import io.nyala.runtime.proto.QuerySelector;
 import io.nyala.worker.exchange.MessageTypes;
 import java.lang.ref.SoftReference;
@@ -49,14 +50,15 @@ public final class QueryHistory {
     private final Map<String, TrackedQuery> runningQueries = new LinkedHashMap<>();
 
     @GuardedBy("this")
-    private final SequencedMap<String, QueryInfo> recentQueries = new LinkedHashMap<>();
+    private final SequencedMap<String, FinishedQuery> recentQueries = new LinkedHashMap<>();
     /** By query id, oldest first. The references are soft because a plan can hold the rows of a large VALUES list. */
     @GuardedBy("this")
     private final SequencedMap<String, SoftReference<QueryDetail>> recentPlans = new LinkedHashMap<>();
 
     private final Map<Integer, OpenSession> sessionsByProcessId = new ConcurrentHashMap<>();
     private final AtomicLong lastSequence = new AtomicLong(System.currentTimeMillis() * 1000);
-    private volatile Consumer<QueryInfo> completionListener = _ -> {};
+    private volatile Consumer<FinishedQuery> completionListener = _ -> {};
+    private volatile long slowStatementNanos = Long.MAX_VALUE;
 
     /** A client's session, for other threads. No method blocks. */
     public interface OpenSession {
@@ -96,18 +98,15 @@ public final class QueryHistory {
         return query;
     }
 
-    /** Sets the one listener that receives each statement as it ends. */
-    public void setCompletionListener(Consumer<QueryInfo> listener) {
+    /** Sets the one listener that receives each statement as it ends, with a profile if it took at least slowStatementThreshold. */
+    public void setCompletionListener(Duration slowStatementThreshold, Consumer<FinishedQuery> listener) {
+        slowStatementNanos = slowStatementThreshold.toNanos();
         completionListener = listener;
     }
 
-    /** Marks a finished write as failed, since its commit has. */
-    public synchronized void recordCommitFailure(String queryId, NyalaException error) {
-        recentQueries.computeIfPresent(
-                queryId,
-                (_, info) -> info.getSqlState().isEmpty()
-                        ? TrackedQuery.setError(info.toBuilder(), error).build()
-                        : info);
+    /** @param error if not null, marks the finished write queryId as failed, since its commit has */
+    public synchronized void recordTransactionEnd(String queryId, @Nullable NyalaException error) {
+        Optional.ofNullable(recentQueries.get(queryId)).ifPresent(query -> query.recordTransactionEnd(error));
     }
 
     public synchronized int getRunningQueryCount() {
@@ -157,7 +156,7 @@ public final class QueryHistory {
                 Optional.ofNullable(recentPlans.get(queryId)).map(SoftReference::get);
         return Optional.ofNullable(runningQueries.get(queryId))
                 .map(TrackedQuery::getInfo)
-                .or(() -> Optional.ofNullable(recentQueries.get(queryId)))
+                .or(() -> Optional.ofNullable(recentQueries.get(queryId)).map(FinishedQuery::getInfo))
                 .map(info -> new QueryDetail(
                         info,
                         planned.map(QueryDetail::plan).orElse(null),
@@ -185,34 +184,41 @@ public final class QueryHistory {
         if (query != null) {
             query.updateInfo(info -> current.replaceTotals(previous, info));
         }
-        recentQueries.computeIfPresent(
-                queryId,
-                (_, info) -> current.replaceTotals(previous, info.toBuilder()).build());
-        recentPlans.computeIfPresent(queryId, (_, reference) -> {
+        SoftReference<QueryDetail> newDetail = recentPlans.computeIfPresent(queryId, (_, reference) -> {
             QueryDetail detail = reference.get();
             return detail == null || detail.profile() != previous
                     ? reference
                     : new SoftReference<>(new QueryDetail(detail.info(), detail.plan(), current));
         });
+        FinishedQuery finished = recentQueries.get(queryId);
+        if (finished != null) {
+            finished.updateInfo(info -> current.replaceTotals(previous, info));
+            Optional.ofNullable(newDetail).ifPresent(finished::updateDetail);
+        }
     }
 
     void retireQuery(TrackedQuery query) {
-        QueryInfo info;
+        FinishedQuery finished;
         synchronized (this) {
             // Under the lock, so that replaceProfile finds the row either running or recent.
-            info = query.getInfo();
+            QueryRecord record = query.createRecord();
+            QueryInfo info = record.getInfo();
             if (runningQueries.remove(info.getQueryId()) == null || !isListed(info)) {
                 return;
             }
-            recentQueries.put(info.getQueryId(), info);
+            finished = new FinishedQuery(
+                    record,
+                    query.isWrite() && info.getSqlState().isEmpty(),
+                    info.getElapsedNanos() >= slowStatementNanos ? recentPlans.get(info.getQueryId()) : null);
+            recentQueries.put(info.getQueryId(), finished);
             if (recentQueries.size() > RECENT_QUERY_COUNT) {
                 recentQueries.pollFirstEntry();
             }
         }
-        completionListener.accept(info);
+        completionListener.accept(finished);
     }
 
-    static String truncateText(String text) {
+    public static String truncateText(String text) {
         return text.length() <= MAX_TEXT_LENGTH
                 ? text
                 : text.substring(0, text.offsetByCodePoints(MAX_TEXT_LENGTH, -1)) + "...";
@@ -237,7 +243,9 @@ public final class QueryHistory {
     private synchronized QueryList listLocalQueries(QuerySelector selector) {
         Stream<QueryInfo> queries = Stream.concat(
                 streamRunningQueries(),
-                selector.getListsSessions() ? streamSessionsWithoutQuery() : recentQueries.values().stream());
+                selector.getListsSessions()
+                        ? streamSessionsWithoutQuery()
+                        : recentQueries.values().stream().map(FinishedQuery::getInfo));
         return QueryList.newBuilder()
                 .addAllQueries(queries.filter(info -> isVisible(info, selector)).toList())
                 .build();

@@ -5,6 +5,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.runtime.proto.QueryInfo;
+import io.nyala.runtime.proto.QueryRecord;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,11 +19,15 @@ public final class TrackedQuery {
     @GuardedBy("this")
     private final QueryInfo.Builder info;
 
+    @GuardedBy("this")
+    private final QueryRecord.Builder record = QueryRecord.newBuilder();
+
     private final String queryId;
     private final long startNanos = System.nanoTime();
     private final CompletableFuture<NyalaException> cancellationFuture = new CompletableFuture<>();
     private final Set<String> suspectNames = ConcurrentHashMap.newKeySet();
     private @Nullable AttemptProfile progress;
+    private volatile boolean isWrite;
 
     TrackedQuery(QueryHistory history, QueryInfo.Builder info) {
         this.history = history;
@@ -45,6 +50,24 @@ public final class TrackedQuery {
 
     public synchronized void updateInfo(Consumer<QueryInfo.Builder> update) {
         update.accept(info);
+    }
+
+    /** Changes the columns that only system.query_history has. */
+    public synchronized void updateRecord(Consumer<QueryRecord.Builder> update) {
+        update.accept(record);
+    }
+
+    /** Announces a call of QueryHistory.recordTransactionEnd. */
+    public void markWrite() {
+        isWrite = true;
+    }
+
+    boolean isWrite() {
+        return isWrite;
+    }
+
+    synchronized QueryRecord createRecord() {
+        return record.setInfo(getInfo()).build();
     }
 
     public synchronized QueryInfo getInfo() {

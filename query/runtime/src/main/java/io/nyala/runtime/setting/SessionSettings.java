@@ -252,4 +252,10 @@ public final class SessionSettings {
                     "value of parameter \"%s\" exceeds %d characters".formatted(name, MAX_VALUE_LENGTH));
         }
     }
+
+    /** Returns the name of the role whose privileges apply. */
+    public String getRoleName() {
+        String roleName = getValue(Setting.ROLE);
+        return roleName.equals(Setting.ROLE.getDefaultValue()) ? getValue(Setting.SESSION_AUTHORIZATION) : roleName;
+    }
 }

@@ -314,7 +314,21 @@ public record DaemonSetting<T>(
             ValueParsers::parseDuration,
             "10s",
             EnumSet.of(WORKER),
-            "A statement that takes at least this long is logged with its query id, user and text.");
+            "A statement that takes at least this long is logged with its query id, user and text, and system.query_history keeps its profile.");
+    public static final DaemonSetting<Integer> QUERY_HISTORY_DAYS = define(
+            "query-history-days",
+            "COUNT",
+            ValueParsers.createIntegerParser(0, 36_500),
+            "30",
+            EnumSet.of(WORKER),
+            "The days for which system.query_history keeps a statement. With 0, none is recorded or dropped. Use the same value on all workers.");
+    public static final DaemonSetting<Duration> QUERY_HISTORY_INTERVAL = define(
+            "query-history-interval",
+            "DURATION",
+            ValueParsers.createDurationParser(Duration.ofMillis(100)),
+            "20s",
+            EnumSet.of(WORKER),
+            "The time between two loads of system.query_history. Use the same value on all workers.");
     public static final DaemonSetting<Integer> PARENT_PID = define(
             "parent-pid",
             "PID",

@@ -1,18 +1,12 @@
 package io.nyala.daemon.session;
 
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
-import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
-import io.nyala.coordinator.client.Notice;
+import io.nyala.coordinator.client.InternalChannel;
 import io.nyala.coordinator.client.Portal;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.SessionProvider;
-import io.nyala.coordinator.format.OutputBuffer;
 import io.nyala.coordinator.format.ResultFormats;
-import io.nyala.runtime.history.QueryHistory;
 import io.nyala.vector.type.DataType;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -24,7 +18,7 @@ public final class LocalSession implements AutoCloseable {
     private final ClientSession session;
 
     public LocalSession(SessionProvider provider, String userName) {
-        session = provider.openSession(userName, Map.of("allow_stale_reads", "on"), new NoClient());
+        session = provider.openSession(userName, Map.of("allow_stale_reads", "on"), new InternalChannel());
     }
 
     /** Runs a query whose parameters are text, and returns the boxed values of each row by column name. */
@@ -56,44 +50,5 @@ public final class LocalSession implements AutoCloseable {
     @Override
     public void close() {
         session.close();
-    }
-
-    private static final class NoClient implements ClientChannel {
-        @Override
-        public int getProcessId() {
-            return QueryHistory.UNLISTED_PROCESS_ID;
-        }
-
-        @Override
-        public long getRequestNanos() {
-            return System.nanoTime();
-        }
-
-        @Override
-        public void sendNotice(Notice notice) {}
-
-        @Override
-        public InputStream beginCopyInput(boolean isBinary, int columnCount) {
-            throw createCopyError();
-        }
-
-        @Override
-        public void beginCopyOutput(boolean isBinary, int columnCount) {
-            throw createCopyError();
-        }
-
-        @Override
-        public void sendCopyRow(OutputBuffer row) {
-            throw createCopyError();
-        }
-
-        @Override
-        public void finishCopyOutput() {
-            throw createCopyError();
-        }
-
-        private static NyalaException createCopyError() {
-            return new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "COPY needs a client connection");
-        }
     }
 }

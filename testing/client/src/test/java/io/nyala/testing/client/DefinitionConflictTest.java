@@ -359,7 +359,9 @@ class DefinitionConflictTest extends ClientTestBase {
             client.sendBytes(
                     encodeMessage('P', "", text, (short) 0),
                     encodeMessage('B', "", "", (short) 0, (short) 0, (short) 0),
-                    encodeMessage('E', "", 0));
+                    encodeMessage('E', "", 0),
+                    // Ends the statement's row of system.queries, which would otherwise wait for the commit.
+                    encodeMessage('P', "next", "SELECT 1", (short) 0));
             Await.waitUntil(
                     "the statement has been executed",
                     () -> !query("SELECT 1 FROM system.queries WHERE state = 'finished' AND text = '" + text + "'")
@@ -368,6 +370,7 @@ class DefinitionConflictTest extends ClientTestBase {
             client.sendBytes(encodeMessage('S'));
             return client.readSummaries('Z').stream()
                     .dropWhile(summary -> !summary.startsWith("C:"))
+                    .filter(summary -> !summary.equals("1"))
                     .toList();
         }
     }

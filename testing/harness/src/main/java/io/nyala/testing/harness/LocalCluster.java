@@ -90,6 +90,8 @@ public final class LocalCluster implements AutoCloseable {
                 DaemonSetting.PARENT_PID.key(),
                 Long.toString(ProcessHandle.current().pid()));
         allSettings.putIfAbsent(DaemonSetting.WARM_UP_ROUNDS.key(), "0");
+        // Tests count files and versions, to which the loads of the history would add.
+        allSettings.putIfAbsent(DaemonSetting.QUERY_HISTORY_DAYS.key(), "0");
         return new LocalCluster(
                 root,
                 ports,

@@ -36,7 +36,7 @@ public final class RoleStatements {
         context.addChange(new Change.CreateRole(role));
         create.memberOf()
                 .forEach(groupName -> context.addChange(
-                        new Change.SetMembership(catalog.getRole(groupName).id(), role.id(), true)));
+                        new Change.SetMembership(resolveGroupId(groupName, context), role.id(), true)));
         return CommandResult.ofTag("CREATE ROLE");
     }
 
@@ -91,12 +91,21 @@ public final class RoleStatements {
         for (String groupName : grant.roles()) {
             for (String memberName : grant.members()) {
                 context.addChange(new Change.SetMembership(
-                        catalog.getRole(groupName).id(),
+                        resolveGroupId(groupName, context),
                         catalog.getRole(memberName).id(),
                         !grant.isRevoke()));
             }
         }
         return CommandResult.ofTag(tag);
+    }
+
+    /** Creates Role.MONITOR at its first use. */
+    private static int resolveGroupId(String groupName, StatementContext context) {
+        if (groupName.equals(Role.MONITOR.name())
+                && context.getScope().getSnapshot().findRole(groupName).isEmpty()) {
+            context.addChange(new Change.CreateRole(Role.MONITOR));
+        }
+        return context.getScope().catalog().getRole(groupName).id();
     }
 
     private static Role applyOptions(Role role, Statement.RoleOptions options) {

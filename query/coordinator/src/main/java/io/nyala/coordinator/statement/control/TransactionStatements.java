@@ -42,7 +42,7 @@ public final class TransactionStatements {
                 session.getSettings().isEnabled(Setting.TRANSACTION_READ_ONLY));
         boolean isCommitted = isCommit && !context.getTransaction().isFailed();
         if (isCommitted) {
-            session.commitTransaction();
+            session.commitTransaction(context);
         } else {
             session.rollbackTransaction();
         }

@@ -26,6 +26,7 @@ public record ShowSchemasCommand() implements Command {
                 "SHOW",
                 COLUMNS,
                 catalog.getSnapshot().getSchemas().stream()
+                        .filter(schema -> schema.id() != Schema.LOGS.id())
                         .sorted(Comparator.comparing(Schema::name))
                         .map(schema -> List.of(schema.name(), catalog.getRoleName(schema.ownerId())))
                         .toList());

@@ -4,6 +4,7 @@ import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.system.SystemLog;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.relation.TableMetadata;
@@ -18,6 +19,16 @@ public record TruncateCommand(Statement.Truncate truncate) implements Command {
         context.checkWritable("TRUNCATE TABLE");
         for (QualifiedName name : truncate.tables()) {
             CatalogView catalog = context.getScope().catalog();
+            if (catalog.findAnyRelation(name)
+                    .filter(relation ->
+                            relation.stored() == null && relation.name().equals(SystemLog.QUERY_HISTORY.name()))
+                    .isPresent()) {
+                catalog.checkSuperuser("truncate system.query_history");
+                catalog.getSnapshot()
+                        .findTable(SystemLog.QUERY_HISTORY.tableId())
+                        .ifPresent(log -> context.addChange(new Change.DropPartitions(log.getId(), List.of())));
+                continue;
+            }
             TableMetadata table = catalog.getTable(name);
             catalog.checkPrivilege(table, Privilege.TRUNCATE);
             context.addChange(new Change.DropPartitions(table.getId(), List.of()));

@@ -1,0 +1,47 @@
+package io.nyala.coordinator.client;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.format.OutputBuffer;
+import io.nyala.runtime.history.QueryHistory;
+import java.io.InputStream;
+
+/** The channel of a session inside the worker, whose statements the query history does not list. */
+public final class InternalChannel implements ClientChannel {
+    @Override
+    public int getProcessId() {
+        return QueryHistory.UNLISTED_PROCESS_ID;
+    }
+
+    @Override
+    public long getRequestNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void sendNotice(Notice notice) {}
+
+    @Override
+    public InputStream beginCopyInput(boolean isBinary, int columnCount) {
+        throw createCopyError();
+    }
+
+    @Override
+    public void beginCopyOutput(boolean isBinary, int columnCount) {
+        throw createCopyError();
+    }
+
+    @Override
+    public void sendCopyRow(OutputBuffer row) {
+        throw createCopyError();
+    }
+
+    @Override
+    public void finishCopyOutput() {
+        throw createCopyError();
+    }
+
+    private static NyalaException createCopyError() {
+        return new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "COPY needs a client connection");
+    }
+}

@@ -1,0 +1,132 @@
+package io.nyala.coordinator.log;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.common.ThreadPools;
+import io.nyala.coordinator.session.SessionServices;
+import io.nyala.coordinator.system.SystemLog;
+import io.nyala.coordinator.transaction.Transaction;
+import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.format.Feature;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.runtime.proto.LogRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Writes this worker's records of the system logs to disk, and takes its turns at loading those of all workers. Thread-safe. */
+public final class SystemLogService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SystemLogService.class);
+
+    /** A collector that keeps failing is replaced after this many rounds. */
+    private static final int ROUNDS_PER_TURN = 15;
+
+    private static final int WRITES_PER_ROUND = 4;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    private interface Task {
+        void run() throws IOException;
+    }
+
+    private final SessionServices services;
+    private final RpcTransport transport;
+    private final Path directory;
+    private final Duration interval;
+    private final Map<String, LogRecorder> recordersByName = new ConcurrentHashMap<>();
+    private final Executor readExecutor = ThreadPools.createOnDemandPool("system-log-read", 1);
+
+    /** Two threads, so that a round that waits for the catalog does not keep records from the disk. */
+    private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().name("system-log").daemon().factory());
+
+    /** @param interval the time between two rounds of loading */
+    public SystemLogService(SessionServices services, RpcTransport transport, Path directory, Duration interval) {
+        this.services = services;
+        this.transport = transport;
+        this.directory = directory;
+        this.interval = interval;
+        transport.registerHandler(LogCollection.READ_SEGMENTS, message -> {
+            LogRequest request = message.parsePayload(LogRequest.parser());
+            LogRecorder recorder = recordersByName.get(request.getLogName());
+            if (recorder == null) {
+                throw new NyalaException(
+                        SqlState.CANNOT_CONNECT_NOW, "this worker does not record " + request.getLogName());
+            }
+            message.respondWhenComplete(
+                    CompletableFuture.supplyAsync(() -> recorder.readSegments(request), readExecutor));
+        });
+    }
+
+    /** Starts to store and load log. Its table keeps the current day in UTC and retentionDays before. */
+    public LogRecorder openLog(SystemLog log, int retentionDays) throws IOException {
+        LogRecorder recorder = new LogRecorder(log, directory.resolve(log.name()));
+        recordersByName.put(log.name(), recorder);
+        scheduleTask(log, interval.dividedBy(WRITES_PER_ROUND), "store", () -> writeSegments(recorder, false));
+        scheduleTask(log, POLL_INTERVAL, "store", () -> {
+            if (recorder.isHalfFull()) {
+                writeSegments(recorder, false);
+            }
+        });
+        scheduleTask(log, interval, "load", () -> {
+            if (isCollector()) {
+                new LogCollection(log, services, transport).runRound(retentionDays);
+            }
+        });
+        return recorder;
+    }
+
+    @Override
+    public void close() throws IOException {
+        executor.shutdown();
+        for (LogRecorder recorder : recordersByName.values()) {
+            writeSegments(recorder, true);
+        }
+    }
+
+    /** Sequences follow the clock, so that they also grow across the loss of a disk, and the watermark if the clock is set back. */
+    private void writeSegments(LogRecorder recorder, boolean writesAll) throws IOException {
+        long watermark = LogCollection.readWatermarks(
+                        recorder.getLog(), services.metadata().getSnapshot())
+                .getSequencesOrDefault(transport.getLocalIdentity().name(), 0);
+        recorder.writeSegments(Math.max(watermark + 1, Transaction.getNowMicros()), writesAll);
+    }
+
+    /** Workers with different views or clocks may both collect for a round, or neither. */
+    private boolean isCollector() {
+        List<WorkerInfo> workers = services.membership().getView().getAvailableWorkers();
+        long turn = System.currentTimeMillis() / interval.toMillis() / ROUNDS_PER_TURN;
+        return !workers.isEmpty()
+                && workers.get((int) (turn % workers.size()))
+                        .name()
+                        .equals(transport.getLocalIdentity().name())
+                && services.metadata().isCatalogReachable()
+                && services.metadata().getSnapshot().hasFeature(Feature.SYSTEM_LOGS);
+    }
+
+    /** Logs only the first of consecutive failures as a warning. */
+    private void scheduleTask(SystemLog log, Duration period, String verb, Task task) {
+        AtomicBoolean isFailing = new AtomicBoolean();
+        Runnable guardedTask = () -> {
+            try {
+                task.run();
+                isFailing.set(false);
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
+                LOG.atLevel(isFailing.getAndSet(true) ? Level.DEBUG : Level.WARN)
+                        .log("Cannot {} the records of system.{}: {}", verb, log.name(), e.toString());
+            }
+        };
+        var _ = executor.scheduleWithFixedDelay(guardedTask, period.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS);
+    }
+}

@@ -1,0 +1,35 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.analyzer.context.Parameters;
+import io.nyala.coordinator.client.InternalChannel;
+import io.nyala.metadata.access.Role;
+import io.nyala.parser.ast.Statement;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Lets a worker write tables by itself, as the administrator. */
+public final class MaintenanceTransaction {
+    private MaintenanceTransaction() {}
+
+    /** Commits what statement adds to its context. */
+    public static void runStatement(SessionServices services, Consumer<StatementContext> statement) {
+        Role administrator = services.metadata()
+                .getSnapshot()
+                .findRole(Role.ADMINISTRATOR_ID)
+                .orElseThrow();
+        Function<Statement, Command> commandFactory = _ -> {
+            throw new IllegalStateException("a maintenance transaction runs no SQL");
+        };
+        try (ProtocolSession client =
+                new ProtocolSession(services, commandFactory, administrator, Map.of(), new InternalChannel())) {
+            StatementContext context = new StatementContext(client.getSession(), "", Parameters.NONE);
+            try {
+                statement.accept(context);
+                client.getSession().commitTransaction(context);
+            } finally {
+                context.finishStatement(null);
+            }
+        }
+    }
+}
