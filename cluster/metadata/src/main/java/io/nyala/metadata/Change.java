@@ -1,5 +1,6 @@
 package io.nyala.metadata;
 
+import io.nyala.metadata.object.CatalogObject;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
@@ -188,6 +189,14 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
         }
     }
 
+    /** Needs Feature.CATALOG_OBJECTS. */
+    record CreateObject(CatalogObject object) implements Request {}
+
+    /** Alters, renames or transfers the object with the same id, and keeps its grants. */
+    record ReplaceObject(CatalogObject object) implements Request {}
+
+    record DropObject(int objectId) implements Request {}
+
     record CreateRole(Role role) implements Request {}
 
     /** Replaces the name, attributes, extensions and password of the role with the same id, and keeps its memberships. A serialization failure unless the role still equals baseRole, so that a pending change cannot undo a demotion. */
@@ -199,6 +208,6 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
     /** GRANT or REVOKE of the role groupId for the role memberId. */
     record SetMembership(int groupId, int memberId, boolean granted) implements Request {}
 
-    /** GRANT or REVOKE on a schema or relation. */
+    /** GRANT or REVOKE on a schema, a relation, or a CatalogObject that belongs to no table. */
     record SetPrivileges(int objectId, int granteeId, Set<Privilege> privileges, boolean granted) implements Request {}
 }

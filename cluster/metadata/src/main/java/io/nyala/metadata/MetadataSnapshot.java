@@ -1,5 +1,7 @@
 package io.nyala.metadata;
 
+import io.nyala.metadata.object.CatalogObjects;
+import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
@@ -72,11 +74,13 @@ public interface MetadataSnapshot {
         return findSchema(relation.getSchemaId()).orElseThrow().name();
     }
 
-    /** @param objectId a schema or relation */
+    CatalogObjects getObjects();
+
+/** @param objectId a schema, relation or CatalogObject */
     default Optional<Integer> findOwnerId(int objectId) {
         return findRelation(objectId)
                 .map(Relation::getOwnerId)
-                .or(() -> findSchema(objectId).map(Schema::ownerId));
+                .or(() -> findSchema(objectId).map(Schema::ownerId)).or(() -> getObjects().findObject(objectId).flatMap(object -> object.kind().getParent() == ObjectKind.Parent.TABLE ? findOwnerId(object.parentId()) : Optional.of(object.ownerId())));
     }
 
     Collection<Role> getRoles();

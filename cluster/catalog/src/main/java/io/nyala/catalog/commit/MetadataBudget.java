@@ -153,6 +153,8 @@ final class MetadataBudget {
             case Change.CreateSchema _,
                     Change.CreateTable _,
                     Change.CreateView _,
+Change.CreateObject _,
+Change.ReplaceObject _,
                     Change.AddColumn _,
                     Change.DropColumn _,
                     Change.RenameColumn _,

@@ -1,5 +1,7 @@
 package io.nyala.metadata.codec;
 
+import io.nyala.metadata.object.ObjectKind;
+import io.nyala.metadata.object.CatalogObject;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.nyala.common.NyalaException;
@@ -188,6 +190,10 @@ public final class BinaryReader {
     public NodeIdentity readNodeIdentity() {
         return new NodeIdentity(readString(), readLong());
     }
+
+public CatalogObject readCatalogObject() {
+return new CatalogObject(readInt(), readEnum(ObjectKind.class), readInt(), readString(), readInt(), readInts(), readBytes());
+}
 
     public Grant readGrant() {
         return new Grant(readInt(), readEnum(Privilege.class));

@@ -1,5 +1,6 @@
 package io.nyala.metadata.codec;
 
+import io.nyala.metadata.object.CatalogObject;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.nyala.metadata.Operation;
@@ -113,6 +114,7 @@ public final class BinaryWriter {
                 writeFields(role.id(), role.name(), role.superuser(), role.canLogin())
                         .writeValue(role.scramVerifier())
                         .writeFields(role.memberOfIds());
+case CatalogObject object -> writeFields(object.id(), object.kind(), object.parentId(), object.name(), object.ownerId(), object.columnIds(), object.definition());
             case NodeIdentity identity -> writeFields(identity.name(), identity.incarnation());
             case Grant grant -> writeFields(grant.granteeId(), grant.privilege());
             case ColumnStatistics statistics ->

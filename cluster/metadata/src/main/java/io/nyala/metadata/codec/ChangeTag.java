@@ -69,7 +69,10 @@ public enum ChangeTag implements Tagged {
     VERIFY_APPEND(59),
     QUEUE_LOCK(60),
     VERIFY_REPLICAS(61),
-    SPLIT_REPLICA_SET(62);
+    SPLIT_REPLICA_SET(62),
+CREATE_OBJECT(63),
+REPLACE_OBJECT(64),
+DROP_OBJECT(65);
 
     private final int tag;
 

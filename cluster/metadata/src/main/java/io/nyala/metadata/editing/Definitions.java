@@ -1,5 +1,6 @@
 package io.nyala.metadata.editing;
 
+import io.nyala.metadata.object.CatalogObjects;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataSnapshot;
@@ -27,6 +28,7 @@ public final class Definitions {
     public TreePMap<Integer, ViewMetadata> views = TreePMap.empty();
     public TreePMap<Integer, Role> roles = TreePMap.empty();
     public TreePMap<Integer, List<Grant>> grants = TreePMap.empty();
+public CatalogObjects objects = CatalogObjects.EMPTY;
 
     public record RelationName(int schemaId, String name) implements Comparable<RelationName> {
         @Override
@@ -46,6 +48,7 @@ public final class Definitions {
         views = base.views;
         roles = base.roles;
         grants = base.grants;
+objects = base.objects;
     }
 
     public Optional<Schema> findSchema(String name) {
@@ -122,7 +125,7 @@ public final class Definitions {
     }
 
     public void claimObjectId(int objectId) {
-        if (relations.containsKey(objectId) || schemas.containsKey(objectId) || roles.containsKey(objectId)) {
+        if (relations.containsKey(objectId) || schemas.containsKey(objectId) || roles.containsKey(objectId) || objects.findObject(objectId).isPresent()) {
             throw new NyalaException(SqlState.SERIALIZATION_FAILURE, "OID " + objectId + " is already in use");
         }
         nextObjectId = Math.max(nextObjectId, objectId + 1);

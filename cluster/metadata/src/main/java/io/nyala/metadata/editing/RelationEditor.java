@@ -52,8 +52,9 @@ public record RelationEditor(MutableState state) {
         Schema schema = state.definitions.requireSchema(change.schemaId());
         List<Relation> members = findRelations(schema);
         if (!members.isEmpty() && !change.cascade()) {
-            throw createDropError("schema " + schema.name(), members.getFirst());
+            throw createDropError("schema " + schema.name(), describeRelation(members.getFirst()));
         }
+new ObjectEditor(state.definitions).dropDependents(schema.id(), _ -> true, change.cascade(), "schema " + schema.name());
         dropWithDependents(members);
         state.definitions.schemas = state.definitions.schemas.minus(schema.id());
         state.definitions.schemaIdsByName = state.definitions.schemaIdsByName.minus(schema.name());
@@ -103,6 +104,7 @@ public record RelationEditor(MutableState state) {
             state.definitions.grants = state.definitions.grants.plus(table.getId(), grants);
         }
         state.importedFiles = state.importedFiles.plus(table.getId(), retired.importedFiles());
+retired.objects().forEach(new ObjectEditor(state.definitions)::createObject);
         new FileEditor(state).restoreManifests(drop.getVersion(), table.manifestList.blobs());
         recordCreation(table.getId());
     }
@@ -207,7 +209,7 @@ public record RelationEditor(MutableState state) {
     void dropDependentViews(Relation relation, int columnId, boolean cascade, String objectDescription) {
         List<ViewMetadata> dependents = findDependentViews(relation, columnId);
         if (!dependents.isEmpty() && !cascade) {
-            throw createDropError(objectDescription, dependents.getFirst());
+            throw createDropError(objectDescription, describeRelation(dependents.getFirst()));
         }
         dropWithDependents(dependents);
     }
@@ -250,12 +252,13 @@ public record RelationEditor(MutableState state) {
                                             .requireSchema(table.getSchemaId())
                                             .name(),
                                     state.definitions.getGrants(table.getId()),
-                                    state.getImportedFiles(table.getId()))
+                                    state.getImportedFiles(table.getId()), state.definitions.objects.listChildren(table.getId()))
                             .encode());
         }
         state.definitions.removeRelation(relation);
         state.definitions.grants = state.definitions.grants.minus(relation.getId());
         if (relation instanceof TableState table) {
+new ObjectEditor(state.definitions).dropDependents(table.getId(), _ -> true, true, describeRelation(table));
             state.retireManifests(table.manifestList.blobs(), List.of());
             state.importedFiles = state.importedFiles.minus(table.getId());
         }
@@ -357,11 +360,11 @@ public record RelationEditor(MutableState state) {
                 : ((TableState) relation).withHeader(header);
     }
 
-    private static NyalaException createDropError(String objectDescription, Relation dependent) {
+    static NyalaException createDropError(String objectDescription, String dependentDescription) {
         return new NyalaException(
                         SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                         "cannot drop " + objectDescription + " because other objects depend on it, such as "
-                                + describeRelation(dependent))
+                                + dependentDescription)
                 .withHint("Use DROP ... CASCADE to drop the dependent objects too.");
     }
 

@@ -23,6 +23,8 @@ public enum Feature {
     VIEW_SCALE_CHANGES(4),
     /** Replacing a view may change the scale of a numeric within a nested column. */
     NESTED_VIEW_SCALE_CHANGES(5),
+    /** The changes and the keys of CatalogObject. */
+    CATALOG_OBJECTS(6),
     /** A commit may verify DefinitionKey.Aspect.MEMBERSHIP. */
     MEMBERSHIP_KEYS(6),
     /** Workers load the durable system logs into Schema.LOGS. */

@@ -1,5 +1,9 @@
 package io.nyala.metadata.state;
 
+import io.nyala.metadata.Change;
+import io.nyala.metadata.object.ObjectKind;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.format.Tags;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
@@ -68,6 +72,9 @@ final class DefinitionVerifier {
                 snapshot.findOwnerId(objectId)
                         .map(ownerId -> computeRights(snapshot, key.secondaryId(), objectId, ownerId));
             case ROLE -> snapshot.findRole(objectId).map(role -> role.superuser() ? 1 : hashGroups(snapshot, role));
+case OBJECT_NAME -> snapshot.getObjects().findObject(getKind(key), objectId, key.name()).map(CatalogObject::id);
+case OBJECT -> snapshot.getObjects().findObject(objectId).map(object -> hashFields(object));
+case CHILD_OBJECTS -> Optional.of(hashFields(snapshot.getObjects().listChildren(objectId).stream().filter(object -> object.kind() == getKind(key)).toList()));
             case MEMBERSHIP -> Optional.of(snapshot.hasRole(objectId, key.secondaryId()) ? 1 : 0);
             case DEFAULT_PRIVILEGES ->
                 snapshot.findRole(objectId)
@@ -90,6 +97,10 @@ final class DefinitionVerifier {
                 .filter(schema -> schema.id() == schemaId)
                 .isPresent();
     }
+
+private static ObjectKind getKind(DefinitionKey key) {
+return Tags.resolveTag(ObjectKind.class, key.secondaryId());
+}
 
     private static long computeRights(MetadataSnapshot snapshot, int roleId, int objectId, int ownerId) {
         long rights = snapshot.hasRole(roleId, ownerId) ? OWNERSHIP_BIT : 0;
@@ -116,6 +127,7 @@ final class DefinitionVerifier {
                 .map(relation -> "relation \"" + relation.getName() + "\"")
                 .or(() -> state.findSchema(key.objectId()).map(schema -> "schema \"" + schema.name() + "\""))
                 .or(() -> state.findRole(key.objectId()).map(role -> "role \"" + role.name() + "\""))
+.or(() -> state.getObjects().findObject(key.objectId()).map(CatalogObject::formatName))
                 .orElse("the object with OID " + key.objectId());
         return switch (key.aspect()) {
             case SCHEMA_NAME -> "the name of schema \"" + key.name() + "\"";
@@ -123,7 +135,9 @@ final class DefinitionVerifier {
             case COLUMN_NAME -> "column \"" + key.name() + "\" of " + object;
             case ROLE_NAME -> "the name of role \"" + key.name() + "\"";
             case COLUMN -> "a column of " + object;
-            case RELATION_DEFINITION -> "the definition of " + object;
+            case OBJECT_NAME -> "the name of " + getKind(key).getSqlName() + " \"" + key.name() + "\"";
+case CHILD_OBJECTS -> "the " + getKind(key).getSqlName() + " definitions of " + object;
+case RELATION_DEFINITION, OBJECT -> "the definition of " + object;
             case COMMENTS -> "the comments on " + object;
             case RIGHTS -> "the owner or the privileges of " + object;
             case ROLE, MEMBERSHIP -> "the attributes or the memberships of " + object;

@@ -1,5 +1,6 @@
 package io.nyala.metadata.state;
 
+import io.nyala.metadata.editing.ObjectEditor;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -181,6 +182,9 @@ public final class MetadataEditor {
                         state.version,
                         LegacyUndo.adjustCommitTime(state.undoLog, time.timeMicros(), state.featureLevel));
             case Change.SetOwner setOwner -> relations.setOwner(setOwner);
+case Change.CreateObject create -> new ObjectEditor(state.definitions).createObject(create.object());
+case Change.ReplaceObject replace -> new ObjectEditor(state.definitions).replaceObject(replace.object());
+case Change.DropObject drop -> new ObjectEditor(state.definitions).dropObject(drop.objectId());
             case Change.CreateRole create -> roles.createRole(create.role());
             case Change.AlterRole alter -> roles.alterRole(alter.role(), alter.baseRole());
             case Change.DropRole drop -> roles.dropRole(drop.roleId());

@@ -1,5 +1,6 @@
 package io.nyala.metadata.state;
 
+import io.nyala.metadata.object.CatalogObjects;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.FileLocks;
 import io.nyala.metadata.MetadataSnapshot;
@@ -209,6 +210,11 @@ public final class MetadataState implements MetadataSnapshot {
     }
 
     @Override
+public CatalogObjects getObjects() {
+return content.definitions.objects;
+}
+
+@Override
     public Collection<Role> getRoles() {
         return content.definitions.roles.values();
     }

@@ -7,7 +7,7 @@ import io.nyala.metadata.Operation;
 public final class ChangeTargets {
     private ChangeTargets() {}
 
-    /** Returns the id of a relation, schema or role, or 0 if change applies to no single object. */
+    /** Returns the id of a relation, schema, role or catalog object, or 0 if change applies to no single object. */
     public static int getObjectId(Change change) {
         return change instanceof Operation.SetStatistics set
                 ? set.tableId()
@@ -44,6 +44,9 @@ public final class ChangeTargets {
             case Change.CreateSchema change -> change.schemaId();
             case Change.RenameSchema change -> change.schemaId();
             case Change.DropSchema change -> change.schemaId();
+case Change.CreateObject change -> change.object().id();
+case Change.ReplaceObject change -> change.object().id();
+case Change.DropObject change -> change.objectId();
             case Change.CreateRole change -> change.role().id();
             case Change.AlterRole change -> change.role().id();
             case Change.DropRole change -> change.roleId();

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.conflict;
 
+import io.nyala.metadata.object.CatalogObject;
 import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
@@ -64,6 +65,7 @@ final class DefinitionChecks {
         switch (change) {
             case Change.AddColumn _,
                     Change.DeleteFiles _,
+Change.DropObject _,
                     Change.DropRelation _,
                     Change.SetOwner _,
                     Change.SetPrivileges _ -> {}
@@ -75,6 +77,8 @@ final class DefinitionChecks {
             case Change.AlterColumnType alter -> addColumn(targetId, alter.columnId());
             case Change.DropNotNull drop -> addColumn(targetId, drop.columnId());
             case Change.RenameRelation rename -> addObject(rename.newSchemaId());
+case Change.CreateObject create -> addParent(create.object());
+case Change.ReplaceObject replace -> addParent(replace.object());
             case Change.CreateSchema create -> addDefaultPrivileges(create.ownerId());
             case Change.CreateTable create -> {
                 addObject(create.schemaId());
@@ -101,8 +105,13 @@ final class DefinitionChecks {
         }
     }
 
-    /** Verifies the name of a relation or schema and the rights to it, and for a relation those of its schema. */
+    /** Verifies the name of an object and the rights to it, and those of the table or schema that contains it. */
     private void addObject(int objectId) {
+base.getObjects().findObject(objectId).ifPresent(object -> {
+addObject(object.parentId());
+keys.add(DefinitionKey.ofObject(Aspect.OBJECT, objectId));
+keys.add(DefinitionKey.ofRights(objectId, roles.currentRoleId()));
+});
         base.findRelation(objectId).ifPresent(relation -> {
             addObject(relation.getSchemaId());
             keys.add(DefinitionKey.ofRelationName(relation.getSchemaId(), relation.getName()));
@@ -124,6 +133,11 @@ final class DefinitionChecks {
             keys.add(DefinitionKey.ofObject(Aspect.ROLE, roleId));
         }
     }
+
+private void addParent(CatalogObject object) {
+addObject(object.parentId());
+object.columnIds().forEach(columnId -> addColumn(object.parentId(), columnId));
+}
 
     private void addDefinition(int relationId) {
         if (base.findRelation(relationId).isPresent()) {

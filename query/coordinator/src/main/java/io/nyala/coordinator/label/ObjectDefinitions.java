@@ -25,6 +25,8 @@ final class ObjectDefinitions {
         return Stream.of(
                         findOwnerName(snapshot, objectId),
                         findViewQuery(snapshot, objectId),
+findObjectDefinition(snapshot, objectId),
+Optional.of(snapshot.getObjects().listChildren(objectId).stream().flatMap(child -> findObjectDefinition(snapshot, child.id()).stream()).toList()).filter(children -> !children.isEmpty()),
                         Optional.of(snapshot.getGrants(objectId).stream()
                                 .map(grant -> grant.privilege().name() + formatName(snapshot, grant.granteeId()))
                                 .sorted()
@@ -47,10 +49,12 @@ final class ObjectDefinitions {
                 .toList();
     }
 
+static Optional<List<?>> findObjectDefinition(MetadataSnapshot snapshot, int objectId) {
+return snapshot.getObjects().findObject(objectId).map(object -> List.of(object.formatName(), findOwnerName(snapshot, objectId).orElseThrow(), object.columnIds(), object.definition()));
+}
+
     static Optional<String> findOwnerName(MetadataSnapshot snapshot, int objectId) {
-        return snapshot.findRelation(objectId)
-                .map(Relation::getOwnerId)
-                .or(() -> snapshot.findSchema(objectId).map(Schema::ownerId))
+        return snapshot.findOwnerId(objectId)
                 .map(ownerId -> formatName(snapshot, ownerId));
     }
 

@@ -142,6 +142,9 @@ class TransactionPairTest {
     @Test
     void everyChangeThatSqlProducesHasATransaction() {
         List<Class<?>> internalClasses = List.of(
+                Change.CreateObject.class,
+Change.ReplaceObject.class,
+Change.DropObject.class,
                 Change.Verify.class,
                 Change.SplitReplicaSet.class,
                 Change.VerifyReplicas.class,
