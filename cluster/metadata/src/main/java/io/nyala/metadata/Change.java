@@ -1,6 +1,5 @@
 package io.nyala.metadata;
 
-import io.nyala.metadata.object.CatalogObject;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
@@ -8,6 +7,7 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.TableMetadata;

@@ -1,7 +1,7 @@
 package io.nyala.metadata;
 
-import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.format.Tagged;
+import io.nyala.metadata.object.ObjectKind;
 
 /**
  * Names one fact about the definitions in a snapshot, whose value Change.Verify compares. The fields that an
@@ -34,12 +34,12 @@ public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String
         COMMENTS(10),
         /** Whether the role objectId has the privileges of the role secondaryId. Needs Feature.MEMBERSHIP_KEYS. */
         MEMBERSHIP(11),
-/** The id of the CatalogObject with name in the parent objectId, whose kind has the tag secondaryId. */
-OBJECT_NAME(12),
-/** All fields of the CatalogObject objectId. */
-OBJECT(13),
-/** Each CatalogObject in the parent objectId whose kind has the tag secondaryId. */
-CHILD_OBJECTS(14);
+        /** The id of the CatalogObject with name in the parent objectId, whose kind has the tag secondaryId. */
+        OBJECT_NAME(12),
+        /** All fields of the CatalogObject objectId. */
+        OBJECT(13),
+        /** Each CatalogObject in the parent objectId whose kind has the tag secondaryId. */
+        CHILD_OBJECTS(14);
 
         private final int tag;
 
@@ -81,13 +81,13 @@ CHILD_OBJECTS(14);
         return new DefinitionKey(Aspect.MEMBERSHIP, memberId, groupId, "");
     }
 
-public static DefinitionKey ofObjectName(ObjectKind kind, int parentId, String name) {
-return new DefinitionKey(Aspect.OBJECT_NAME, parentId, kind.getTag(), name);
-}
+    public static DefinitionKey ofObjectName(ObjectKind kind, int parentId, String name) {
+        return new DefinitionKey(Aspect.OBJECT_NAME, parentId, kind.getTag(), name);
+    }
 
-public static DefinitionKey ofChildObjects(ObjectKind kind, int parentId) {
-return new DefinitionKey(Aspect.CHILD_OBJECTS, parentId, kind.getTag(), "");
-}
+    public static DefinitionKey ofChildObjects(ObjectKind kind, int parentId) {
+        return new DefinitionKey(Aspect.CHILD_OBJECTS, parentId, kind.getTag(), "");
+    }
 
     public static DefinitionKey ofRights(int objectId, int roleId) {
         return new DefinitionKey(Aspect.RIGHTS, objectId, roleId, "");

@@ -1,7 +1,5 @@
 package io.nyala.metadata;
 
-import io.nyala.metadata.object.CatalogObjects;
-import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
@@ -11,6 +9,8 @@ import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.file.WriteHorizon;
 import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.format.Feature;
+import io.nyala.metadata.object.CatalogObjects;
+import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableHistory;
@@ -76,11 +76,16 @@ public interface MetadataSnapshot {
 
     CatalogObjects getObjects();
 
-/** @param objectId a schema, relation or CatalogObject */
+    /** @param objectId a schema, relation or CatalogObject */
     default Optional<Integer> findOwnerId(int objectId) {
         return findRelation(objectId)
                 .map(Relation::getOwnerId)
-                .or(() -> findSchema(objectId).map(Schema::ownerId)).or(() -> getObjects().findObject(objectId).flatMap(object -> object.kind().getParent() == ObjectKind.Parent.TABLE ? findOwnerId(object.parentId()) : Optional.of(object.ownerId())));
+                .or(() -> findSchema(objectId).map(Schema::ownerId))
+                .or(() -> getObjects()
+                        .findObject(objectId)
+                        .flatMap(object -> object.kind().getParent() == ObjectKind.Parent.TABLE
+                                ? findOwnerId(object.parentId())
+                                : Optional.of(object.ownerId())));
     }
 
     Collection<Role> getRoles();

@@ -1,7 +1,5 @@
 package io.nyala.metadata.codec;
 
-import io.nyala.metadata.object.ObjectKind;
-import io.nyala.metadata.object.CatalogObject;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.nyala.common.NyalaException;
@@ -17,6 +15,8 @@ import io.nyala.metadata.file.WriteHorizon;
 import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.format.Tagged;
 import io.nyala.metadata.format.Tags;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.ViewDefinition;
@@ -191,9 +191,10 @@ public final class BinaryReader {
         return new NodeIdentity(readString(), readLong());
     }
 
-public CatalogObject readCatalogObject() {
-return new CatalogObject(readInt(), readEnum(ObjectKind.class), readInt(), readString(), readInt(), readInts(), readBytes());
-}
+    public CatalogObject readCatalogObject() {
+        return new CatalogObject(
+                readInt(), readEnum(ObjectKind.class), readInt(), readString(), readInt(), readInts(), readBytes());
+    }
 
     public Grant readGrant() {
         return new Grant(readInt(), readEnum(Privilege.class));

@@ -1,6 +1,5 @@
 package io.nyala.metadata.codec;
 
-import io.nyala.metadata.object.CatalogObject;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.nyala.metadata.Operation;
@@ -12,6 +11,7 @@ import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.WriteHorizon;
 import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.format.Tagged;
+import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.ViewDefinition;
@@ -114,7 +114,15 @@ public final class BinaryWriter {
                 writeFields(role.id(), role.name(), role.superuser(), role.canLogin())
                         .writeValue(role.scramVerifier())
                         .writeFields(role.memberOfIds());
-case CatalogObject object -> writeFields(object.id(), object.kind(), object.parentId(), object.name(), object.ownerId(), object.columnIds(), object.definition());
+            case CatalogObject object ->
+                writeFields(
+                        object.id(),
+                        object.kind(),
+                        object.parentId(),
+                        object.name(),
+                        object.ownerId(),
+                        object.columnIds(),
+                        object.definition());
             case NodeIdentity identity -> writeFields(identity.name(), identity.incarnation());
             case Grant grant -> writeFields(grant.granteeId(), grant.privilege());
             case ColumnStatistics statistics ->

@@ -61,9 +61,9 @@ public final class ChangeReader {
             case DROP_NOT_NULL -> new Change.DropNotNull(in.readInt(), in.readInt());
             case CREATE_ROLE -> new Change.CreateRole(in.readRole());
             case ALTER_ROLE -> new Change.AlterRole(in.readRole(), in.readRole());
-case CREATE_OBJECT -> new Change.CreateObject(in.readCatalogObject());
-case REPLACE_OBJECT -> new Change.ReplaceObject(in.readCatalogObject());
-case DROP_OBJECT -> new Change.DropObject(in.readInt());
+            case CREATE_OBJECT -> new Change.CreateObject(in.readCatalogObject());
+            case REPLACE_OBJECT -> new Change.ReplaceObject(in.readCatalogObject());
+            case DROP_OBJECT -> new Change.DropObject(in.readInt());
             case DROP_ROLE -> new Change.DropRole(in.readInt());
             case SET_MEMBERSHIP -> new Change.SetMembership(in.readInt(), in.readInt(), in.readBoolean());
             case SET_PRIVILEGES ->

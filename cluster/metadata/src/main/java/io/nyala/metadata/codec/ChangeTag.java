@@ -70,9 +70,9 @@ public enum ChangeTag implements Tagged {
     QUEUE_LOCK(60),
     VERIFY_REPLICAS(61),
     SPLIT_REPLICA_SET(62),
-CREATE_OBJECT(63),
-REPLACE_OBJECT(64),
-DROP_OBJECT(65);
+    CREATE_OBJECT(63),
+    REPLACE_OBJECT(64),
+    DROP_OBJECT(65);
 
     private final int tag;
 

@@ -93,9 +93,9 @@ public final class ChangeWriter {
                         c.baseRole().extensions());
             case Change.CreateRole c -> List.of(ChangeTag.CREATE_ROLE, c.role());
             case Change.AlterRole c -> List.of(ChangeTag.ALTER_ROLE, c.role(), c.baseRole());
-case Change.CreateObject c -> List.of(ChangeTag.CREATE_OBJECT, c.object());
-case Change.ReplaceObject c -> List.of(ChangeTag.REPLACE_OBJECT, c.object());
-case Change.DropObject c -> List.of(ChangeTag.DROP_OBJECT, c.objectId());
+            case Change.CreateObject c -> List.of(ChangeTag.CREATE_OBJECT, c.object());
+            case Change.ReplaceObject c -> List.of(ChangeTag.REPLACE_OBJECT, c.object());
+            case Change.DropObject c -> List.of(ChangeTag.DROP_OBJECT, c.objectId());
             case Change.DropRole c -> List.of(ChangeTag.DROP_ROLE, c.roleId());
             case Change.SetMembership c -> List.of(ChangeTag.SET_MEMBERSHIP, c.groupId(), c.memberId(), c.granted());
             case Change.SetPrivileges c ->

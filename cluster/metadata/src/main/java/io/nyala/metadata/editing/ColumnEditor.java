@@ -81,7 +81,12 @@ public final class ColumnEditor {
                     "cannot drop column \"%s\": table \"%s\" needs a column that is not a partition key"
                             .formatted(column.name(), table.getName()));
         }
-new ObjectEditor(state.definitions).dropDependents(table.getId(), object -> object.columnIds().contains(column.id()), change.cascade(), describeColumn(column));
+        new ObjectEditor(state.definitions)
+                .dropDependents(
+                        table.getId(),
+                        object -> object.columnIds().contains(column.id()),
+                        change.cascade(),
+                        describeColumn(column));
         new RelationEditor(state).dropDependentViews(table, column.id(), change.cascade(), describeColumn(column));
         setColumns(definition.columns().stream()
                 .filter(other -> other.id() != column.id())

@@ -1,11 +1,11 @@
 package io.nyala.metadata.editing;
 
-import io.nyala.metadata.object.CatalogObjects;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.object.CatalogObjects;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewMetadata;
@@ -28,7 +28,7 @@ public final class Definitions {
     public TreePMap<Integer, ViewMetadata> views = TreePMap.empty();
     public TreePMap<Integer, Role> roles = TreePMap.empty();
     public TreePMap<Integer, List<Grant>> grants = TreePMap.empty();
-public CatalogObjects objects = CatalogObjects.EMPTY;
+    public CatalogObjects objects = CatalogObjects.EMPTY;
 
     public record RelationName(int schemaId, String name) implements Comparable<RelationName> {
         @Override
@@ -48,7 +48,7 @@ public CatalogObjects objects = CatalogObjects.EMPTY;
         views = base.views;
         roles = base.roles;
         grants = base.grants;
-objects = base.objects;
+        objects = base.objects;
     }
 
     public Optional<Schema> findSchema(String name) {
@@ -125,7 +125,10 @@ objects = base.objects;
     }
 
     public void claimObjectId(int objectId) {
-        if (relations.containsKey(objectId) || schemas.containsKey(objectId) || roles.containsKey(objectId) || objects.findObject(objectId).isPresent()) {
+        if (relations.containsKey(objectId)
+                || schemas.containsKey(objectId)
+                || roles.containsKey(objectId)
+                || objects.findObject(objectId).isPresent()) {
             throw new NyalaException(SqlState.SERIALIZATION_FAILURE, "OID " + objectId + " is already in use");
         }
         nextObjectId = Math.max(nextObjectId, objectId + 1);

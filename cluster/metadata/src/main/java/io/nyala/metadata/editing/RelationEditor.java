@@ -54,7 +54,8 @@ public record RelationEditor(MutableState state) {
         if (!members.isEmpty() && !change.cascade()) {
             throw createDropError("schema " + schema.name(), describeRelation(members.getFirst()));
         }
-new ObjectEditor(state.definitions).dropDependents(schema.id(), _ -> true, change.cascade(), "schema " + schema.name());
+        new ObjectEditor(state.definitions)
+                .dropDependents(schema.id(), _ -> true, change.cascade(), "schema " + schema.name());
         dropWithDependents(members);
         state.definitions.schemas = state.definitions.schemas.minus(schema.id());
         state.definitions.schemaIdsByName = state.definitions.schemaIdsByName.minus(schema.name());
@@ -104,7 +105,7 @@ new ObjectEditor(state.definitions).dropDependents(schema.id(), _ -> true, chang
             state.definitions.grants = state.definitions.grants.plus(table.getId(), grants);
         }
         state.importedFiles = state.importedFiles.plus(table.getId(), retired.importedFiles());
-retired.objects().forEach(new ObjectEditor(state.definitions)::createObject);
+        retired.objects().forEach(new ObjectEditor(state.definitions)::createObject);
         new FileEditor(state).restoreManifests(drop.getVersion(), table.manifestList.blobs());
         recordCreation(table.getId());
     }
@@ -252,13 +253,14 @@ retired.objects().forEach(new ObjectEditor(state.definitions)::createObject);
                                             .requireSchema(table.getSchemaId())
                                             .name(),
                                     state.definitions.getGrants(table.getId()),
-                                    state.getImportedFiles(table.getId()), state.definitions.objects.listChildren(table.getId()))
+                                    state.getImportedFiles(table.getId()),
+                                    state.definitions.objects.listChildren(table.getId()))
                             .encode());
         }
         state.definitions.removeRelation(relation);
         state.definitions.grants = state.definitions.grants.minus(relation.getId());
         if (relation instanceof TableState table) {
-new ObjectEditor(state.definitions).dropDependents(table.getId(), _ -> true, true, describeRelation(table));
+            new ObjectEditor(state.definitions).dropDependents(table.getId(), _ -> true, true, describeRelation(table));
             state.retireManifests(table.manifestList.blobs(), List.of());
             state.importedFiles = state.importedFiles.minus(table.getId());
         }

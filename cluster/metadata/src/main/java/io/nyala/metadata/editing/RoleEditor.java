@@ -1,11 +1,11 @@
 package io.nyala.metadata.editing;
 
-import io.nyala.metadata.object.ObjectKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.object.ObjectKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -39,7 +39,8 @@ public record RoleEditor(Definitions definitions) {
 
     public void dropRole(int roleId) {
         Role role = definitions.requireRole(roleId);
-        boolean referenced = roleId == Role.ADMINISTRATOR_ID || definitions.objects.getObjectsById().values().stream().anyMatch(object -> object.ownerId() == roleId)
+        boolean referenced = roleId == Role.ADMINISTRATOR_ID
+                || definitions.objects.getObjectsById().values().stream().anyMatch(object -> object.ownerId() == roleId)
                 || definitions.schemas.values().stream().anyMatch(schema -> schema.ownerId() == roleId)
                 || definitions.relations.values().stream().anyMatch(relation -> relation.getOwnerId() == roleId)
                 || definitions.grants.values().stream()
@@ -78,7 +79,12 @@ public record RoleEditor(Definitions definitions) {
         if (change.granteeId() != Role.PUBLIC_ID) {
             definitions.requireRole(change.granteeId());
         }
-        if (!definitions.schemas.containsKey(change.objectId()) && definitions.objects.findObject(change.objectId()).filter(object -> object.kind().getParent() != ObjectKind.Parent.TABLE).isEmpty()) {
+        if (!definitions.schemas.containsKey(change.objectId())
+                && definitions
+                        .objects
+                        .findObject(change.objectId())
+                        .filter(object -> object.kind().getParent() != ObjectKind.Parent.TABLE)
+                        .isEmpty()) {
             definitions.requireRelation(change.objectId());
         }
         List<Grant> named = change.privileges().stream()

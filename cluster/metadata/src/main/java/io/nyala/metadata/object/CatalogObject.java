@@ -1,7 +1,8 @@
 package io.nyala.metadata.object;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
+import java.util.List;
+
 /**
  * A named definition other than a schema, relation or role. The catalog enforces its name and dependencies, and never reads
  * definition. See docs/metadata.md.
@@ -12,8 +13,15 @@ import com.google.protobuf.ByteString;
  * @param columnIds the columns of the parent table that definition uses, which only CASCADE can drop
  * @param definition names columns by id, so that it survives renames
  */
-public record CatalogObject(int id, ObjectKind kind, int parentId, String name, int ownerId, List<Integer> columnIds, ByteString definition) {
-public String formatName() {
-return kind.getSqlName() + " \"" + name + "\"";
-}
+public record CatalogObject(
+        int id,
+        ObjectKind kind,
+        int parentId,
+        String name,
+        int ownerId,
+        List<Integer> columnIds,
+        ByteString definition) {
+    public String formatName() {
+        return kind.getSqlName() + " \"" + name + "\"";
+    }
 }

@@ -1,31 +1,42 @@
 package io.nyala.metadata.object;
 
 import io.nyala.metadata.format.Tagged;
+
 /** The kinds of CatalogObject. A constant that is added after a release needs a Feature of its own. */
 public enum ObjectKind implements Tagged {
-ROLLUP(0, "rollup", Parent.TABLE),
-INDEX(1, "index", Parent.TABLE),
-POLICY(2, "policy", Parent.TABLE),
-FUNCTION(3, "function", Parent.SCHEMA),
-RESOURCE_GROUP(4, "resource group", Parent.CLUSTER);
+    ROLLUP(0, "rollup", Parent.TABLE),
+    INDEX(1, "index", Parent.TABLE),
+    POLICY(2, "policy", Parent.TABLE),
+    FUNCTION(3, "function", Parent.SCHEMA),
+    RESOURCE_GROUP(4, "resource group", Parent.CLUSTER);
 
-/** What contains an object. It is the scope of the object's name, and its drop removes the object. */
-public enum Parent { CLUSTER, SCHEMA, TABLE }
+    /** What contains an object. It is the scope of the object's name, and its drop removes the object. */
+    public enum Parent {
+        CLUSTER,
+        SCHEMA,
+        TABLE
+    }
 
-private final int tag;
-private final String sqlName;
-private final Parent parent;
+    private final int tag;
+    private final String sqlName;
+    private final Parent parent;
 
-ObjectKind(int tag, String sqlName, Parent parent) {
-this.tag = tag;
-this.sqlName = sqlName;
-this.parent = parent;
-}
+    ObjectKind(int tag, String sqlName, Parent parent) {
+        this.tag = tag;
+        this.sqlName = sqlName;
+        this.parent = parent;
+    }
 
-@Override
-public int getTag() { return tag; }
+    @Override
+    public int getTag() {
+        return tag;
+    }
 
-public String getSqlName() { return sqlName; }
+    public String getSqlName() {
+        return sqlName;
+    }
 
-public Parent getParent() { return parent; }
+    public Parent getParent() {
+        return parent;
+    }
 }

@@ -42,7 +42,13 @@ public final class DefinitionSizes {
         return measureGrowth(
                         oldState.content.definitions.relations,
                         newState.content.definitions.relations,
-                        DefinitionSizes::measureRelation) + measureGrowth(oldState.getObjects().getObjectsById(), newState.getObjects().getObjectsById(), object -> OBJECT_BYTES + measureFields(object) + (long) ID_BYTES * object.columnIds().size())
+                        DefinitionSizes::measureRelation)
+                + measureGrowth(
+                        oldState.getObjects().getObjectsById(),
+                        newState.getObjects().getObjectsById(),
+                        object -> OBJECT_BYTES
+                                + measureFields(object)
+                                + (long) ID_BYTES * object.columnIds().size())
                 + measureGrowth(
                         oldState.content.definitions.schemas, newState.content.definitions.schemas, _ -> OBJECT_BYTES)
                 + measureGrowth(

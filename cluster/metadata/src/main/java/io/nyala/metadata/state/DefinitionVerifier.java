@@ -1,9 +1,5 @@
 package io.nyala.metadata.state;
 
-import io.nyala.metadata.Change;
-import io.nyala.metadata.object.ObjectKind;
-import io.nyala.metadata.object.CatalogObject;
-import io.nyala.metadata.format.Tags;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
@@ -13,6 +9,9 @@ import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.format.Tags;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableHistory.DroppedTable;
@@ -72,9 +71,15 @@ final class DefinitionVerifier {
                 snapshot.findOwnerId(objectId)
                         .map(ownerId -> computeRights(snapshot, key.secondaryId(), objectId, ownerId));
             case ROLE -> snapshot.findRole(objectId).map(role -> role.superuser() ? 1 : hashGroups(snapshot, role));
-case OBJECT_NAME -> snapshot.getObjects().findObject(getKind(key), objectId, key.name()).map(CatalogObject::id);
-case OBJECT -> snapshot.getObjects().findObject(objectId).map(object -> hashFields(object));
-case CHILD_OBJECTS -> Optional.of(hashFields(snapshot.getObjects().listChildren(objectId).stream().filter(object -> object.kind() == getKind(key)).toList()));
+            case OBJECT_NAME ->
+                snapshot.getObjects()
+                        .findObject(getKind(key), objectId, key.name())
+                        .map(CatalogObject::id);
+            case OBJECT -> snapshot.getObjects().findObject(objectId).map(object -> hashFields(object));
+            case CHILD_OBJECTS ->
+                Optional.of(hashFields(snapshot.getObjects().listChildren(objectId).stream()
+                        .filter(object -> object.kind() == getKind(key))
+                        .toList()));
             case MEMBERSHIP -> Optional.of(snapshot.hasRole(objectId, key.secondaryId()) ? 1 : 0);
             case DEFAULT_PRIVILEGES ->
                 snapshot.findRole(objectId)
@@ -98,9 +103,9 @@ case CHILD_OBJECTS -> Optional.of(hashFields(snapshot.getObjects().listChildren(
                 .isPresent();
     }
 
-private static ObjectKind getKind(DefinitionKey key) {
-return Tags.resolveTag(ObjectKind.class, key.secondaryId());
-}
+    private static ObjectKind getKind(DefinitionKey key) {
+        return Tags.resolveTag(ObjectKind.class, key.secondaryId());
+    }
 
     private static long computeRights(MetadataSnapshot snapshot, int roleId, int objectId, int ownerId) {
         long rights = snapshot.hasRole(roleId, ownerId) ? OWNERSHIP_BIT : 0;
@@ -127,7 +132,7 @@ return Tags.resolveTag(ObjectKind.class, key.secondaryId());
                 .map(relation -> "relation \"" + relation.getName() + "\"")
                 .or(() -> state.findSchema(key.objectId()).map(schema -> "schema \"" + schema.name() + "\""))
                 .or(() -> state.findRole(key.objectId()).map(role -> "role \"" + role.name() + "\""))
-.or(() -> state.getObjects().findObject(key.objectId()).map(CatalogObject::formatName))
+                .or(() -> state.getObjects().findObject(key.objectId()).map(CatalogObject::formatName))
                 .orElse("the object with OID " + key.objectId());
         return switch (key.aspect()) {
             case SCHEMA_NAME -> "the name of schema \"" + key.name() + "\"";
@@ -136,8 +141,8 @@ return Tags.resolveTag(ObjectKind.class, key.secondaryId());
             case ROLE_NAME -> "the name of role \"" + key.name() + "\"";
             case COLUMN -> "a column of " + object;
             case OBJECT_NAME -> "the name of " + getKind(key).getSqlName() + " \"" + key.name() + "\"";
-case CHILD_OBJECTS -> "the " + getKind(key).getSqlName() + " definitions of " + object;
-case RELATION_DEFINITION, OBJECT -> "the definition of " + object;
+            case CHILD_OBJECTS -> "the " + getKind(key).getSqlName() + " definitions of " + object;
+            case RELATION_DEFINITION, OBJECT -> "the definition of " + object;
             case COMMENTS -> "the comments on " + object;
             case RIGHTS -> "the owner or the privileges of " + object;
             case ROLE, MEMBERSHIP -> "the attributes or the memberships of " + object;

@@ -1,6 +1,5 @@
 package io.nyala.metadata.state;
 
-import io.nyala.metadata.editing.ObjectEditor;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -17,6 +16,7 @@ import io.nyala.metadata.editing.ExtensionEditor;
 import io.nyala.metadata.editing.FileEditor;
 import io.nyala.metadata.editing.FileResolver;
 import io.nyala.metadata.editing.MutableState;
+import io.nyala.metadata.editing.ObjectEditor;
 import io.nyala.metadata.editing.RelationEditor;
 import io.nyala.metadata.editing.RoleEditor;
 import io.nyala.metadata.epoch.WitnessSet;
@@ -182,9 +182,9 @@ public final class MetadataEditor {
                         state.version,
                         LegacyUndo.adjustCommitTime(state.undoLog, time.timeMicros(), state.featureLevel));
             case Change.SetOwner setOwner -> relations.setOwner(setOwner);
-case Change.CreateObject create -> new ObjectEditor(state.definitions).createObject(create.object());
-case Change.ReplaceObject replace -> new ObjectEditor(state.definitions).replaceObject(replace.object());
-case Change.DropObject drop -> new ObjectEditor(state.definitions).dropObject(drop.objectId());
+            case Change.CreateObject create -> new ObjectEditor(state.definitions).createObject(create.object());
+            case Change.ReplaceObject replace -> new ObjectEditor(state.definitions).replaceObject(replace.object());
+            case Change.DropObject drop -> new ObjectEditor(state.definitions).dropObject(drop.objectId());
             case Change.CreateRole create -> roles.createRole(create.role());
             case Change.AlterRole alter -> roles.alterRole(alter.role(), alter.baseRole());
             case Change.DropRole drop -> roles.dropRole(drop.roleId());

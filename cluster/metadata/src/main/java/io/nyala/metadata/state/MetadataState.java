@@ -1,6 +1,5 @@
 package io.nyala.metadata.state;
 
-import io.nyala.metadata.object.CatalogObjects;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.FileLocks;
 import io.nyala.metadata.MetadataSnapshot;
@@ -24,6 +23,7 @@ import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.index.KeyLog;
 import io.nyala.metadata.manifest.PackedManifest;
+import io.nyala.metadata.object.CatalogObjects;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
@@ -210,11 +210,11 @@ public final class MetadataState implements MetadataSnapshot {
     }
 
     @Override
-public CatalogObjects getObjects() {
-return content.definitions.objects;
-}
+    public CatalogObjects getObjects() {
+        return content.definitions.objects;
+    }
 
-@Override
+    @Override
     public Collection<Role> getRoles() {
         return content.definitions.roles.values();
     }

@@ -37,7 +37,7 @@ final class RootSections {
     private static final int UNDO_LOG = 12;
     private static final int LOCK_QUEUE = 13;
     private static final int LABEL_INDEX = 14;
-private static final int CATALOG_OBJECTS = 15;
+    private static final int CATALOG_OBJECTS = 15;
 
     private RootSections() {}
 
@@ -64,7 +64,9 @@ private static final int CATALOG_OBJECTS = 15;
                 IMPORTED_FILES,
                 encodeField(collectImportChunkIds(state))));
         sections.put(LABEL_INDEX, state.labelIndex.encode());
-sections.put(CATALOG_OBJECTS, encodeField(state.definitions.objects.getObjectsById().values()));
+        sections.put(
+                CATALOG_OBJECTS,
+                encodeField(state.definitions.objects.getObjectsById().values()));
         return sections;
     }
 
@@ -94,7 +96,9 @@ sections.put(CATALOG_OBJECTS, encodeField(state.definitions.objects.getObjectsBy
                         new FileLocks(locks.locks(), locks.waits(), decodeChanges(section, Change.LockFiles.class));
             case UNDO_LOG -> state.undoLog = UndoLog.decode(in, blobs);
             case LABEL_INDEX -> state.labelIndex = LabelIndex.decode(in, blobs);
-case CATALOG_OBJECTS -> in.readList(in::readCatalogObject).forEach(object -> state.definitions.objects = state.definitions.objects.withObject(object));
+            case CATALOG_OBJECTS ->
+                in.readList(in::readCatalogObject)
+                        .forEach(object -> state.definitions.objects = state.definitions.objects.withObject(object));
             default -> {}
         }
     }

@@ -1,11 +1,11 @@
 package io.nyala.metadata.undo;
 
-import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.file.ImportedFiles;
+import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.table.RelationCodec;
 import io.nyala.metadata.table.TableState;
 import java.util.List;
@@ -13,7 +13,12 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** All that DROP TABLE removes of a table, except the views on it. */
-public record RetiredTable(TableState table, String schemaName, List<Grant> grants, ImportedFiles importedFiles, List<CatalogObject> objects) {
+public record RetiredTable(
+        TableState table,
+        String schemaName,
+        List<Grant> grants,
+        ImportedFiles importedFiles,
+        List<CatalogObject> objects) {
     public static RetiredTable decode(UndoLog.Entry entry) {
         BinaryReader in = new BinaryReader(entry.details());
         Supplier<Blob> nextBlob = entry.blobs().iterator()::next;
@@ -21,17 +26,18 @@ public record RetiredTable(TableState table, String schemaName, List<Grant> gran
                 (TableState) RelationCodec.readRelation(in, nextBlob),
                 in.readString(),
                 in.readList(in::readGrant),
-                new ImportedFiles(in.readList(nextBlob)), in.isAtEnd() ? List.of() : in.readList(in::readCatalogObject));
+                new ImportedFiles(in.readList(nextBlob)),
+                in.isAtEnd() ? List.of() : in.readList(in::readCatalogObject));
     }
 
     public UndoLog.Entry encode() {
         BinaryWriter out = new BinaryWriter();
         RelationCodec.writeRelation(out, table);
-out.writeFields(schemaName, grants, importedFiles.chunks().size());
-// A table without objects keeps the encoding of earlier releases.
-if (!objects.isEmpty()) {
-out.writeFields(objects);
-}
+        out.writeFields(schemaName, grants, importedFiles.chunks().size());
+        // A table without objects keeps the encoding of earlier releases.
+        if (!objects.isEmpty()) {
+            out.writeFields(objects);
+        }
         return new UndoLog.Entry(
                 UndoLog.Kind.DROPPED,
                 table.getId(),
@@ -42,7 +48,6 @@ out.writeFields(objects);
                                 importedFiles.chunks())
                         .flatMap(List::stream)
                         .toList(),
-                out
-                        .toBytes());
+                out.toBytes());
     }
 }

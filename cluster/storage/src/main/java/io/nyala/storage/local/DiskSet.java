@@ -1,8 +1,8 @@
 package io.nyala.storage.local;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.common.ThreadPools;
 import io.nyala.rpc.Registration;
 import io.nyala.storage.disk.DiskExecutor;
@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -352,9 +351,7 @@ public final class DiskSet {
         DiskHealth health = disk.getHealth();
         failWhenBlocked(disk, future);
         future.whenComplete((_, error) -> {
-            if (error != null
-                    && Set.of(SqlState.IO_ERROR, SqlState.DISK_FULL)
-                            .contains(NyalaException.from(error).getSqlState())) {
+            if (error != null && NyalaException.from(error).hasKind(ErrorKind.DISK_FAILURE)) {
                 health.reportError();
             }
         });

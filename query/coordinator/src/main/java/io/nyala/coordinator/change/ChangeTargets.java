@@ -44,9 +44,9 @@ public final class ChangeTargets {
             case Change.CreateSchema change -> change.schemaId();
             case Change.RenameSchema change -> change.schemaId();
             case Change.DropSchema change -> change.schemaId();
-case Change.CreateObject change -> change.object().id();
-case Change.ReplaceObject change -> change.object().id();
-case Change.DropObject change -> change.objectId();
+            case Change.CreateObject change -> change.object().id();
+            case Change.ReplaceObject change -> change.object().id();
+            case Change.DropObject change -> change.objectId();
             case Change.CreateRole change -> change.role().id();
             case Change.AlterRole change -> change.role().id();
             case Change.DropRole change -> change.roleId();

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.conflict;
 
-import io.nyala.metadata.object.CatalogObject;
 import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
@@ -11,6 +10,7 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.format.Feature;
+import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.statistics.ColumnSketch;
 import io.nyala.metadata.statistics.WriteStatistics;
@@ -65,7 +65,7 @@ final class DefinitionChecks {
         switch (change) {
             case Change.AddColumn _,
                     Change.DeleteFiles _,
-Change.DropObject _,
+                    Change.DropObject _,
                     Change.DropRelation _,
                     Change.SetOwner _,
                     Change.SetPrivileges _ -> {}
@@ -77,8 +77,8 @@ Change.DropObject _,
             case Change.AlterColumnType alter -> addColumn(targetId, alter.columnId());
             case Change.DropNotNull drop -> addColumn(targetId, drop.columnId());
             case Change.RenameRelation rename -> addObject(rename.newSchemaId());
-case Change.CreateObject create -> addParent(create.object());
-case Change.ReplaceObject replace -> addParent(replace.object());
+            case Change.CreateObject create -> addParent(create.object());
+            case Change.ReplaceObject replace -> addParent(replace.object());
             case Change.CreateSchema create -> addDefaultPrivileges(create.ownerId());
             case Change.CreateTable create -> {
                 addObject(create.schemaId());
@@ -107,11 +107,11 @@ case Change.ReplaceObject replace -> addParent(replace.object());
 
     /** Verifies the name of an object and the rights to it, and those of the table or schema that contains it. */
     private void addObject(int objectId) {
-base.getObjects().findObject(objectId).ifPresent(object -> {
-addObject(object.parentId());
-keys.add(DefinitionKey.ofObject(Aspect.OBJECT, objectId));
-keys.add(DefinitionKey.ofRights(objectId, roles.currentRoleId()));
-});
+        base.getObjects().findObject(objectId).ifPresent(object -> {
+            addObject(object.parentId());
+            keys.add(DefinitionKey.ofObject(Aspect.OBJECT, objectId));
+            keys.add(DefinitionKey.ofRights(objectId, roles.currentRoleId()));
+        });
         base.findRelation(objectId).ifPresent(relation -> {
             addObject(relation.getSchemaId());
             keys.add(DefinitionKey.ofRelationName(relation.getSchemaId(), relation.getName()));
@@ -134,10 +134,10 @@ keys.add(DefinitionKey.ofRights(objectId, roles.currentRoleId()));
         }
     }
 
-private void addParent(CatalogObject object) {
-addObject(object.parentId());
-object.columnIds().forEach(columnId -> addColumn(object.parentId(), columnId));
-}
+    private void addParent(CatalogObject object) {
+        addObject(object.parentId());
+        object.columnIds().forEach(columnId -> addColumn(object.parentId(), columnId));
+    }
 
     private void addDefinition(int relationId) {
         if (base.findRelation(relationId).isPresent()) {

@@ -134,7 +134,8 @@ record Effect(String description, Function<MetadataSnapshot, Optional<?>> valueF
                         .toList();
             case Change.SetOwner _ -> List.of(ofProperty("the owner", name, ObjectDefinitions::findOwnerName));
             case Change.CreateView _ -> List.of(ofProperty("the query", name, ObjectDefinitions::findViewQuery));
-case Change.CreateObject _, Change.ReplaceObject _ -> List.of(ofProperty("the definition", name, ObjectDefinitions::findObjectDefinition));
+            case Change.CreateObject _, Change.ReplaceObject _ ->
+                List.of(ofProperty("the definition", name, ObjectDefinitions::findObjectDefinition));
             case Change.CreateRole _ -> List.of(ofPassword(name));
             case Change.AlterRole alter -> listRoleProperties(alter, name);
             case Change.SetExtension set

@@ -5,7 +5,6 @@ import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.Relation;
-import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
@@ -25,8 +24,11 @@ final class ObjectDefinitions {
         return Stream.of(
                         findOwnerName(snapshot, objectId),
                         findViewQuery(snapshot, objectId),
-findObjectDefinition(snapshot, objectId),
-Optional.of(snapshot.getObjects().listChildren(objectId).stream().flatMap(child -> findObjectDefinition(snapshot, child.id()).stream()).toList()).filter(children -> !children.isEmpty()),
+                        findObjectDefinition(snapshot, objectId),
+                        Optional.of(snapshot.getObjects().listChildren(objectId).stream()
+                                        .flatMap(child -> findObjectDefinition(snapshot, child.id()).stream())
+                                        .toList())
+                                .filter(children -> !children.isEmpty()),
                         Optional.of(snapshot.getGrants(objectId).stream()
                                 .map(grant -> grant.privilege().name() + formatName(snapshot, grant.granteeId()))
                                 .sorted()
@@ -49,13 +51,18 @@ Optional.of(snapshot.getObjects().listChildren(objectId).stream().flatMap(child 
                 .toList();
     }
 
-static Optional<List<?>> findObjectDefinition(MetadataSnapshot snapshot, int objectId) {
-return snapshot.getObjects().findObject(objectId).map(object -> List.of(object.formatName(), findOwnerName(snapshot, objectId).orElseThrow(), object.columnIds(), object.definition()));
-}
+    static Optional<List<?>> findObjectDefinition(MetadataSnapshot snapshot, int objectId) {
+        return snapshot.getObjects()
+                .findObject(objectId)
+                .map(object -> List.of(
+                        object.formatName(),
+                        findOwnerName(snapshot, objectId).orElseThrow(),
+                        object.columnIds(),
+                        object.definition()));
+    }
 
     static Optional<String> findOwnerName(MetadataSnapshot snapshot, int objectId) {
-        return snapshot.findOwnerId(objectId)
-                .map(ownerId -> formatName(snapshot, ownerId));
+        return snapshot.findOwnerId(objectId).map(ownerId -> formatName(snapshot, ownerId));
     }
 
     /** Returns the text and the columns of a view, and the current names of the relations and columns that it reads. */

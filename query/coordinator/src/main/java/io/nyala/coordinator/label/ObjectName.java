@@ -1,8 +1,8 @@
 package io.nyala.coordinator.label;
 
-import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import java.util.Optional;
@@ -17,7 +17,7 @@ record ObjectName(Kind kind, String scope, String name) {
         ROLE,
         SCHEMA,
         RELATION,
-OBJECT
+        OBJECT
     }
 
     /** Returns nothing if snapshot has no permanent object with objectId. */
@@ -27,7 +27,15 @@ OBJECT
                 .map(relation -> new ObjectName(Kind.RELATION, snapshot.getSchemaName(relation), relation.getName()))
                 .or(() -> snapshot.findSchema(objectId).map(schema -> new ObjectName(Kind.SCHEMA, "", schema.name())))
                 .or(() -> snapshot.findRole(objectId).map(role -> new ObjectName(Kind.ROLE, "", role.name())))
-.or(() -> snapshot.getObjects().findObject(objectId).map(object -> new ObjectName(Kind.OBJECT, object.kind().getSqlName() + findName(snapshot, object.parentId()).map(parent -> " of " + parent.formatName()).orElse(""), object.name())));
+                .or(() -> snapshot.getObjects()
+                        .findObject(objectId)
+                        .map(object -> new ObjectName(
+                                Kind.OBJECT,
+                                object.kind().getSqlName()
+                                        + findName(snapshot, object.parentId())
+                                                .map(parent -> " of " + parent.formatName())
+                                                .orElse(""),
+                                object.name())));
     }
 
     Optional<Integer> findId(MetadataSnapshot snapshot) {
@@ -35,7 +43,12 @@ OBJECT
             case ROLE -> snapshot.findRole(name).map(Role::id);
             case SCHEMA -> snapshot.findSchema(name).map(Schema::id);
             case RELATION -> snapshot.findRelation(scope, name).map(Relation::getId);
-case OBJECT -> snapshot.getObjects().getObjectsById().values().stream().filter(object -> object.name().equals(name)).map(CatalogObject::id).filter(objectId -> findName(snapshot, objectId).equals(Optional.of(this))).findFirst();
+            case OBJECT ->
+                snapshot.getObjects().getObjectsById().values().stream()
+                        .filter(object -> object.name().equals(name))
+                        .map(CatalogObject::id)
+                        .filter(objectId -> findName(snapshot, objectId).equals(Optional.of(this)))
+                        .findFirst();
         };
     }
 
@@ -45,7 +58,7 @@ case OBJECT -> snapshot.getObjects().getObjectsById().values().stream().filter(o
             case ROLE -> "role \"%s\"".formatted(name);
             case SCHEMA -> "schema \"%s\"".formatted(name);
             case RELATION -> "relation \"%s\".\"%s\"".formatted(scope, name);
-case OBJECT -> "the %s named \"%s\"".formatted(scope, name);
+            case OBJECT -> "the %s named \"%s\"".formatted(scope, name);
         };
     }
 }

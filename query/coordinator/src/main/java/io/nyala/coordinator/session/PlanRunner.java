@@ -1,7 +1,7 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.coordinator.conflict.ReadSet;
 import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.session.StatementContext.Plan;
@@ -124,7 +124,7 @@ public final class PlanRunner implements SourceQuery.Runner {
                     .forEachRemaining(batch ->
                             IntStream.range(0, batch.rowCount()).forEach(row -> rows.add(batch.getRow(types, row))));
         } catch (NyalaException e) {
-            if (e.getSqlState().isDataException() || e.getSqlState() == SqlState.CARDINALITY_VIOLATION) {
+            if (e.getSqlState().isDataException() || e.hasKind(ErrorKind.TOO_MANY_ROWS)) {
                 return query; // The statement raises the error itself if it reaches that row.
             }
             throw e;
@@ -149,7 +149,7 @@ public final class PlanRunner implements SourceQuery.Runner {
                             query::cancelQuery,
                             () -> session.getServices().runner().runQuery(request, query));
         } catch (NyalaException e) {
-            if (e.getSqlState() == SqlState.DATA_CORRUPTED) {
+            if (e.hasKind(ErrorKind.CORRUPTION)) {
                 checkVersionsAreRetained(plan);
             }
             throw BarrierErrors.redactError(e, plan.analyzedRoot());

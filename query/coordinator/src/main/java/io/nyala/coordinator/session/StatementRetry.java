@@ -1,12 +1,11 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.Statement;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -15,14 +14,6 @@ import java.util.function.BooleanSupplier;
  */
 final class StatementRetry {
     private static final int MAX_ATTEMPT_COUNT = 8;
-
-    /** With these, the catalog rejects a change of an object that was dropped or created concurrently. */
-    private static final Set<SqlState> EXISTENCE_ERRORS = Set.of(
-            SqlState.UNDEFINED_TABLE,
-            SqlState.INVALID_SCHEMA_NAME,
-            SqlState.DUPLICATE_TABLE,
-            SqlState.DUPLICATE_SCHEMA,
-            SqlState.DUPLICATE_COLUMN);
 
     private StatementRetry() {}
 
@@ -45,7 +36,7 @@ final class StatementRetry {
             } catch (NyalaException e) {
                 if (repeater == null
                         || attemptCount == MAX_ATTEMPT_COUNT
-                        || !(Conflicts.isDefinitionConflict(e) || EXISTENCE_ERRORS.contains(e.getSqlState()))) {
+                        || !(Conflicts.isDefinitionConflict(e) || e.hasKind(ErrorKind.OBJECT_EXISTENCE))) {
                     throw e;
                 }
                 awaitCatalogVersion(session, e);

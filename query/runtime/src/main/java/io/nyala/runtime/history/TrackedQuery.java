@@ -1,8 +1,8 @@
 package io.nyala.runtime.history;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.runtime.proto.QueryInfo;
 import io.nyala.runtime.proto.QueryRecord;
@@ -124,7 +124,7 @@ public final class TrackedQuery {
     }
 
     static QueryInfo.Builder setError(QueryInfo.Builder row, NyalaException error) {
-        return row.setState(error.getSqlState() == SqlState.QUERY_CANCELED ? "canceled" : "failed")
+        return row.setState(error.hasKind(ErrorKind.CANCELLATION) ? "canceled" : "failed")
                 .setSqlState(error.getSqlState().getCode())
                 .setErrorMessage(QueryHistory.truncateText(error.getMessage()));
     }

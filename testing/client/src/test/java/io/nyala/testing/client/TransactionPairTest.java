@@ -143,8 +143,8 @@ class TransactionPairTest {
     void everyChangeThatSqlProducesHasATransaction() {
         List<Class<?>> internalClasses = List.of(
                 Change.CreateObject.class,
-Change.ReplaceObject.class,
-Change.DropObject.class,
+                Change.ReplaceObject.class,
+                Change.DropObject.class,
                 Change.Verify.class,
                 Change.SplitReplicaSet.class,
                 Change.VerifyReplicas.class,
