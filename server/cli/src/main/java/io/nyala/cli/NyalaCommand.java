@@ -1,5 +1,6 @@
 package io.nyala.cli;
 
+import io.nyala.common.Release;
 import io.nyala.cli.backup.BackupCommand;
 import io.nyala.cli.certificate.CertificateCommand;
 import io.nyala.cli.cluster.ClusterCommand;
@@ -30,7 +31,7 @@ import picocli.CommandLine.Command;
         name = "nyala",
         description = "A distributed SQL engine for interactive analysis.",
         mixinStandardHelpOptions = true,
-        version = "nyala, feature level " + FeatureLevel.SUPPORTED,
+        version = "nyala " + Release.VERSION + ", feature level " + FeatureLevel.SUPPORTED,
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
             DemoCommand.class,

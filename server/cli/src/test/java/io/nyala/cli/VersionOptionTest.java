@@ -1,5 +1,7 @@
 package io.nyala.cli;
 
+import java.nio.file.Path;
+import io.nyala.common.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.format.FeatureLevel;
@@ -14,6 +16,7 @@ class VersionOptionTest {
 
         NyalaCommand.createCommandLine().setOut(new PrintWriter(output)).execute("--version");
 
-        assertThat(output.toString()).isEqualToIgnoringNewLines("nyala, feature level " + FeatureLevel.SUPPORTED);
+        assertThat(output.toString()).isEqualToIgnoringNewLines("nyala " + Release.VERSION + ", feature level " + FeatureLevel.SUPPORTED);
+        assertThat(Path.of("pom.xml")).content().contains("<version>" + Release.VERSION);
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.parquet.write;
 
+import io.nyala.common.Release;
 import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -184,7 +185,7 @@ public final class BatchFileWriter implements Closeable {
         FileMetaData footer = new FileMetaData(1, FileSchemas.createSchema(topLevelCount, columns), rowCount, rowGroups)
                 .setKey_value_metadata(FileSchemas.createFooterMetadata(columns, unconstrainedChunkIndexes))
                 .setColumn_orders(Collections.nCopies(columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))
-                .setCreated_by("nyala version 0.1.0 (build unknown)");
+                .setCreated_by("nyala version " + Release.VERSION + " (build unknown)");
         long footerPosition = output.getPosition();
         Util.writeFileMetaData(footer, output);
         footerBytes = output.getPosition() - footerPosition;
