@@ -1,6 +1,5 @@
 package io.nyala.cli;
 
-import io.nyala.common.Release;
 import io.nyala.cli.backup.BackupCommand;
 import io.nyala.cli.certificate.CertificateCommand;
 import io.nyala.cli.cluster.ClusterCommand;
@@ -9,6 +8,7 @@ import io.nyala.cli.export.ExportCommand;
 import io.nyala.cli.load.LoadCommand;
 import io.nyala.cli.sql.SqlCommand;
 import io.nyala.common.NyalaException;
+import io.nyala.common.Release;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.metadata.format.FeatureLevel;
 import java.io.BufferedWriter;

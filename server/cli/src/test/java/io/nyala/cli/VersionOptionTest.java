@@ -1,12 +1,12 @@
 package io.nyala.cli;
 
-import java.nio.file.Path;
-import io.nyala.common.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.common.Release;
 import io.nyala.metadata.format.FeatureLevel;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 class VersionOptionTest {
@@ -16,7 +16,8 @@ class VersionOptionTest {
 
         NyalaCommand.createCommandLine().setOut(new PrintWriter(output)).execute("--version");
 
-        assertThat(output.toString()).isEqualToIgnoringNewLines("nyala " + Release.VERSION + ", feature level " + FeatureLevel.SUPPORTED);
+        assertThat(output.toString())
+                .isEqualToIgnoringNewLines("nyala " + Release.VERSION + ", feature level " + FeatureLevel.SUPPORTED);
         assertThat(Path.of("pom.xml")).content().contains("<version>" + Release.VERSION);
     }
 }

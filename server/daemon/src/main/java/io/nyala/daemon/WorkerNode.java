@@ -1,5 +1,6 @@
 package io.nyala.daemon;
 
+import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.Coordinator;
@@ -379,11 +380,11 @@ final class WorkerNode implements Node {
     private static ExecutionConfig createExecutionConfig(Settings settings, DiskSet disks) {
         ExecutionConfig defaults = ExecutionConfig.createDefault();
         long memoryBytes = settings.findValue(DaemonSetting.QUERY_MEMORY).orElse(defaults.memoryLimitBytes());
-        if (memoryBytes > Runtime.getRuntime().maxMemory() / 10 * 8) {
+        if (memoryBytes > HeapBudget.getHeapBytes() / 10 * 8) {
             throw new NyalaException(
                     SqlState.CONFIG_FILE_ERROR,
                     "query-memory must be at most 80%% of the Java heap of %d MiB"
-                            .formatted(Runtime.getRuntime().maxMemory() >> 20));
+                            .formatted(HeapBudget.getHeapBytes() >> 20));
         }
         double queryFraction = (double) defaults.queryMemoryLimitBytes() / defaults.memoryLimitBytes();
         return new ExecutionConfig(

@@ -1,8 +1,8 @@
 package io.nyala.parquet.write;
 
-import io.nyala.common.Release;
 import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
+import io.nyala.common.Release;
 import io.nyala.common.SqlState;
 import io.nyala.parquet.encoding.ByteSink;
 import io.nyala.parquet.write.ChunkWriter.WrittenChunk;

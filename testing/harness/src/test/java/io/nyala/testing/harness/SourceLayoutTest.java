@@ -7,6 +7,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.ArchRuleDefinition;
 import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
+import io.nyala.common.HeapBudget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +75,16 @@ class SourceLayoutTest {
                 .matching("io.nyala.(**)")
                 .should()
                 .beFreeOfCycles()
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyHeapBudgetReadsTheSizeOfTheHeap() {
+        ArchRuleDefinition.noClasses()
+                .that()
+                .doNotBelongToAnyOf(HeapBudget.class)
+                .should()
+                .callMethod(Runtime.class, "maxMemory")
                 .check(CLASSES);
     }
 
