@@ -86,3 +86,26 @@ Charging buffers to the query was rejected: a query could then fail, or need a p
 Earlier releases never used the positions in an offset index, so imported files may have wrong ones. A scan uses an index only if its pages are adjacent and fill
 the chunk, and drops it if the header of the sought page disagrees in size or row count. New imports check every page. Page headers of repeated columns have no row
 count, so their indexes are trusted only in Nyala's files.
+
+## On an idle machine
+
+Three alternating runs of `ff8c6d85` and its successor `ae782e42`, on 32 cores. Cold times are medians of the second round. Cached figures are
+queries per second of 16 `pgbench` clients for 3 s, with `query_cache = off`.
+
+| | Before | After |
+|---|---|---|
+| Hard disks: lookup, three columns, filter | 82, 1,091, 1,226 ms | 45, 806, 652 ms |
+| SSDs: the same | 14, 125, 118 ms | 12, 96, 64 ms |
+| Absent key: hard disks, SSDs | 166, 15 ms | 189, 32 ms |
+| Cached lookup | 2,783 to 3,223 | 2,995 to 3,227 |
+| Cached absent key | 852 to 1,013 | 751 to 858 |
+| Cached three columns | 26 | 25 to 30 |
+| Cached filter | 52 to 62 | 56 to 65 |
+| Cached scan of 2,000 small files | 259 to 299 | 237 to 280 |
+| Cached scan of one small file | 5,055 to 5,453 | 4,748 to 5,254 |
+
+The cold absent key had become slower, because every missed Bloom filter first read the page index. That now happens only in a scan of one file, which brought
+the bytes back from 0.11 to 0.07 MB per file. Its time was not measured again on the idle machine.
+
+On hard disks the remaining gap to the roofline is the uneven load of the disks, and the seeks at stripe boundaries. On SSDs it is processor time: on four shared cores, a
+process's first scan and filter took 2.9 and 5.1 times the roofline, with about a third of the processor time in the compilers.

@@ -19,6 +19,7 @@ final class RowGroupPruner {
 
     private final ScanColumnSource[] columns;
     private final ValueBounds[] columnBounds;
+    private final boolean hasManyFiles;
 
     /** A row passes only if it has a key of some lookup in each list. */
     private final List<List<KeyLookup>> keyLookups = new ArrayList<>();
@@ -26,7 +27,8 @@ final class RowGroupPruner {
     private long prunedRowCount;
     private long filteredRowCount;
 
-    RowGroupPruner(ScanProgram program, ScanColumnSource[] columns) {
+    RowGroupPruner(ScanProgram program, ScanColumnSource[] columns, boolean hasManyFiles) {
+        this.hasManyFiles = hasManyFiles;
         this.columns = columns;
         columnBounds = new ValueBounds[columns.length];
         for (ScanPredicate predicate : program.rowPredicates) {
@@ -74,7 +76,11 @@ final class RowGroupPruner {
                 return new RowSelection(0, 0);
             }
         } catch (UncachedRangeException e) {
-            // If the page index leaves about one page, reading that costs the same seek as reading the Bloom filter.
+            if (hasManyFiles) {
+                throw e;
+            }
+            // The only file probably has the key. If the page index leaves about one page, the Bloom filter only adds a
+            // seek.
             rows = selectPages(input, part, activeSteps, sharedSelections);
             if (rows.getRowCount() >= Math.min(MIN_PAGE_INDEX_ROW_COUNT, part.endRow - part.nextRow)) {
                 throw e;

@@ -89,7 +89,7 @@ final class RowGroupScanner {
         hasManyFiles = fileCount > 1;
         this.program = program;
         columns = program.scanColumns.stream().map(ScanColumnSource::new).toArray(ScanColumnSource[]::new);
-        pruner = new RowGroupPruner(program, columns);
+        pruner = new RowGroupPruner(program, columns, hasManyFiles);
         lastUses = new int[columns.length];
         for (ScanPredicate predicate : program.rowPredicates) {
             steps.add(new FilterStep(predicate, program.columns, context));
