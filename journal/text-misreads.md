@@ -33,7 +33,7 @@ name that it starts with: `ORCID` and `SEQ` load. ORC files of Spark 4.1.2 with 
 `\N` is an error and not NULL by default, because release 6e1d1183 documents a backslash as an ordinary character.
 
 Empty files of a tree are skipped. There is a warning unless `--no-header` is given, since a file with a header is never empty when complete.
-A path that names one empty file still fails.
+A path that names one empty file still fails. So does a `.gz` or `.zst` file of 0 bytes, which was skipped at first: both formats have a header even without content, so it is truncated.
 
 ## Types
 
@@ -48,7 +48,9 @@ It names the first value outside the most common syntax, if such values are at m
 - A single file of only text whose first record does not recur, with or without a header. Also parts whose first records mostly agree.
 - A literal `"Nordic"` and the quoted `Nordic`. Also literal quotes in a file of one column, which has no field count to compare.
 - A row of totals whose label is in a text column, and a data row.
-- An empty part, and a copy that failed before its first byte.
+- Two columns whose rows have `, ` as their separator while the header does not, and a two-line address: `1, "pine⏎2, pipe 12"` is one record. Only the space before
+  the quote differs, and the parser drops it. A further unquoted field that starts with a space shows the padding, and that file is refused.
+- An uncompressed empty part, and a copy that failed before its first byte.
 
 `COPY` is unchanged: its statement names the format, the quote and the NULL marker, with PostgreSQL's meaning.
 

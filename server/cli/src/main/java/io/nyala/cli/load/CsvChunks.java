@@ -233,4 +233,8 @@ final class CsvChunks {
                         .get()
                 : content;
     }
+
+    static boolean isCompressed(String fileName) {
+        return fileName.endsWith(".zst") || fileName.endsWith(".gz");
+    }
 }

@@ -189,7 +189,7 @@ record CsvLayout(
 
     private void checkQuotedFields(Row row) {
         for (int index = 0; index < names.size(); index++) {
-            if (row.isQuoted()[index] && mayContainRecords(row.fields()[index]) && isEachLineComplete(row)) {
+            if (row.isQuoted()[index] && mayContainRecords(row, row.fields()[index]) && isEachLineComplete(row)) {
                 NyalaException error = new NyalaException(
                                 SqlState.BAD_COPY_FILE_FORMAT,
                                 "a quoted field spans several lines, each of which could also be a record")
@@ -212,10 +212,17 @@ record CsvLayout(
                         line.chars().filter(character -> character == delimiter).count() == fields.length - 1);
     }
 
-    /** Whether field has a line break and a separator. In an unpadded file, a separator before a space is punctuation. */
-    private boolean mayContainRecords(String field) {
+    /** Whether field has a line break and a separator. In an unpadded row, a separator before a space is punctuation. */
+    private boolean mayContainRecords(Row row, String field) {
         return (field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
-                && (padding == null ? field.replace(delimiter + " ", "") : field).indexOf(delimiter) >= 0;
+                && (showsPadding(row) ? field : field.replace(delimiter + " ", "")).indexOf(delimiter) >= 0;
+    }
+
+    /** The parser drops the spaces before a quote, so only the header and the unquoted fields show padding. */
+    private boolean showsPadding(Row row) {
+        return padding != null
+                || IntStream.range(1, row.fields().length)
+                        .anyMatch(index -> !row.isQuoted()[index] && row.fields()[index].startsWith(" "));
     }
 
     /** Returns one sample for each separator that the file may have. */

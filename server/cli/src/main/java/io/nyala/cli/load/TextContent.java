@@ -64,10 +64,13 @@ final class TextContent {
 
     /** Returns false if file has no record. */
     private static boolean checkContent(InputFile file, CsvOptions options) {
-        if (file.sizeBytes() == 0) {
-            return false;
-        }
         try {
+            if (file.sizeBytes() == 0 && CsvChunks.isCompressed(file.name())) {
+                throw new NyalaException(SqlState.BAD_COPY_FILE_FORMAT, "it has 0 bytes, but even an empty compressed file has a header")
+                        .withHint("Copy it again, or delete it if it should have no rows.");
+            } else if (file.sizeBytes() == 0) {
+                return false;
+            }
             checkSignature(file);
             char[] buffer = new char[PREFIX_LENGTH];
             try (Reader text = CsvChunks.openText(file, Files.newInputStream(file.path()), options)) {

@@ -108,6 +108,12 @@ class LoadTextTest extends LoadTestBase {
     }
 
     @Test
+    void refusesQuotesThatMayMergePaddedRecordsBelowAnUnpaddedHeader() throws Exception {
+        Path file = writeText("a.csv", "id,cargo,weight\n1, \"Nordic pine, 10\n2, pipe 12\", 20\n");
+        assertLoadFails(file, "line 2, column cargo: a quoted field spans several lines", "--create");
+    }
+
+    @Test
     void aLiteralQuoteDoesNotHideTheSeparator() throws Exception {
         Path file = writeText("000000_0", "1\t\"Nordic pine\n" + "2\toak\n".repeat(60_000));
         assertLoadFails(file, "--no-quotes", "--create", "--no-header");
@@ -169,7 +175,7 @@ class LoadTextTest extends LoadTestBase {
     @Test
     void skipsTheEmptyPartsOfATree() throws Exception {
         writeText("day=1/part-0.csv", "");
-        writeText("day=1/part-1.csv.gz", "");
+        writeText("day=1/000001_0", "");
         writeGzip("day=1/part-2.csv.gz", "");
         assertLoadFails(directory, "no column to load", "--create");
         writeText("day=2/part-3.csv", "8,16\n");
@@ -177,6 +183,14 @@ class LoadTextTest extends LoadTestBase {
         assertThat(assertLoadSucceeds(directory.resolve("day=1")))
                 .contains("empty files are skipped: 3 of 3", "Loaded 0 rows");
         assertThat(query("TABLE t")).containsExactly("8|16|2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"part-1.csv.gz", "part-1.csv.zst"})
+    void refusesACompressedPartWithoutBytes(String fileName) throws Exception {
+        writeGzip("part-0.csv.gz", "8,16\n");
+        writeText(fileName, "");
+        assertLoadFails(directory, "has 0 bytes", "--create", "--no-header");
     }
 
     @Test
