@@ -24,7 +24,8 @@ either case, so the catalog needs no new rule and no feature level: it ignores m
 It also compared only the name of a created object, to let a job retry its `DROP; CREATE` after its `GRANT`. That left a role that should have been created anew a superuser. Such a retry now fails with 42710.
 
 **Labels of 6e1d1183 and earlier** have no such markers. Their loads, row changes and removals are skipped as before, and so is a definition change that would change nothing. The repetition
-of a swap or a rebuild fails with 42710 instead of a notice. None is applied twice.
+of a swap or a rebuild fails with 42710 instead of a notice. None is applied twice. A `TRUNCATE` or `DROP PARTITION` under such a label is still skipped after its table has been replaced:
+without a marker, nothing shows which table the first execution changed.
 
 **What no evidence decides.** `TRUNCATE; INSERT; TRUNCATE` as three transactions sends what a job sends that is retried after its `INSERT`. The retry must keep its rows, so the second `TRUNCATE` is skipped.
 

@@ -43,4 +43,11 @@ the duplicates of temporary files stayed after a disk's return, since only commi
 With three workers and alternating statements (load average 14; random placement), the median one-row `INSERT` took 23.4 ms with one directory and 24.8 ms with 12 (200 each).
 One of 3 million rows took 0.90 and 1.07 s (3 each).
 
-Not measured: real disks, a real `umount`, blocked reads, power loss, and the throughput of several devices.
+With tmpfs disks on four workers, one worker's disks were unmounted, mounted again, filled, swapped, mounted twice and exchanged with another worker's, between
+kills, a backup and the removal of a worker. None of 1,482 checked statements failed. That run and a review found
+[storage-210, -211 and -213](bugs/storage-210-foreign-swapped-and-failed-disks.md).
+
+A compaction runs on a thread of its own, and its write is aborted when any disk that was online at its start goes offline as blocked. Watching only the disk of its
+output would miss its inputs and its spills.
+
+Not measured: real disks, blocked reads, power loss, and the throughput of several devices.

@@ -66,7 +66,9 @@ final class TextContent {
     private static boolean checkContent(InputFile file, CsvOptions options) {
         try {
             if (file.sizeBytes() == 0 && CsvChunks.isCompressed(file.name())) {
-                throw new NyalaException(SqlState.BAD_COPY_FILE_FORMAT, "it has 0 bytes, but even an empty compressed file has a header")
+                throw new NyalaException(
+                                SqlState.BAD_COPY_FILE_FORMAT,
+                                "it has 0 bytes, but even an empty compressed file has a header")
                         .withHint("Copy it again, or delete it if it should have no rows.");
             } else if (file.sizeBytes() == 0) {
                 return false;

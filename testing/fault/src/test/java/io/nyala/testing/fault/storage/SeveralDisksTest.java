@@ -2,11 +2,18 @@ package io.nyala.testing.fault.storage;
 
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.nyala.coordinator.copy.CopyReader;
 import io.nyala.testing.fault.query.BlockedFileCalls;
 import io.nyala.testing.harness.CommandRun;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
@@ -22,6 +29,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyManager;
 
 /** Disks of worker-1 fail while clients of two workers write, scan and spill. No statement may fail. */
 @Timeout(600)
@@ -107,6 +117,57 @@ class SeveralDisksTest {
                     () -> cluster.listStoredFiles("worker-1").containsAll(cluster.listAssignedFiles("worker-1")));
             cluster.waitUntilEveryFileHasLiveReplicas(3);
             assertThat(cluster.query(StorageCluster.SUM_QUERY)).isEqualTo(expectedSums);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "load-214", failure = "the upload whose disk has failed")
+    void aParquetUploadSurvivesTheFailureOfTheDiskThatReceivesIt(@TempDir Path root) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(root, 1)) {
+            cluster.stopNodes("worker-1");
+            CommandRun.executeCommand("cluster", "start", "--dir", root, "--disks", 2)
+                    .checkSuccess();
+            long pid = cluster.findProcess("worker-1").orElseThrow().pid();
+            try (Connection session = cluster.openConnection(0)) {
+                LocalCluster.executeSql(session, "CREATE TABLE hashes (hash text)");
+                CopyManager copyManager = session.unwrap(PGConnection.class).getCopyAPI();
+                ByteArrayOutputStream content = new ByteArrayOutputStream();
+                copyManager.copyOut(
+                        "COPY (SELECT md5(id::text) AS hash FROM generate_series(1, 100000) id) TO STDOUT (FORMAT parquet)",
+                        content);
+                CopyIn upload = copyManager.copyIn("COPY hashes FROM STDIN (FORMAT parquet)");
+                // Beyond SPOOL_BYTES the input is not kept for a retry. The last footer describes the first copy.
+                for (long byteCount = 0;
+                        byteCount <= CopyReader.SPOOL_BYTES + content.size();
+                        byteCount += content.size()) {
+                    upload.writeToCopy(content.toByteArray(), 0, content.size());
+                }
+                upload.flushCopy();
+
+                waitUntil("the received bytes are lost", () -> truncateOpenTemporaryFile(pid));
+
+                assertThatCode(upload::endCopy)
+                        .as("the upload whose disk has failed")
+                        .doesNotThrowAnyException();
+                assertThat(LocalCluster.executeSql(session, "SELECT count(DISTINCT hash) FROM hashes"))
+                        .containsExactly(List.of("100000"));
+            }
+        }
+    }
+
+    /** Returns false unless process pid has an open temporary file that is larger than a probe. An upload's file has no name. */
+    private static boolean truncateOpenTemporaryFile(long pid) throws IOException {
+        try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/" + pid + "/fd"))) {
+            for (Path descriptor : descriptors) {
+                if (Files.readSymbolicLink(descriptor).toString().contains("/files/temporary/")
+                        && Files.size(descriptor) > 4096) {
+                    Files.write(descriptor, new byte[0]);
+                    return true;
+                }
+            }
+            return false;
+        } catch (NoSuchFileException _) {
+            return false;
         }
     }
 
