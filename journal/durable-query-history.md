@@ -33,4 +33,7 @@ changing transaction adds to the log's table, which `SystemLog.createBatch` buil
 
 The 45,188 rows took 17 bytes each, and a grouping over them 39 ms. Larger clusters were not run; a round has one commit per 32 MiB of records, whatever the number of workers.
 
+**Under faults.** Four workers ran 15,648 statements with a round every 0.4 s, while each was paused for 7 s, the catalog was killed, one worker stopped and one was killed. No row was doubled. The only
+missing ones were 93 of the killed worker, about its last second. A backup restored all rows into a new cluster, which went on recording.
+
 **Tests.** `QueryHistoryTest`. The clusters of other tests do not record, since they count files and versions.

@@ -134,6 +134,7 @@ class QueryHistoryTest {
                                     kim,
                                     "SELECT FROM system.query_history WHERE (CASE WHEN user_name <> 'kim' THEN text END)::int = 1"))
                     .isEmpty();
+            assertThat(query(kim, "EXPLAIN ANALYZE " + sql)).noneMatch(line -> line.contains("rows="));
             query(admin, "GRANT pg_monitor TO kim");
             assertThat(query(kim, sql)).containsExactly("admin|0|t", "kim|3|t");
             assertThat(query(admin, sql)).containsExactly("admin|0|t", "kim|0|f");
