@@ -37,3 +37,5 @@ The 45,188 rows took 17 bytes each, and a grouping over them 39 ms. Larger clust
 missing ones were 93 of the killed worker, about its last second. A backup restored all rows into a new cluster, which went on recording.
 
 **Tests.** `QueryHistoryTest`. The clusters of other tests do not record, since they count files and versions.
+`HistoryRunTest` and `RollingRestartTest` also passed once with a round every 3 s. One earlier reproduction script, of a backup that compaction outlives, fails with the default settings: its set-up waits for
+an exact number of Parquet files on all disks. It passes with `query-history-days = 0`.
