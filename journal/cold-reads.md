@@ -109,3 +109,19 @@ the bytes back from 0.11 to 0.07 MB per file. Its time was not measured again on
 
 On hard disks the remaining gap to the roofline is the uneven load of the disks, and the seeks at stripe boundaries. On SSDs it is processor time: on four shared cores, a
 process's first scan and filter took 2.9 and 5.1 times the roofline, with about a third of the processor time in the compilers.
+
+## Cost for cached scans
+
+The throughputs above are too noisy to show a few percent. So both commits ran side by side, with batches of queries alternating between them for 110 s. The table has
+the median ratio of the query threads' processor time. In the second run, the scanner no longer resolves its columns again for each piece of a file.
+
+| Query | First run | Second run |
+|---|---|---|
+| Lookup | 0.92 | 0.90 |
+| Absent key in 48 row groups | 1.09 | 1.07 |
+| Three columns | 1.01 | 0.99 |
+| Selective filter | 1.00 | 0.99 |
+| 2,000 files of 200 rows | 1.04 | 1.06 |
+| One such file | 1.06 | 0.85 |
+
+Each piece costs 0.5 to 1 µs more, which shows only where it has almost no work. That was not profiled; the `RowSelection`, `ScanPiece` and `SplitCursor` objects are the suspects.

@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +74,7 @@ final class RowGroupScanner {
     private int[] selectedRows = new int[0];
 
     private @Nullable ParquetInput input;
-    private Map<Long, RowSelection> sharedSelections = Map.of();
+    private @Nullable SplitCursor openCursor;
     private @Nullable RowGroupPart openPart;
     private int maxStepRowCount;
     private boolean isSelective;
@@ -100,9 +99,13 @@ final class RowGroupScanner {
     void openFile(SplitCursor cursor, @Nullable OpenFile file) {
         openPart = null;
         input = file == null ? null : file.input();
-        sharedSelections = cursor.sharedSelections;
-        for (ScanColumnSource column : columns) {
-            column.openFile(cursor.split, file == null ? null : file.footer().schema());
+        if (cursor != openCursor) {
+            openCursor = null;
+            for (ScanColumnSource column : columns) {
+                column.openFile(
+                        cursor.split, file == null ? null : file.footer().schema());
+            }
+            openCursor = cursor;
         }
     }
 
@@ -206,7 +209,8 @@ final class RowGroupScanner {
         } else if (!pruner.selectSteps(part, steps, activeSteps)) {
             part.rows = new RowSelection(0, 0);
         } else if (part.rows == null) {
-            part.rows = pruner.selectRows(input, part, activeSteps, sharedSelections);
+            part.rows =
+                    pruner.selectRows(input, part, activeSteps, Objects.requireNonNull(openCursor).sharedSelections);
         }
         if (!openColumns(part)) {
             return false;
