@@ -28,3 +28,8 @@ commit that raises the level, so it replays the former semantics only until then
 
 **What stays.** `approx_count_distinct` keeps its former hash under its plain name, since a coordinator of `6e1d1183` below level 3
 plans it, and two hashes in one query would count a value twice. `RemovalGuard` still accepts 57P03, which a starting worker answers too.
+
+**Checked** once by hand, on a three-worker cluster of `6b86ebf`. An upgraded worker refused an `INSERT` after 12 s with the message, while the others
+went on writing. Its `/health` had the message, with status 200. With all catalog replicas upgraded and two old workers running, the leader waited
+and named one of them. After a full stop the level rose to 5 and then to 6, and the table had exactly the acknowledged rows. Going back on one node
+first needs the deletion of its `membership` file, as from `6e1d1183`.
