@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable, packed list of a table's files, sorted by partition values. One partition may span manifests. */
 public interface Manifest {
+    /** Returns a key that is equal in all table versions that share this manifest, and retains no decoded content. */
+    default Object getIdentity() {
+        return this;
+    }
+
     int getFileCount();
 
     long getTotalRowCount();
@@ -64,6 +69,10 @@ public interface Manifest {
     FileAttributes getAttributes(int fileIndex);
 
     DataFile getFile(int fileIndex);
+
+    default List<Object> getPartitionValues(int fileIndex) {
+        return getFile(fileIndex).partitionValues();
+    }
 
     default List<DataFile> getFiles() {
         return IntStream.range(0, getFileCount()).mapToObj(this::getFile).toList();

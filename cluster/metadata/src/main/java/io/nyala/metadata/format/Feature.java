@@ -31,6 +31,8 @@ public enum Feature {
     SYSTEM_LOGS(6),
     /** Plans may call the aggregates $wide_sum and $wide_avg. */
     WIDE_SUMS(6),
+    /** Compaction is assigned to workers by shards of partitions, not by tables. */
+    SHARDED_COMPACTION(6),
     /** Plans may contain a TopGroupFilter. */
     TOP_GROUP_FILTERS(6),
     /** An import may record the time zone of a file's writer in its column mapping. */

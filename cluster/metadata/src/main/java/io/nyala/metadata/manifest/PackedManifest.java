@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class PackedManifest implements Manifest {
     private static final int MAX_VARINT_BYTES = 10;
 
+    private final Blob blob;
     private final ByteBuffer headerBuffer;
     private final ManifestContent content;
     private final int fileCount;
@@ -46,6 +47,7 @@ public final class PackedManifest implements Manifest {
     private int dictionaryBytes;
 
     public PackedManifest(Blob blob) {
+        this.blob = blob;
         headerBuffer = blob.getHeader(PackedManifest::readHeaderEnd);
         content = new ManifestContent(blob);
         BinaryReader header = new BinaryReader(headerBuffer.slice());
@@ -65,6 +67,11 @@ public final class PackedManifest implements Manifest {
             keys[keyIndex] = new KeyColumn(header);
         }
         attributeHeaderOffset = header.getPosition();
+    }
+
+    @Override
+    public Object getIdentity() {
+        return blob;
     }
 
     @Override
@@ -189,6 +196,7 @@ public final class PackedManifest implements Manifest {
                 .toList();
     }
 
+    @Override
     public List<Object> getPartitionValues(int fileIndex) {
         Object[] values = new Object[keys.length];
         for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {

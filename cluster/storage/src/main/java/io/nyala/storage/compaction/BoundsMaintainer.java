@@ -1,5 +1,6 @@
 package io.nyala.storage.compaction;
 
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.bounds.BoundColumns;
@@ -56,8 +57,10 @@ public final class BoundsMaintainer {
     }
 
     public void runRound() {
-        List<Integer> tableIds = services.listMaintainedTables().stream()
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        List<Integer> tableIds = snapshot.getTables()
                 .map(TableMetadata::getId)
+                .filter(ShardAssignment.of(services, snapshot)::ownsTable)
                 .toList();
         samplesByTableId.keySet().retainAll(Set.copyOf(tableIds));
         for (int tableId : tableIds) {

@@ -1,5 +1,13 @@
 package io.nyala.storage.compaction;
 
+import static io.nyala.storage.compaction.CandidateIndex.EARLY_FILE_COUNT;
+import static io.nyala.storage.compaction.CandidateIndex.MIN_FILE_COUNT;
+
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.FileIds;
+import io.nyala.storage.compaction.CandidateIndex.Candidate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.relation.TableMetadata;
@@ -21,13 +29,10 @@ import java.util.function.IntPredicate;
 /**
  * Chooses the files to rewrite: small ones, and in a table with SORT BY those that were not written in its order. A file
  * qualifies once two consecutive rounds have seen it, so a partition that is overwritten regularly is left alone, and one
- * that receives appends all day is not.
+ * that receives appends all day is not. The small files of many writes qualify at once. Thread-safe.
  */
 final class CompactionPlanner {
-    static final int MIN_FILE_COUNT = 4;
     private static final int MAX_FILE_COUNT = 2000;
-    private static final long SMALL_ROW_COUNT = 100_000;
-    private static final long SMALL_SIZE_BYTES = 8 << 20;
     private static final long MAX_ROW_COUNT = 1 << 20;
     private static final long MAX_SIZE_BYTES = 128 << 20;
 
@@ -37,10 +42,8 @@ final class CompactionPlanner {
     /** Bounds the work that one conflict discards. The overhead of a commit is small beside this many entries. */
     private static final int MAX_BATCH_PARTITION_COUNT = 250;
 
-    /** @param candidateIds only of the partitions that had something to rewrite */
-    private record Observation(int stateHash, LongSet candidateIds) {}
-
-    private record Candidate(DataFile file, boolean isUnsorted) {}
+    /** An early merge has at least this many times the rows of its largest file, which bounds the rewrites of a row. */
+    private static final int EARLY_GROWTH_FACTOR = 4;
 
     private record GroupSize(int fileCount, long rowCount, long sizeBytes) {
         static final GroupSize EMPTY = new GroupSize(0, 0, 0);
@@ -59,7 +62,15 @@ final class CompactionPlanner {
         }
     }
 
-    private Map<Integer, Observation> observationsByTableId = Map.of();
+    private final Map<Integer, CandidateIndex> indexesByTableId = new HashMap<>();
+
+    /** The candidates of the partitions in which the last round found something to rewrite. */
+    private LongSet observedIds = new LongOpenHashSet();
+
+    /** The files that early merges skip until the next round: those that the last round planned, and those of failed merges. */
+    private LongSet deferredIds = new LongOpenHashSet();
+
+    private @Nullable MetadataSnapshot polledSnapshot;
     private final LongSet excludedIds = new LongOpenHashSet();
 
     /** By file id, the largest number of files in a group with that file, if it is below MAX_FILE_COUNT. */
@@ -68,7 +79,7 @@ final class CompactionPlanner {
     /**
      * The input of one commit.
      *
-     * @param groups each has files of one partition, in the order in which they were written. Only one if order is NONE
+     * @param groups each has files of one partition, in the order in which they were written
      */
     record Merge(int tableId, SortOrder order, List<List<DataFile>> groups) {
         List<DataFile> listFiles() {
@@ -81,78 +92,119 @@ final class CompactionPlanner {
     }
 
     /** Plans no further merge of files, whose merge has exceeded a limit and would do so in every round. */
-    void excludeFiles(List<DataFile> files) {
+    synchronized void excludeFiles(List<DataFile> files) {
         files.forEach(file -> excludedIds.add(file.fileId()));
     }
 
     /** Plans files, whose merge has run out of space, in groups of half as many files. */
-    void halveGroup(List<DataFile> files) {
+    synchronized void halveGroup(List<DataFile> files) {
         files.forEach(file -> maxCountsById.put(file.fileId(), Math.ceilDiv(files.size(), 2)));
     }
 
-    /** @param tables all that this worker is responsible for */
-    List<Merge> planRound(List<TableMetadata> tables) {
+    /** Leaves files, whose merge has failed, to the rounds, so that they do not block the early merges of newer files. */
+    synchronized void deferFiles(List<DataFile> files) {
+        files.forEach(file -> deferredIds.add(file.fileId()));
+    }
+
+    /** Plans the merges of the candidates that the previous round saw too. */
+    synchronized List<Merge> planRound(MetadataSnapshot snapshot, ShardAssignment assignment) {
         List<Merge> merges = new ArrayList<>();
-        Map<Integer, Observation> observations = new HashMap<>();
-        for (TableMetadata table : tables) {
-            Observation previous = observationsByTableId.get(table.getId());
-            SortOrder order = SortOrder.getEffectiveOrder(table);
-            int stateHash = Objects.hash(table.getManifests(), order);
-            if (previous != null && previous.stateHash == stateHash && previous.candidateIds.isEmpty()) {
-                observations.put(table.getId(), previous);
-                continue;
+        LongSet candidateIds = new LongOpenHashSet();
+        for (TableMetadata table : snapshot.getTables().toList()) {
+            CandidateIndex index = findIndex(table, assignment);
+            if (index != null) {
+                List<List<Candidate>> partitions = index.listMergeablePartitions(table);
+                partitions.stream().flatMap(List::stream).forEach(candidate -> candidateIds.add(candidate.file().fileId()));
+                merges.addAll(planMerges(table, index.getOrder(), partitions.stream().map(this::selectObservedFiles)));
             }
-            boolean isSorted = !order.equals(SortOrder.NONE);
-            List<List<DataFile>> groups = new ArrayList<>();
-            LongSet candidateIds = new LongOpenHashSet();
-            for (List<Candidate> partition : findCandidates(table, order)) {
-                partition.forEach(candidate -> candidateIds.add(candidate.file.fileId()));
-                List<Candidate> oldCandidates = partition.stream()
-                        .filter(candidate -> previous != null
-                                && previous.candidateIds.contains(candidate.file.fileId())
-                                && !excludedIds.contains(candidate.file.fileId()))
-                        .toList();
-                for (List<Candidate> group : groupCandidates(oldCandidates, isSorted ? SORTED_GROUP_FACTOR : 1)) {
-                    groups.add(group.stream().map(Candidate::file).toList());
-                }
-            }
-            for (List<List<DataFile>> batch : isSorted
-                    ? batchGroups(groups)
-                    : groups.stream().map(List::of).toList()) {
-                merges.add(new Merge(table.getId(), order, batch));
-            }
-            observations.put(table.getId(), new Observation(stateHash, candidateIds));
         }
-        observationsByTableId = observations;
-        maxCountsById
-                .keySet()
-                .removeIf((long fileId) -> observations.values().stream()
-                        .noneMatch(observation -> observation.candidateIds.contains(fileId)));
+        observedIds = candidateIds;
+        maxCountsById.keySet().retainAll(candidateIds);
+        deferredIds = new LongOpenHashSet();
+        merges.forEach(merge -> deferFiles(merge.listFiles()));
         return merges;
     }
 
-    /** Returns the candidates of each partition whose rewrite is worthwhile. Manifests are sorted by partition. */
-    private static List<List<Candidate>> findCandidates(TableMetadata table, SortOrder order) {
-        List<List<Candidate>> partitions = new ArrayList<>();
-        List<Candidate> current = new ArrayList<>();
-        for (Manifest manifest : table.getManifests()) {
-            IntPredicate hasOrder = order.createFileTest(manifest);
-            for (int index = 0; index < manifest.getFileCount(); index++) {
-                DataFile file = manifest.getFile(index);
-                if (!current.isEmpty()
-                        && !current.getFirst().file.partitionValues().equals(file.partitionValues())) {
-                    addIfWorthwhile(partitions, current);
-                    current = new ArrayList<>();
-                }
-                boolean isUnsorted = !order.equals(SortOrder.NONE) && !hasOrder.test(index);
-                if (isUnsorted || (file.rowCount() < SMALL_ROW_COUNT && file.sizeBytes() < SMALL_SIZE_BYTES)) {
-                    current.add(new Candidate(file, isUnsorted));
-                }
-            }
-            FileReferences.yieldCarrier();
+    /** Plans merges in the partitions with the small files of many writes, in the tables that changed since the last call. */
+    @SuppressWarnings("ReferenceEquality")
+    synchronized List<Merge> planEarlyMerges(MetadataSnapshot snapshot, ShardAssignment assignment) {
+        MetadataSnapshot previous = polledSnapshot;
+        polledSnapshot = snapshot;
+        if (previous == null || previous == snapshot) {
+            return List.of();
         }
-        addIfWorthwhile(partitions, current);
-        return partitions;
+        indexesByTableId.keySet().removeIf(tableId -> snapshot.findTable(tableId).isEmpty());
+        List<Merge> merges = new ArrayList<>();
+        for (TableMetadata table : snapshot.getTables().toList()) {
+            CandidateIndex index =
+                    previous.findTable(table.getId()).orElse(null) == table ? null : findIndex(table, assignment);
+            if (index != null) {
+                merges.addAll(planMerges(
+                        table,
+                        index.getOrder(),
+                        index.pollGrowingPartitions(table).stream()
+                                .map(partition -> selectEarlyFiles(snapshot, table, partition))));
+            }
+        }
+        return merges;
+    }
+
+    /** Returns null if no shard of table belongs to this worker. */
+    private @Nullable CandidateIndex findIndex(TableMetadata table, ShardAssignment assignment) {
+        int shardMask = assignment.getShardMask(table.getId());
+        if (shardMask == 0 || table.getManifests().isEmpty()) {
+            indexesByTableId.remove(table.getId());
+            return null;
+        }
+        SortOrder order = SortOrder.getEffectiveOrder(table);
+        return indexesByTableId.compute(
+                table.getId(),
+                (_, index) -> index != null && index.getShardMask() == shardMask && index.getOrder().equals(order)
+                        ? index
+                        : new CandidateIndex(order, shardMask));
+    }
+
+    private List<Candidate> selectObservedFiles(List<Candidate> partition) {
+        return partition.stream()
+                .filter(candidate -> observedIds.contains(candidate.file().fileId())
+                        && !excludedIds.contains(candidate.file().fileId()))
+                .toList();
+    }
+
+    /** Returns the smallest files of partition that satisfy EARLY_GROWTH_FACTOR, if EARLY_FILE_COUNT writes added them. */
+    private List<Candidate> selectEarlyFiles(MetadataSnapshot snapshot, TableMetadata table, List<Candidate> partition) {
+        List<Candidate> selected = new ArrayList<>();
+        long rowCount = 0;
+        for (Candidate candidate : partition) {
+            DataFile file = candidate.file();
+            if (CandidateIndex.isSmallFile(file.rowCount(), file.sizeBytes())
+                    && !excludedIds.contains(file.fileId())
+                    && !deferredIds.contains(file.fileId())
+                    && !snapshot.getFileLocks().isAnyLocked(table.getId(), List.of(file.fileId()))) {
+                selected.add(candidate);
+                rowCount += file.rowCount();
+            }
+        }
+        selected.sort(Comparator.comparingLong(candidate -> candidate.file().rowCount()));
+        while (!selected.isEmpty() && selected.getLast().file().rowCount() * EARLY_GROWTH_FACTOR > rowCount) {
+            rowCount -= selected.removeLast().file().rowCount();
+        }
+        long writeCount = selected.stream()
+                .mapToLong(candidate -> FileIds.getWriteId(candidate.file().fileId()))
+                .distinct()
+                .count();
+        return writeCount >= EARLY_FILE_COUNT ? selected : List.of();
+    }
+
+    private List<Merge> planMerges(TableMetadata table, SortOrder order, Stream<List<Candidate>> partitions) {
+        int sizeFactor = order.equals(SortOrder.NONE) ? 1 : SORTED_GROUP_FACTOR;
+        List<List<DataFile>> groups = partitions
+                .flatMap(partition -> groupCandidates(partition, sizeFactor).stream())
+                .map(group -> group.stream().map(Candidate::file).toList())
+                .toList();
+        return batchGroups(groups, sizeFactor).stream()
+                .map(batch -> new Merge(table.getId(), order, batch))
+                .toList();
     }
 
     private List<List<Candidate>> groupCandidates(List<Candidate> candidates, int sizeFactor) {
@@ -161,18 +213,18 @@ final class CompactionPlanner {
         GroupSize size = GroupSize.EMPTY;
         int maxCount = MAX_FILE_COUNT;
         for (Candidate candidate : candidates.stream()
-                .sorted(Comparator.comparingLong(each -> each.file.fileId()))
+                .sorted(Comparator.comparingLong(each -> each.file().fileId()))
                 .toList()) {
             maxCount = Math.min(maxCount, getMaxCount(candidate));
             if (group.size() >= maxCount
-                    || size.addFiles(List.of(candidate.file)).exceedsLimits(sizeFactor)) {
+                    || size.addFiles(List.of(candidate.file())).exceedsLimits(sizeFactor)) {
                 addIfWorthwhile(groups, group);
                 group = new ArrayList<>();
                 size = GroupSize.EMPTY;
                 maxCount = getMaxCount(candidate);
             }
             group.add(candidate);
-            size = size.addFiles(List.of(candidate.file));
+            size = size.addFiles(List.of(candidate.file()));
         }
         addIfWorthwhile(groups, group);
         return groups;
@@ -181,19 +233,19 @@ final class CompactionPlanner {
     /** A file that is only small would never be merged in a group of fewer than MIN_FILE_COUNT. */
     private int getMaxCount(Candidate candidate) {
         return Math.max(
-                maxCountsById.getOrDefault(candidate.file.fileId(), MAX_FILE_COUNT),
-                candidate.isUnsorted ? 1 : MIN_FILE_COUNT);
+                maxCountsById.getOrDefault(candidate.file().fileId(), MAX_FILE_COUNT),
+                candidate.isUnsorted() ? 1 : MIN_FILE_COUNT);
     }
 
-    /** Combines groups of different partitions within the limits of one sorted group, since every worker receives each commit. */
-    private static List<List<List<DataFile>>> batchGroups(List<List<DataFile>> groups) {
+    /** Combines groups of different partitions within the limits of one group, since every worker receives each commit. */
+    private static List<List<List<DataFile>>> batchGroups(List<List<DataFile>> groups, int sizeFactor) {
         List<List<List<DataFile>>> batches = new ArrayList<>();
         GroupSize size = GroupSize.EMPTY;
         for (List<DataFile> group : groups) {
             GroupSize combinedSize = size.addFiles(group);
             if (batches.isEmpty()
                     || batches.getLast().size() == MAX_BATCH_PARTITION_COUNT
-                    || combinedSize.exceedsLimits(SORTED_GROUP_FACTOR)
+                    || combinedSize.exceedsLimits(sizeFactor)
                     || isSamePartition(batches.getLast().getLast(), group)) {
                 batches.add(new ArrayList<>());
                 combinedSize = GroupSize.EMPTY.addFiles(group);

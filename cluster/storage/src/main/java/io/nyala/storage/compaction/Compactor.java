@@ -1,5 +1,9 @@
 package io.nyala.storage.compaction;
 
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.function.Function;
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -32,15 +36,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Merges the small files of a partition into one, and rewrites files in their table's SORT BY order.
- * Each table belongs to one running worker, chosen by its id. */
+ * ShardAssignment decides which partitions are this worker's. runRound and runEarlyMerges may run concurrently. */
 public final class Compactor {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
 
-    /** Every worker receives an entry for each sorted file, so one worker commits at most 500 of them a second. */
-    private static final Duration PAUSE_PER_SORTED_FILE = Duration.ofMillis(2);
+    /** Every worker receives an entry for each added file, so rounds add at most 500 files a second to one table. */
+    private static final Duration PAUSE_PER_FILE = Duration.ofMillis(2);
 
-    /** Without the catalog, or on a stopping worker, a smaller batch would fail too. */
-    private static final Set<SqlState> OUTAGE_STATES = Set.of(SqlState.CANNOT_CONNECT_NOW, SqlState.ADMIN_SHUTDOWN);
+    /** Multiplied by the number of workers, so that the rounds of a whole cluster make at most 50 commits a second. */
+    private static final Duration PAUSE_PER_COMMIT = Duration.ofMillis(20);
+
+    /** The number of files by which the downloads of small files run ahead of a merge. */
+    private static final int PREFETCH_FILE_COUNT = 4;
 
     private final ClusterServices services;
     private final LongAdder mergedFileCount;
@@ -56,12 +63,30 @@ public final class Compactor {
         this.store = store;
     }
 
+    /** Merges the candidates that the previous round saw too. */
     public void runRound() {
-        planner.planRound(services.listMaintainedTables()).forEach(this::runMerge);
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        for (Merge merge : planner.planRound(snapshot, ShardAssignment.of(services, snapshot))) {
+            runMerge(merge, true);
+        }
+    }
+
+    /**
+     * Follows the changes since the last call, and merges the partitions to which many writes have added small files. These
+     * commits need no pause, because each follows at least CandidateIndex.EARLY_FILE_COUNT other writes.
+     *
+     * @param isEnabled if false, only follows the changes, which releases the manifests of earlier versions
+     */
+    public void runEarlyMerges(boolean isEnabled) {
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        List<Merge> merges = planner.planEarlyMerges(snapshot, ShardAssignment.of(services, snapshot));
+        if (isEnabled) {
+            merges.forEach(merge -> runMerge(merge, false));
+        }
     }
 
     /** A batch that fails is repeated in halves, so that one changing or damaged partition does not block the others. */
-    private void runMerge(Merge planned) {
+    private void runMerge(Merge planned, boolean isPaced) {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         TableMetadata table = snapshot.findTable(planned.tableId()).orElse(null);
         if (table == null || !SortOrder.getEffectiveOrder(table).equals(planned.order())) {
@@ -71,7 +96,10 @@ public final class Compactor {
         int groupCount = merge.groups().size();
         try {
             if (groupCount > 0) {
-                mergeFiles(snapshot, table, merge);
+                int addedFileCount = mergeFiles(snapshot, table, merge);
+                if (isPaced) {
+                    pauseAfterCommit(addedFileCount);
+                }
             }
         } catch (NyalaException e) {
             LOG.info(
@@ -79,15 +107,25 @@ public final class Compactor {
                     merge.listFiles().size(),
                     table.getId(),
                     e.getMessage());
-            if (groupCount > 1 && !OUTAGE_STATES.contains(e.getSqlState())) {
-                runMerge(merge.withGroups(merge.groups().subList(0, groupCount / 2)));
-                runMerge(merge.withGroups(merge.groups().subList(groupCount / 2, groupCount)));
-            } else if (e.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+            if (groupCount > 1 && !e.hasKind(ErrorKind.OUTAGE)) {
+                runMerge(merge.withGroups(merge.groups().subList(0, groupCount / 2)), isPaced);
+                runMerge(merge.withGroups(merge.groups().subList(groupCount / 2, groupCount)), isPaced);
+            } else if (e.hasKind(ErrorKind.SIZE_LIMIT)) {
                 planner.excludeFiles(merge.listFiles());
-            } else if (e.getSqlState() == SqlState.DISK_FULL && !merge.order().equals(SortOrder.NONE)) {
+            } else if (e.hasKind(ErrorKind.NO_DISK_SPACE) && !merge.order().equals(SortOrder.NONE)) {
                 planner.halveGroup(merge.listFiles());
+                planner.deferFiles(merge.listFiles());
+            } else if (!e.hasKind(ErrorKind.CONFLICT) && !e.hasKind(ErrorKind.OUTAGE)) {
+                planner.deferFiles(merge.listFiles());
             }
         }
+    }
+
+    private void pauseAfterCommit(int addedFileCount) {
+        long workerCount = services.membership().getView().getAvailableWorkers().size();
+        Throttle.sleepFor(PAUSE_PER_COMMIT
+                .multipliedBy(workerCount)
+                .plus(PAUSE_PER_FILE.multipliedBy(addedFileCount * Math.min(workerCount, ShardAssignment.SHARD_COUNT))));
     }
 
     /** Omits each group with a file that is locked or has left the table. */
@@ -103,8 +141,8 @@ public final class Compactor {
         return files.stream().map(DataFile::fileId).toList();
     }
 
-    /** The commit is refused if one of the files has been locked or has left the table meanwhile. */
-    private void mergeFiles(MetadataSnapshot snapshot, TableMetadata table, Merge merge) {
+    /** Returns the number of added files. The commit is refused if one of the files has been locked or has left the table meanwhile. */
+    private int mergeFiles(MetadataSnapshot snapshot, TableMetadata table, Merge merge) {
         List<DataFile> files = merge.listFiles();
         boolean isSorted = !merge.order().equals(SortOrder.NONE);
         long writeId = services.metadata().beginWrite();
@@ -113,17 +151,27 @@ public final class Compactor {
             change = store.runUnlessBlocked(() -> isSorted
                     ? new Change.ReplaceFiles(
                             table.getId(), listFileIds(files), writeSortedFiles(snapshot, table, files, writeId))
-                    : writeMergedFile(snapshot, table, files, FileIds.createFileId(writeId, 0)));
+                    : writeMergedFiles(snapshot, table, merge.groups(), writeId));
         } catch (RuntimeException e) {
             services.metadata().abortWrite(writeId);
             throw StorageErrors.convertWriteError(e);
         }
         services.metadata().commitChanges(List.of(change), List.of(writeId), true);
         mergedFileCount.add(change.removedFileIds().size());
-        if (isSorted) {
-            Throttle.sleepFor(
-                    PAUSE_PER_SORTED_FILE.multipliedBy(change.addedFiles().size()));
+        return change.addedFiles().size();
+    }
+
+    private Change.ReplaceFiles writeMergedFiles(
+            MetadataSnapshot snapshot, TableMetadata table, List<List<DataFile>> groups, long writeId) throws IOException {
+        List<Long> removedIds = new ArrayList<>();
+        List<NewFile> addedFiles = new ArrayList<>();
+        for (List<DataFile> group : groups) {
+            Change.ReplaceFiles change =
+                    writeMergedFile(snapshot, table, group, FileIds.createFileId(writeId, addedFiles.size()));
+            removedIds.addAll(change.removedFileIds());
+            addedFiles.addAll(change.addedFiles());
         }
+        return new Change.ReplaceFiles(table.getId(), removedIds, addedFiles);
     }
 
     /** Merges as many of the first files as one footer can describe. */
@@ -132,7 +180,7 @@ public final class Compactor {
         WriteLayout layout = WriteLayout.of(table);
         List<Column> columns = layout.getStoredColumns();
         PendingFile output = new PendingFile(store.createTemporaryPath(), layout);
-        try (MergedRows rows = new MergedRows(table, columns, files, file -> openFile(snapshot, file))) {
+        try (MergedRows rows = new MergedRows(table, columns, files, createOpener(snapshot, files))) {
             // Opening a file may wait for its download, so it happens on this thread.
             while (!output.isFooterFull() && rows.hasNext()) {
                 Futures.awaitResult(CompletableFuture.runAsync(() -> copyRows(rows, output), store.getFileExecutor()));
@@ -166,8 +214,28 @@ public final class Compactor {
 
     private List<NewFile> writeSortedFiles(
             MetadataSnapshot snapshot, TableMetadata table, List<DataFile> files, long writeId) {
-        try (MergedRows rows = new MergedRows(table, table.getColumns(), files, file -> openFile(snapshot, file))) {
+        try (MergedRows rows = new MergedRows(table, table.getColumns(), files, createOpener(snapshot, files))) {
             return sortingWriter.writeRows(table, () -> rows, writeId);
+        }
+    }
+
+    /** Returns a function that must be called with each of files in turn. */
+    private Function<DataFile, OpenFile> createOpener(MetadataSnapshot snapshot, List<DataFile> files) {
+        Iterator<DataFile> upcomingFiles = files.iterator();
+        prefetchFiles(snapshot, upcomingFiles, PREFETCH_FILE_COUNT);
+        return file -> {
+            prefetchFiles(snapshot, upcomingFiles, 1);
+            return openFile(snapshot, file);
+        };
+    }
+
+    private void prefetchFiles(MetadataSnapshot snapshot, Iterator<DataFile> files, int fileCount) {
+        for (int index = 0; index < fileCount && files.hasNext(); index++) {
+            DataFile file = files.next();
+            List<String> holderNames = snapshot.getReplicaSet(file.replicaSetId()).workerNames();
+            if (CandidateIndex.isSmallFile(file.rowCount(), file.sizeBytes()) && !holderNames.contains(services.getLocalName())) {
+                store.prefetchFile(file, holderNames);
+            }
         }
     }
 

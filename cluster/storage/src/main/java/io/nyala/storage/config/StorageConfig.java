@@ -12,7 +12,7 @@ import java.time.Duration;
  * @param repairBytesPerSecond the rate at which this worker receives repaired replicas
  * @param scrubBytesPerSecond the rate at which this worker verifies its replicas
  * @param scrubInterval the pause between two passes over all replicas
- * @param compactionDelay the pause between two rounds of compaction, and the least age of a file that is merged
+ * @param compactionDelay the pause between two rounds of compaction, and the least age of a file that a round merges
  */
 public record StorageConfig(
         Path dataDirectory,
@@ -24,6 +24,8 @@ public record StorageConfig(
         long scrubBytesPerSecond,
         Duration scrubInterval,
         Duration compactionDelay) {
+    private static final Duration DEFAULT_COMPACTION_DELAY = Duration.ofMinutes(5);
+
     /** Uses the default of every other setting. */
     public StorageConfig(Path dataDirectory, Path importDirectory) {
         this(
@@ -35,6 +37,11 @@ public record StorageConfig(
                 50L << 20,
                 8L << 20,
                 Duration.ofHours(6),
-                Duration.ofMinutes(5));
+                DEFAULT_COMPACTION_DELAY);
+    }
+
+    /** A compactionDelay above the default is the least age of every merged file, however many files a partition has. */
+    public boolean allowsEarlyMerges() {
+        return compactionDelay.compareTo(DEFAULT_COMPACTION_DELAY) <= 0;
     }
 }

@@ -148,15 +148,13 @@ public final class Maintenance {
                 config.compactionDelay(),
                 config.compactionDelay(),
                 new BoundsMaintainer(services, footers)::runRound);
-        startLoop(
-                "compaction",
-                config.compactionDelay(),
-                config.compactionDelay(),
-                new Compactor(
-                        new ClusterServices(services.transport(), services.membership(), committer),
-                        store,
-                        sortingWriter,
-                        mergedFileCount)::runRound);
+        Compactor compactor = new Compactor(
+                new ClusterServices(services.transport(), services.membership(), committer),
+                store,
+                sortingWriter,
+                mergedFileCount);
+        startLoop("compaction", config.compactionDelay(), config.compactionDelay(), compactor::runRound);
+        startPolling("early compaction", () -> compactor.runEarlyMerges(config.allowsEarlyMerges()));
     }
 
     /** Runs task every POLL_INTERVAL on a thread of its own. */

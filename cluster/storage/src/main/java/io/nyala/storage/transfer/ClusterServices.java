@@ -52,16 +52,6 @@ public record ClusterServices(RpcTransport transport, MembershipService membersh
         return membership.getView().getWorkers().stream().map(WorkerInfo::name).toList();
     }
 
-    /** Returns the tables whose background work is this worker's. Each belongs to one running worker, chosen by its id. */
-    public List<TableMetadata> listMaintainedTables() {
-        List<WorkerInfo> workers = membership.getView().getAvailableWorkers();
-        return metadata.getSnapshot()
-                .getTables()
-                .filter(table -> !workers.isEmpty()
-                        && workers.get(table.getId() % workers.size()).name().equals(getLocalName()))
-                .toList();
-    }
-
     public ReplicaPlacement createPlacement() {
         return new ReplicaPlacement(membership.getView(), metadata.getSnapshot());
     }

@@ -1,0 +1,74 @@
+package io.nyala.storage.compaction;
+
+import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.format.Feature;
+import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.vector.Values;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+
+/**
+ * Divides compaction among the available workers. The partitions of a table are hashed into SHARD_COUNT shards, and
+ * rendezvous hashing assigns each shard, so a worker that joins or leaves moves only its own shards. Workers whose
+ * membership views differ may merge the same files; the catalog then commits only one of the merges.
+ */
+final class ShardAssignment {
+    /** Bounds the workers that index one table, and the commits that rewrite one of its manifests in a round. */
+    static final int SHARD_COUNT = 16;
+
+    private final List<String> workerNames;
+    private final int localIndex;
+    private final boolean isSharded;
+
+    /** @param isSharded if false, assigns whole tables by their id, as workers without Feature.SHARDED_COMPACTION do */
+    ShardAssignment(List<String> workerNames, String localName, boolean isSharded) {
+        this.workerNames = workerNames;
+        this.isSharded = isSharded;
+        localIndex = workerNames.indexOf(localName);
+    }
+
+    static ShardAssignment of(ClusterServices services, MetadataSnapshot snapshot) {
+        return new ShardAssignment(
+                services.membership().getView().getAvailableWorkers().stream().map(WorkerInfo::name).toList(),
+                services.getLocalName(),
+                snapshot.hasFeature(Feature.SHARDED_COMPACTION));
+    }
+
+    static long hashPartition(List<Object> partitionValues) {
+        return HashCommon.murmurHash3(Values.hashValue(partitionValues));
+    }
+
+    static boolean containsPartition(int shardMask, long partitionHash) {
+        return (shardMask & (1 << Math.floorMod(partitionHash, SHARD_COUNT))) != 0;
+    }
+
+    /** Returns a mask with one bit for each shard of the table that belongs to the local worker. */
+    int getShardMask(int tableId) {
+        int shardMask = 0;
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            shardMask |= ownsShard(tableId, shard) ? 1 << shard : 0;
+        }
+        return shardMask;
+    }
+
+    /** Whether the local worker does the table's background work that is not divided by partition. */
+    boolean ownsTable(int tableId) {
+        return ownsShard(tableId, 0);
+    }
+
+    private boolean ownsShard(int tableId, int shard) {
+        if (localIndex < 0) {
+            return false;
+        } else if (!isSharded) {
+            return tableId % workerNames.size() == localIndex;
+        }
+        long shardHash = HashCommon.murmurHash3((long) tableId * SHARD_COUNT + shard);
+        long localScore = computeScore(workerNames.get(localIndex), shardHash);
+        return workerNames.stream().noneMatch(name -> computeScore(name, shardHash) > localScore);
+    }
+
+    private static long computeScore(String workerName, long shardHash) {
+        return HashCommon.murmurHash3(shardHash + workerName.hashCode());
+    }
+}
