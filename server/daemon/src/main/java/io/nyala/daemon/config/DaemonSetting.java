@@ -265,7 +265,8 @@ public record DaemonSetting<T>(
             ValueParsers::parseDuration,
             "5min",
             EnumSet.of(WORKER),
-            "The interval between compaction rounds. A round merges the small files that the previous round saw too.");
+            "The interval between compaction rounds. A round merges the small files that the previous round saw too."
+                    + " Up to 5min, the small files of 64 writes to a partition are also merged at once.");
     public static final DaemonSetting<Integer> WARM_UP_ROUNDS = define(
             "warm-up-rounds",
             "COUNT",
