@@ -1,8 +1,8 @@
 package io.nyala.storage.compaction;
 
-import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.common.NyalaException;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.bounds.BoundColumns;
 import io.nyala.metadata.bounds.BoundsCollector;
 import io.nyala.metadata.bounds.ClusteredColumns;

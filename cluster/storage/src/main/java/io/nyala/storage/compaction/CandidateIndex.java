@@ -89,7 +89,8 @@ final class CandidateIndex {
         if (selectedHashes.isEmpty()) {
             return List.of();
         }
-        // Keys that only compare as equal, such as 1.0 and 1.00, stay apart, because a file stores one of them for all rows.
+        // Keys that only compare as equal, such as 1.0 and 1.00, stay apart, because a file stores one of them for all
+        // rows.
         Map<List<Object>, List<Candidate>> candidatesByPartition = new LinkedHashMap<>();
         for (Manifest manifest : manifests) {
             ManifestCandidates candidates = Objects.requireNonNull(candidatesByManifest.get(manifest.getIdentity()));

@@ -4,15 +4,11 @@ import static io.nyala.storage.compaction.CandidateIndex.EARLY_FILE_COUNT;
 import static io.nyala.storage.compaction.CandidateIndex.MIN_FILE_COUNT;
 
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.file.FileIds;
-import io.nyala.storage.compaction.CandidateIndex.Candidate;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import io.nyala.metadata.file.DataFile;
-import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.storage.compaction.CandidateIndex.Candidate;
 import io.nyala.storage.layout.SortOrder;
-import io.nyala.storage.references.FileReferences;
 import io.nyala.vector.Values;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -23,8 +19,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the files to rewrite: small ones, and in a table with SORT BY those that were not written in its order. A file
@@ -114,8 +110,11 @@ final class CompactionPlanner {
             CandidateIndex index = findIndex(table, assignment);
             if (index != null) {
                 List<List<Candidate>> partitions = index.listMergeablePartitions(table);
-                partitions.stream().flatMap(List::stream).forEach(candidate -> candidateIds.add(candidate.file().fileId()));
-                merges.addAll(planMerges(table, index.getOrder(), partitions.stream().map(this::selectObservedFiles)));
+                partitions.stream()
+                        .flatMap(List::stream)
+                        .forEach(candidate -> candidateIds.add(candidate.file().fileId()));
+                merges.addAll(
+                        planMerges(table, index.getOrder(), partitions.stream().map(this::selectObservedFiles)));
             }
         }
         observedIds = candidateIds;
@@ -133,7 +132,9 @@ final class CompactionPlanner {
         if (previous == null || previous == snapshot) {
             return List.of();
         }
-        indexesByTableId.keySet().removeIf(tableId -> snapshot.findTable(tableId).isEmpty());
+        indexesByTableId
+                .keySet()
+                .removeIf(tableId -> snapshot.findTable(tableId).isEmpty());
         List<Merge> merges = new ArrayList<>();
         for (TableMetadata table : snapshot.getTables().toList()) {
             CandidateIndex index =
@@ -159,7 +160,9 @@ final class CompactionPlanner {
         SortOrder order = SortOrder.getEffectiveOrder(table);
         return indexesByTableId.compute(
                 table.getId(),
-                (_, index) -> index != null && index.getShardMask() == shardMask && index.getOrder().equals(order)
+                (_, index) -> index != null
+                                && index.getShardMask() == shardMask
+                                && index.getOrder().equals(order)
                         ? index
                         : new CandidateIndex(order, shardMask));
     }
@@ -172,7 +175,8 @@ final class CompactionPlanner {
     }
 
     /** Returns the smallest files of partition that satisfy EARLY_GROWTH_FACTOR, if EARLY_FILE_COUNT writes added them. */
-    private List<Candidate> selectEarlyFiles(MetadataSnapshot snapshot, TableMetadata table, List<Candidate> partition) {
+    private List<Candidate> selectEarlyFiles(
+            MetadataSnapshot snapshot, TableMetadata table, List<Candidate> partition) {
         List<Candidate> selected = new ArrayList<>();
         long rowCount = 0;
         for (Candidate candidate : partition) {

@@ -1,8 +1,5 @@
 package io.nyala.storage.compaction;
 
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.function.Function;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -28,10 +25,13 @@ import io.nyala.storage.write.SortingWriter;
 import io.nyala.vector.Batch;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -125,7 +125,8 @@ public final class Compactor {
         long workerCount = services.membership().getView().getAvailableWorkers().size();
         Throttle.sleepFor(PAUSE_PER_COMMIT
                 .multipliedBy(workerCount)
-                .plus(PAUSE_PER_FILE.multipliedBy(addedFileCount * Math.min(workerCount, ShardAssignment.SHARD_COUNT))));
+                .plus(PAUSE_PER_FILE.multipliedBy(
+                        addedFileCount * Math.min(workerCount, ShardAssignment.SHARD_COUNT))));
     }
 
     /** Omits each group with a file that is locked or has left the table. */
@@ -162,7 +163,8 @@ public final class Compactor {
     }
 
     private Change.ReplaceFiles writeMergedFiles(
-            MetadataSnapshot snapshot, TableMetadata table, List<List<DataFile>> groups, long writeId) throws IOException {
+            MetadataSnapshot snapshot, TableMetadata table, List<List<DataFile>> groups, long writeId)
+            throws IOException {
         List<Long> removedIds = new ArrayList<>();
         List<NewFile> addedFiles = new ArrayList<>();
         for (List<DataFile> group : groups) {
@@ -232,8 +234,10 @@ public final class Compactor {
     private void prefetchFiles(MetadataSnapshot snapshot, Iterator<DataFile> files, int fileCount) {
         for (int index = 0; index < fileCount && files.hasNext(); index++) {
             DataFile file = files.next();
-            List<String> holderNames = snapshot.getReplicaSet(file.replicaSetId()).workerNames();
-            if (CandidateIndex.isSmallFile(file.rowCount(), file.sizeBytes()) && !holderNames.contains(services.getLocalName())) {
+            List<String> holderNames =
+                    snapshot.getReplicaSet(file.replicaSetId()).workerNames();
+            if (CandidateIndex.isSmallFile(file.rowCount(), file.sizeBytes())
+                    && !holderNames.contains(services.getLocalName())) {
                 store.prefetchFile(file, holderNames);
             }
         }

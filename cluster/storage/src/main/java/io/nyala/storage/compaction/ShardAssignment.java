@@ -30,7 +30,9 @@ final class ShardAssignment {
 
     static ShardAssignment of(ClusterServices services, MetadataSnapshot snapshot) {
         return new ShardAssignment(
-                services.membership().getView().getAvailableWorkers().stream().map(WorkerInfo::name).toList(),
+                services.membership().getView().getAvailableWorkers().stream()
+                        .map(WorkerInfo::name)
+                        .toList(),
                 services.getLocalName(),
                 snapshot.hasFeature(Feature.SHARDED_COMPACTION));
     }

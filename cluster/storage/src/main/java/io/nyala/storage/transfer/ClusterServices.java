@@ -10,7 +10,6 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;

@@ -1,50 +1,30 @@
 package io.nyala.storage.compaction;
 
-import static io.nyala.common.Futures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
+
 import io.nyala.metadata.Change;
 import io.nyala.metadata.access.Role;
-import io.nyala.metadata.bounds.BoundColumns;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FileAttributes;
+import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.statistics.WriteStatistics;
-import io.nyala.storage.LocalFileStore;
 import io.nyala.storage.TestWorkers;
-import io.nyala.storage.layout.SortOrder;
-import io.nyala.storage.layout.WriteLayout;
-import io.nyala.storage.transfer.ClusterServices;
-import io.nyala.storage.write.FileIdRange;
-import io.nyala.storage.write.TableWriter;
-import io.nyala.vector.Batch;
+import io.nyala.storage.compaction.CompactionPlanner.Merge;
 import io.nyala.vector.type.DataType;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.nyala.metadata.column.ColumnMapping;
-import io.nyala.metadata.file.FileAttributes;
-import io.nyala.metadata.file.FileIds;
-import io.nyala.metadata.format.FeatureLevel;
-import io.nyala.metadata.format.Feature;
-import io.nyala.storage.compaction.CompactionPlanner.Merge;
 
 /** Plans on manifest entries that have no stored files. */
 class CompactionPlannerTest {
@@ -79,7 +59,9 @@ class CompactionPlannerTest {
 
         assertThat(merges).hasSize(5);
         merges.forEach(this::commitMerge);
-        assertThat(getTable().streamFiles().map(DataFile::rowCount)).hasSize(1100).containsOnly(4L);
+        assertThat(getTable().streamFiles().map(DataFile::rowCount))
+                .hasSize(1100)
+                .containsOnly(4L);
         assertThat(planRound()).isEmpty();
     }
 
@@ -90,21 +72,25 @@ class CompactionPlannerTest {
 
         for (String name : WORKER_NAMES) {
             CompactionPlanner workerPlanner = new CompactionPlanner();
-            ShardAssignment assignment = ShardAssignment.of(workers.getWorker(name).services(), workers.getState());
+            ShardAssignment assignment =
+                    ShardAssignment.of(workers.getWorker(name).services(), workers.getState());
             workerPlanner.planRound(workers.getState(), assignment);
             List<Merge> merges = workerPlanner.planRound(workers.getState(), assignment);
             assertThat(merges).hasSize(1);
             plannedFiles.addAll(listFiles(merges));
         }
 
-        assertThat(plannedFiles).containsExactlyInAnyOrderElementsOf(getTable().streamFiles().toList());
+        assertThat(plannedFiles)
+                .containsExactlyInAnyOrderElementsOf(getTable().streamFiles().toList());
     }
 
     @Test
     void assignsWholeTablesByIdDuringARollingUpgrade(@TempDir Path root) {
         try (TestWorkers mixed = new TestWorkers(root, Feature.SHARDED_COMPACTION.getLevel() - 1, "a", "b", "c")) {
             assertThat(WORKER_NAMES.stream()
-                            .map(name -> ShardAssignment.of(mixed.getWorker(name).services(), mixed.getState()).getShardMask(7)))
+                            .map(name -> ShardAssignment.of(
+                                            mixed.getWorker(name).services(), mixed.getState())
+                                    .getShardMask(7)))
                     .containsExactly(0, (1 << ShardAssignment.SHARD_COUNT) - 1, 0);
         }
     }
@@ -135,7 +121,9 @@ class CompactionPlannerTest {
     void leavesTheFilesOfOneWriteToTheRounds() {
         planEarlyMerges();
         long writeId = workers.beginWrite();
-        List<NewFile> files = IntStream.range(0, 200).mapToObj(index -> createFile(writeId, index, 0L, 1)).toList();
+        List<NewFile> files = IntStream.range(0, 200)
+                .mapToObj(index -> createFile(writeId, index, 0L, 1))
+                .toList();
         commitWrite(writeId, new Change.AddFiles(TABLE_ID, files, WriteStatistics.EMPTY));
 
         assertThat(planEarlyMerges()).isEmpty();
@@ -167,7 +155,8 @@ class CompactionPlannerTest {
         addFiles(1, 1, 3);
         planner.deferFiles(findFiles(3));
         addFiles(1, 1, 4);
-        workers.commit(new Change.LockFiles(workers.beginWrite(), TABLE_ID, List.of(findFiles(4).getFirst().fileId())));
+        workers.commit(new Change.LockFiles(
+                workers.beginWrite(), TABLE_ID, List.of(findFiles(4).getFirst().fileId())));
 
         addFiles(EARLY_FILE_COUNT, 1, 1);
 
@@ -197,9 +186,15 @@ class CompactionPlannerTest {
         long writeId = workers.beginWrite();
         List<NewFile> files = new ArrayList<>();
         for (List<DataFile> group : merge.groups()) {
-            files.add(createFile(writeId, files.size(), group.getFirst().partitionValues().getFirst(), countRows(group)));
+            files.add(createFile(
+                    writeId, files.size(), group.getFirst().partitionValues().getFirst(), countRows(group)));
         }
-        commitWrite(writeId, new Change.ReplaceFiles(TABLE_ID, merge.listFiles().stream().map(DataFile::fileId).toList(), files));
+        commitWrite(
+                writeId,
+                new Change.ReplaceFiles(
+                        TABLE_ID,
+                        merge.listFiles().stream().map(DataFile::fileId).toList(),
+                        files));
     }
 
     private void commitWrite(long writeId, Change change) {
@@ -219,7 +214,10 @@ class CompactionPlannerTest {
     }
 
     private List<DataFile> findFiles(long rowCount) {
-        return getTable().streamFiles().filter(file -> file.rowCount() == rowCount).toList();
+        return getTable()
+                .streamFiles()
+                .filter(file -> file.rowCount() == rowCount)
+                .toList();
     }
 
     private static List<DataFile> listFiles(List<Merge> merges) {

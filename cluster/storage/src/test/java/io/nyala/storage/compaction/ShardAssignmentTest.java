@@ -16,7 +16,8 @@ class ShardAssignmentTest {
         List<String> ownerNames = listOwners(WORKER_NAMES);
 
         assertThat(WORKER_NAMES)
-                .allSatisfy(name -> assertThat(ownerNames.stream().filter(name::equals)).hasSizeBetween(90, 170));
+                .allSatisfy(name ->
+                        assertThat(ownerNames.stream().filter(name::equals)).hasSizeBetween(90, 170));
     }
 
     @Test
@@ -32,8 +33,10 @@ class ShardAssignmentTest {
 
     @Test
     void assignsNothingToAnUnavailableWorker() {
-        assertThat(new ShardAssignment(WORKER_NAMES, "other", true).getShardMask(1)).isZero();
-        assertThat(new ShardAssignment(List.of(), "other", false).getShardMask(1)).isZero();
+        assertThat(new ShardAssignment(WORKER_NAMES, "other", true).getShardMask(1))
+                .isZero();
+        assertThat(new ShardAssignment(List.of(), "other", false).getShardMask(1))
+                .isZero();
     }
 
     /** Returns the owner of each shard of each table, and asserts that there is exactly one. */
@@ -42,7 +45,8 @@ class ShardAssignmentTest {
                 .mapToObj(index -> {
                     List<String> ownerNames = workerNames.stream()
                             .filter(name -> ShardAssignment.containsPartition(
-                                    new ShardAssignment(workerNames, name, true).getShardMask(index / ShardAssignment.SHARD_COUNT),
+                                    new ShardAssignment(workerNames, name, true)
+                                            .getShardMask(index / ShardAssignment.SHARD_COUNT),
                                     index))
                             .toList();
                     assertThat(ownerNames).hasSize(1);
