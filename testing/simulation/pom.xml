@@ -9,6 +9,11 @@
   </parent>
   <artifactId>nyala-testing-simulation</artifactId>
 
+  <properties>
+    <!-- The connections between 1,000 simulated workers take 2.3 GB, and more while they all restart. -->
+    <nyala.testHeap>6g</nyala.testHeap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.nyala</groupId>

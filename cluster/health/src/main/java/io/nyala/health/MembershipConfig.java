@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The settings of a MembershipClient.
  *
  * @param rack the local worker's rack, or null on a node that only observes membership
- * @param connectToPeers whether a worker keeps a connection to every peer. Only a simulation turns it off, to fit 1,000
- *     nodes into one heap.
+ * @param connectToPeers whether a worker keeps a connection to every peer. Only simulations of the failure detector turn it off,
+ *     to save time.
  */
 public record MembershipConfig(
         NodeAddress serviceAddress, @Nullable String rack, boolean connectToPeers) {

@@ -15,9 +15,9 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-/** Concurrent queries under seeded faults. -Dnyala.attemptSeedCount sets the size of the run. */
+/** Concurrent queries under seeded faults. -Dnyala.attemptSeedCount and -Dnyala.attemptWorkerCount set the size of the run. */
 class AttemptSimulationTest {
-    private static final int WORKER_COUNT = 9;
+    private static final int WORKER_COUNT = Integer.getInteger("nyala.attemptWorkerCount", 9);
     private static final int QUERY_COUNT = 40;
 
     @Test

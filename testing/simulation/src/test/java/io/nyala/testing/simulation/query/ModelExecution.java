@@ -108,12 +108,18 @@ final class ModelExecution implements QueryHandle {
                     readSource(sources.element());
                 } else {
                     ScanFile file = splits.remove().file();
-                    controlLoop.schedule(Duration.ofNanos(scanNanos.applyAsLong(file)), () -> {
-                        if (!completionFuture.isDone()) {
-                            emitRows(createRows(file));
-                            runStep();
-                        }
-                    });
+                    controlLoop.schedule(Duration.ofNanos(scanNanos.applyAsLong(file)), () -> finishScan(file));
+                }
+            } catch (NyalaException e) {
+                cancelQuery(e);
+            }
+        }
+
+        private void finishScan(ScanFile file) {
+            try {
+                if (!completionFuture.isDone()) {
+                    emitRows(createRows(file));
+                    runStep();
                 }
             } catch (NyalaException e) {
                 cancelQuery(e);
