@@ -15,7 +15,7 @@ import io.nyala.vector.type.DataType;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 
 /** Computes one node's rows of a GroupBounds, from a second pass over its partial states. Thread-safe. */
@@ -35,7 +35,7 @@ final class BoundsReport implements AutoCloseable {
     private final DoubleArrayList groupScores = new DoubleArrayList();
 
     @GuardedBy("this")
-    private final IntArrayList groupBuckets = new IntArrayList();
+    private int[] groupBuckets = new int[0];
 
     /** @param bounds those of all the node's rows */
     BoundsReport(GroupRanking ranking, BucketBounds bounds, MemoryReservation reservation) {
@@ -70,9 +70,9 @@ final class BoundsReport implements AutoCloseable {
         table.assignGroups(keys, rowCount, groupIds);
         scores.tryComputeScores(states, rowCount, rowScores);
         scores.combineByGroup(rowScores, groupIds, table.getGroupCount(), groupScores);
-        groupBuckets.size(table.getGroupCount());
+        groupBuckets = IntArrays.grow(groupBuckets, table.getGroupCount());
         for (int row = 0; row < rowCount; row++) {
-            groupBuckets.set(groupIds[row], BucketBounds.getBucket(keyHashes[row]));
+            groupBuckets[groupIds[row]] = BucketBounds.getBucket(keyHashes[row]);
         }
         scoreReservation.setBytes(2L * (Double.BYTES + Integer.BYTES) * table.getGroupCount());
     }
@@ -89,11 +89,11 @@ final class BoundsReport implements AutoCloseable {
         }
         Int2IntMap bestGroupsByBucket = new Int2IntOpenHashMap();
         for (int group = 0; group < groupScores.size(); group++) {
-            int bestGroup = bestGroupsByBucket.getOrDefault(groupBuckets.getInt(group), group);
+            int bestGroup = bestGroupsByBucket.getOrDefault(groupBuckets[group], group);
             if (groupScores.getDouble(group) >= groupScores.getDouble(bestGroup)) {
                 bestGroup = group;
             }
-            bestGroupsByBucket.put(groupBuckets.getInt(group), bestGroup);
+            bestGroupsByBucket.put(groupBuckets[group], bestGroup);
         }
         int[] groups = bestGroupsByBucket.values().toIntArray();
         Batch commonRow = createCommonRow(keyTypes, bounds.getCommonLowerBound(), cutoff);
@@ -104,7 +104,7 @@ final class BoundsReport implements AutoCloseable {
         double[] lowerBounds = new double[groups.length];
         double[] upperBounds = new double[groups.length];
         for (int row = 0; row < groups.length; row++) {
-            buckets[row] = groupBuckets.getInt(groups[row]);
+            buckets[row] = groupBuckets[groups[row]];
             lowerBounds[row] = groupScores.getDouble(groups[row]);
             upperBounds[row] = bounds.getUpperBound((int) buckets[row]) - (scores.isAdditive() ? cutoff : 0);
         }
