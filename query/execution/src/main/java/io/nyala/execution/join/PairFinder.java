@@ -176,12 +176,9 @@ final class PairFinder {
             int endIndex = endIndexes[position];
             pairProbeRows[pairCount] = probeRow;
             pairBuildRows[pairCount++] = activeBuildRows[position];
-            int copiedCount = Math.min(endIndex - index, pairLimit - pairCount);
-            if (copiedCount > 0) {
-                Arrays.fill(pairProbeRows, pairCount, pairCount + copiedCount, probeRow);
-                System.arraycopy(duplicateRows, index, pairBuildRows, pairCount, copiedCount);
-                pairCount += copiedCount;
-                index += copiedCount;
+            while (index < endIndex && pairCount < pairLimit) {
+                pairProbeRows[pairCount] = probeRow;
+                pairBuildRows[pairCount++] = duplicateRows[index++];
             }
             if (index < endIndex) {
                 int entry = isDecided == null ? position : keptCount++;
