@@ -14,7 +14,6 @@ import io.nyala.vector.ArrayGather;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

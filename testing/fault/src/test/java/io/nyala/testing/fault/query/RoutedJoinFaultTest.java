@@ -2,7 +2,6 @@ package io.nyala.testing.fault.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.testing.fault.query.QueryCluster.Fault;
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
@@ -55,30 +54,12 @@ class RoutedJoinFaultTest {
 
     @Test
     void laterAttemptRoutesToOtherReplicas() throws SQLException {
-        try (Connection connection = cluster.openSession(0, FORCE_ROUTING)) {
-            Await.waitUntil("a routed join has several attempts", () -> {
-                for (String workerName : List.of("worker-3", "worker-4", "worker-5")) {
-                    cluster.injectFault(Fault.FREEZE, workerName);
-                    verifyJoin(connection);
-                    cluster.nodes.resumeNodes(workerName);
-                }
-                return hasJoinWith(connection, "attempt_count > 1");
-            });
-        }
+        createScenario().freezeWorkersUntilSecondAttempt();
     }
 
     @Test
     void backupScansReplaceALateSender() throws SQLException {
-        try (Connection connection = cluster.openSession(1, FORCE_ROUTING)) {
-            Await.waitUntil("a routed join has backup scans", () -> {
-                for (String workerName : List.of("worker-3", "worker-4", "worker-5")) {
-                    cluster.proxy.setDelay(workerName, Duration.ofMillis(100));
-                    verifyJoin(connection);
-                    cluster.proxy.setDelay(workerName, Duration.ZERO);
-                }
-                return hasJoinWith(connection, "backup_scan_count > 0 AND attempt_count = 1");
-            });
-        }
+        createScenario().delayWorkersUntilBackupScan();
     }
 
     @Test
@@ -115,16 +96,7 @@ class RoutedJoinFaultTest {
         }
     }
 
-    private static void verifyJoin(Connection connection) {
-        QueryCluster.Result result = QueryCluster.runQuery(connection, ROUTED_JOIN);
-        assertThat(result.error()).isNull();
-        assertThat(result.rows()).isEqualTo(List.of(EXPECTED_ROW));
-    }
-
-    private static boolean hasJoinWith(Connection connection, String condition) throws SQLException {
-        return !LocalCluster.executeSql(
-                        connection,
-                        "SELECT 1 FROM system.queries WHERE text = '%s' AND %s".formatted(ROUTED_JOIN, condition))
-                .isEmpty();
+    private static LateNodeScenario createScenario() {
+        return new LateNodeScenario(cluster, FORCE_ROUTING, ROUTED_JOIN, List.of(EXPECTED_ROW));
     }
 }

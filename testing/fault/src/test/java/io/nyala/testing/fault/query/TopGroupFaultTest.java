@@ -2,14 +2,11 @@ package io.nyala.testing.fault.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.testing.fault.query.QueryCluster.Fault;
-import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -50,43 +47,19 @@ class TopGroupFaultTest {
 
     @Test
     void answersBesideAFrozenNode() throws SQLException {
-        try (Connection connection = cluster.openSession(0, FORCE_FILTER)) {
-            Await.waitUntil("a filtered query has several attempts", () -> {
-                for (String workerName : List.of("worker-3", "worker-4", "worker-5")) {
-                    cluster.injectFault(Fault.FREEZE, workerName);
-                    verifyAnswer(connection);
-                    cluster.nodes.resumeNodes(workerName);
-                }
-                return hasQueryWith(connection, "attempt_count > 1");
-            });
-        }
+        createScenario().freezeWorkersUntilSecondAttempt();
     }
 
     @Test
     void backupScansRunWithoutTheFilter() throws SQLException {
-        try (Connection connection = cluster.openSession(1, FORCE_FILTER)) {
-            Await.waitUntil("a filtered query has backup scans", () -> {
-                for (String workerName : List.of("worker-3", "worker-4", "worker-5")) {
-                    cluster.proxy.setDelay(workerName, Duration.ofMillis(80));
-                    verifyAnswer(connection);
-                    cluster.proxy.setDelay(workerName, Duration.ZERO);
-                }
-                return hasQueryWith(connection, "backup_scan_count > 0 AND attempt_count = 1");
-            });
-        }
+        createScenario().delayWorkersUntilBackupScan();
     }
 
-    private static boolean hasQueryWith(Connection connection, String condition) throws SQLException {
-        return !LocalCluster.executeSql(
-                        connection,
-                        "SELECT 1 FROM system.queries WHERE text = '%s' AND %s".formatted(TOP_GROUPS, condition))
-                .isEmpty();
-    }
-
-    private static void verifyAnswer(Connection connection) {
-        QueryCluster.Result result = QueryCluster.runQuery(connection, TOP_GROUPS);
-        assertThat(result.error()).isNull();
-        assertThat(result.rows())
-                .isEqualTo(List.of(List.of("0", "3000", "44985000"), List.of("1", "3000", "44988000")));
+    private static LateNodeScenario createScenario() {
+        return new LateNodeScenario(
+                cluster,
+                FORCE_FILTER,
+                TOP_GROUPS,
+                List.of(List.of("0", "3000", "44985000"), List.of("1", "3000", "44988000")));
     }
 }
