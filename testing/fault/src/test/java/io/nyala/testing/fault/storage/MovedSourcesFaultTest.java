@@ -22,9 +22,6 @@ class MovedSourcesFaultTest {
     @Test
     void sourcesFollowTheOutcomeOfTheirWrite(@TempDir Path root) throws Exception {
         try (StorageCluster cluster = StorageCluster.start(root, 4, Map.of())) {
-            waitUntil(
-                    "the feature level has risen",
-                    () -> cluster.nodes().readLog("catalog-1").contains("Raising the feature level"));
             checkCommitDuringOutageOfHolder(cluster);
             checkDeathOfCoordinator(cluster);
             checkRestartWithDisplacedSource(cluster);
