@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
 
 /** Places the fragments of one attempt on workers. It does no I/O. */
 public final class FragmentScheduler {
@@ -198,13 +199,15 @@ public final class FragmentScheduler {
                     && input.exclusions().isEmpty();
             double routedRowNanos = estimateRoutedRowNanos(scan, files);
             FileAffinity affinity = input.affinitiesByScanId().get(scan.scanId());
+            ToDoubleFunction<ScanFile> workEstimator = file -> (ScanCost.estimateNanos(
+                                    1,
+                                    file.getPhysicalRowCount(),
+                                    scan.columns().size())
+                            + routedRowNanos * (double) file.getLiveRowCount())
+                    / input.processorCount();
+            chooser.expectWork(files.stream().mapToDouble(workEstimator).sum());
             for (ScanFile file : files) {
-                double workNanos = (ScanCost.estimateNanos(
-                                        1,
-                                        file.getPhysicalRowCount(),
-                                        scan.columns().size())
-                                + routedRowNanos * (double) file.getLiveRowCount())
-                        / input.processorCount();
+                double workNanos = workEstimator.applyAsDouble(file);
                 Participant node = affinity == null ? null : chooser.findStateHolder(file, affinity);
                 if (node == null) {
                     node = chooser.chooseReplica(scan.tableName(), file, workNanos, mayCopy);
@@ -271,19 +274,15 @@ public final class FragmentScheduler {
         if (nodeCount == 1) {
             return Optional.empty();
         }
-        List<Participant> receivers = chooser.chooseWorkers(nodeCount);
-        for (Participant receiver : receivers) {
-            receiver.receivingNanos +=
-                    RECEIVED_BYTE_NANOS * (double) byteCount / receivers.size() / input.processorCount();
-        }
-        return Optional.of(receivers);
+        return Optional.of(
+                chooser.chooseReceivers(nodeCount, RECEIVED_BYTE_NANOS * (double) byteCount / input.processorCount()));
     }
 
     private List<Participant> chooseShuffleNodes(long byteCount) {
         int nodeCount = ShuffleSizing.getReceiverCount(
                 byteCount, chooser.getParticipants().size());
         if (nodeCount > 1) {
-            return chooser.chooseWorkers(nodeCount);
+            return chooser.chooseReceivers(nodeCount, 0);
         }
         // A shuffle to one node stays on the only scanning worker, or else merges at the coordinator.
         List<Participant> scanningNodes = chooser.getParticipants().stream()

@@ -8,7 +8,9 @@ import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.runtime.cache.FileAffinity;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns each file to the replica that would finish it first. Adding a worker has a fixed cost, so a small query stays
- * on few workers, and a large one is balanced over all of them.
+ * on few workers, and a large one is balanced over all of them. A large one reads each file on its preferred replica,
+ * until that worker has an even share.
  */
 final class ReplicaChooser {
     private static final double MAX_LOAD_PENALTY = 500;
@@ -35,6 +38,9 @@ final class ReplicaChooser {
     private static final double MAX_JITTER = 1.5;
 
     private static final double JITTER_PER_LOAD = 0.05;
+
+    /** With this many files, shares follow the workers' speeds, and jitter would only unbalance them. */
+    private static final int PROPORTIONAL_FILES_PER_WORKER = 16;
     /** Each further stream of a shuffle costs its sender and its receiver this share of a start message and a report. */
     private static final double STREAM_OPENING_SHARE = 0.25;
 
@@ -66,6 +72,12 @@ final class ReplicaChooser {
     private final double openingNanos;
     private double assignedWorkNanos;
 
+    /** What each worker would get of the scans so far, if all got the same. */
+    private double evenShareNanos;
+
+    /** Whether the attempt uses most workers, whichever replicas it chooses. */
+    private boolean isWide;
+
     /**
      * @param fileCount the files that will be assigned
      * @param receiverCount the nodes to which each scanning worker sends rows
@@ -77,7 +89,7 @@ final class ReplicaChooser {
         occupyingWorkNanos = isLargeCluster ? Double.POSITIVE_INFINITY : workerCount * MIN_OCCUPYING_NANOS;
         jitter = isLargeCluster && fileCount < workerCount
                 ? Math.clamp(JITTER_PER_LOAD * input.history().loadTrends().getMeanLoad(), JITTER, MAX_JITTER)
-                : JITTER;
+                : isLargeCluster && fileCount >= PROPORTIONAL_FILES_PER_WORKER * workerCount ? 0 : JITTER;
         openingNanos = input.nodeOpeningNanos()
                 * (isLargeCluster ? 1 + STREAM_OPENING_SHARE * (receiverCount - 1) / input.processorCount() : 1);
         useWorker(getCandidate(input.localWorker()));
@@ -86,6 +98,13 @@ final class ReplicaChooser {
     /** Returns the coordinator, then the other workers in order of first use. */
     List<Participant> getParticipants() {
         return participants;
+    }
+
+    /** Call it with the work of a whole scan, before its files are assigned. */
+    void expectWork(double workNanos) {
+        int workerCount = Math.max(1, input.view().getAvailableWorkers().size());
+        evenShareNanos += workNanos / workerCount;
+        isWide = evenShareNanos > openingNanos || 2 * participants.size() > workerCount;
     }
 
     /** @param mayCopy whether a hot file may be scanned from the cache of a worker that has no replica */
@@ -102,6 +121,13 @@ final class ReplicaChooser {
         }
         if (best == null) {
             throw createUnavailableError(tableName, file);
+        }
+        Participant preferred = isWide ? findPreferredReplica(file) : null;
+        if (preferred != null
+                && isWithinEvenShare(preferred, best, workNanos)
+                && getReplicaPenalty(preferred, file) == 1) {
+            addWork(preferred, workNanos);
+            return preferred;
         }
         Participant cachingWorker = mayCopy ? findCachingWorker(file, workNanos, best, bestCost) : null;
         if (cachingWorker != null) {
@@ -150,9 +176,13 @@ final class ReplicaChooser {
         return names;
     }
 
-    /** Returns up to nodeCount healthy workers, preferring idle ones and those that the attempt already uses. */
-    List<Participant> chooseWorkers(int nodeCount) {
-        List<Participant> chosen = input.view().getAvailableWorkers().stream()
+    /**
+     * Returns up to nodeCount healthy workers, preferring idle ones and those that the attempt already uses.
+     *
+     * @param receivingNanos the time that all of them together need for the shuffle
+     */
+    List<Participant> chooseReceivers(int nodeCount, double receivingNanos) {
+        List<Participant> drawn = input.view().getAvailableWorkers().stream()
                 .filter(worker -> !input.exclusions().isExcluded(worker))
                 .map(this::getCandidate)
                 .filter(candidate -> getPenalty(candidate.worker) == 1)
@@ -161,8 +191,35 @@ final class ReplicaChooser {
                 .limit(nodeCount)
                 .map(Map.Entry::getKey)
                 .toList();
-        chosen.forEach(this::useWorker);
-        return chosen.isEmpty() ? List.of(participants.getFirst()) : chosen;
+        if (drawn.isEmpty()) {
+            return List.of(participants.getFirst());
+        }
+        List<Participant> receivers = isLargeCluster ? removeSlowReceivers(drawn) : drawn;
+        receivers.forEach(this::useWorker);
+
+        // A worker that is too slow to receive must not get more files in exchange.
+        drawn.forEach(candidate -> candidate.receivingNanos += receivingNanos / receivers.size());
+        return receivers;
+    }
+
+    /**
+     * Receivers get equal shares, and every sender waits for the slowest. Returns the fastest of candidates, as many as finish
+     * soonest, but at least half, which bounds their memory. See journal/heavy-queries.md.
+     */
+    private static List<Participant> removeSlowReceivers(List<Participant> candidates) {
+        List<Participant> sorted = candidates.stream()
+                .sorted(Comparator.comparingDouble(candidate -> candidate.slowdown))
+                .toList();
+        int bestCount = sorted.size();
+        for (int count = bestCount - 1; 2 * count >= sorted.size(); count--) {
+            if (sorted.get(count - 1).slowdown / count < sorted.get(bestCount - 1).slowdown / bestCount) {
+                bestCount = count;
+            }
+        }
+        double maxSlowdown = sorted.get(bestCount - 1).slowdown;
+        return candidates.stream()
+                .filter(candidate -> candidate.slowdown <= maxSlowdown * (1 + JITTER))
+                .toList();
     }
 
     /**
@@ -211,6 +268,23 @@ final class ReplicaChooser {
             }
         }
         return best;
+    }
+
+    /** The share of candidate shrinks by as much as it is slower, or receives more, than alternative. */
+    private boolean isWithinEvenShare(Participant candidate, Participant alternative, double workNanos) {
+        double busyNanos = candidate.workNanos
+                + candidate.openingNanos
+                + workNanos
+                + Math.max(0, candidate.receivingNanos - alternative.receivingNanos);
+        return busyNanos * Math.max(1, candidate.slowdown / alternative.slowdown) <= evenShareNanos;
+    }
+
+    /** A rendezvous hash, so that all coordinators use the page cache of the same replica. */
+    private Participant findPreferredReplica(ScanFile file) {
+        return Collections.max(
+                getReplicaCandidates(file),
+                Comparator.comparingLong(candidate -> HashCommon.murmurHash3(
+                        HashCommon.mix(file.fileId()) + candidate.worker.name().hashCode())));
     }
 
     /** A weighted draw. Taking the least loaded workers would send every coordinator's shuffles to the same ones. */

@@ -260,6 +260,50 @@ class FragmentSchedulerTest {
         assertThat(choiceCount).isBetween(100, 170);
     }
 
+    @Test
+    void aShuffleToAllWorkersOmitsTheSlowTheOverloadedAndTheReturning() {
+        workers.forEach(
+                worker -> calibrationMicros.put(worker.name(), worker.name().equals("worker-7") ? 250 : 100));
+        recordLoads(30, index -> index == 70 ? 150 : 40);
+        history.returningWorkers().recordView(new MembershipView(workers));
+        workers.set(
+                170, WorkerInfo.createAlive("worker-170", 2, workers.get(170).address(), "rack"));
+        history.returningWorkers().recordView(new MembershipView(workers));
+        Schedule schedule = createSchedule(createFiles(8000, 130_000, WORKER_COUNT), 20L << 30);
+        List<String> slowNames = List.of("worker-7", "worker-70", "worker-170");
+        assertThat(getNames(schedule.nodesByFragmentId().get(1)))
+                .hasSize(WORKER_COUNT - 3)
+                .doesNotContainAnyElementsOf(slowNames);
+        assertThat(slowNames)
+                .allSatisfy(name -> assertThat(countFiles(schedule, name)).isLessThan(16));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1", "250, 250"})
+    void aRepeatedLargeScanReadsMostFilesOnTheSameReplica(int workerCount, int replicaSetCount) {
+        workers.subList(workerCount, WORKER_COUNT).clear();
+        List<DataFile> files = createFiles(100 * workerCount, 10_000_000, replicaSetCount);
+        Set<String> readReplicas = new HashSet<>();
+        for (seed = 0; seed < 3; seed++) {
+            for (Participant node : createSchedule(files.subList((int) seed, files.size()), 0)
+                    .nodesByFragmentId()
+                    .get(2)) {
+                node.getFilesByScanId()
+                        .get(0)
+                        .forEach(file -> readReplicas.add(node.getWorker().name() + " " + file.fileId()));
+            }
+        }
+        assertThat(readReplicas.size()).isLessThan(files.size() * 14 / 10);
+    }
+
+    @Test
+    void theSendersOfAWideShuffleGetEqualShares() {
+        Schedule schedule = createSchedule(createFiles(8000, 130_000, WORKER_COUNT), 20L << 30);
+        assertThat(workers.subList(10, WORKER_COUNT - 10))
+                .allSatisfy(worker ->
+                        assertThat(countFiles(schedule, worker.name())).isBetween(24, 40));
+    }
+
     private void recordLoads(int secondCount, IntUnaryOperator loadsByIndex) {
         for (int index = 0; index < WORKER_COUNT; index++) {
             WorkerInfo worker = workers.get(index);
