@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunQueue<T> {
     static final long SHORT_LANE_CPU_NANOS = 100_000_000;
+    /** Queries of a similar size that share a thread all end late, and hold their memory together. See journal/heavy-queries.md. */
+    static final long ORDERED_CPU_NANOS = 1_000_000_000;
+
     static final int LONG_LANE_PERIOD = 16;
     static final int BATCH_LANE_PERIOD = 8;
     private static final long DELAY_PER_CPU_NANO = 4;
@@ -37,8 +40,27 @@ final class RunQueue<T> {
 
     private static final class RoleShare<T> {
         final Queue<Entry<T>> entries = new PriorityQueue<>();
+
+        /** Large queries below ORDERED_CPU_NANOS, by start. The oldest takes the slices that are due to any of them. */
+        final Queue<Entry<T>> orderedEntries = new PriorityQueue<>();
+
+        final Queue<Entry<T>> orderedSlices = new PriorityQueue<>();
+
         /** The role's time in the long lane. A role that has been idle resumes at laneNanos, and so saves nothing up. */
         long usedNanos;
+
+        boolean isEmpty() {
+            return entries.isEmpty() && orderedEntries.isEmpty();
+        }
+
+        T removeQuery() {
+            if (orderedSlices.isEmpty()
+                    || (!entries.isEmpty() && entries.element().compareTo(orderedSlices.element()) <= 0)) {
+                return entries.remove().query();
+            }
+            orderedSlices.remove();
+            return orderedEntries.remove().query();
+        }
     }
 
     private final Queue<Entry<T>> shortLane = new PriorityQueue<>();
@@ -56,7 +78,7 @@ final class RunQueue<T> {
                 - Math.min(nowNanos - priority.startNanos(), MAX_AGE_CREDIT_NANOS)
                 + Math.min(cpuNanos * DELAY_PER_CPU_NANO, MAX_DELAY_NANOS);
         if (priority.isBackground() || cpuNanos >= SHORT_LANE_CPU_NANOS) {
-            addLongQuery(new Entry<>(query, dueNanos), priority.roleId());
+            addLongQuery(new Entry<>(query, dueNanos), priority, cpuNanos);
         } else if (priority.delayNanos() > 0) {
             batchLane.add(new Entry<>(query, priority.startNanos() + priority.delayNanos()));
         } else {
@@ -64,10 +86,15 @@ final class RunQueue<T> {
         }
     }
 
-    private void addLongQuery(Entry<T> entry, int roleId) {
-        RoleShare<T> share = sharesByRoleId.computeIfAbsent(roleId, _ -> new RoleShare<>());
+    private void addLongQuery(Entry<T> entry, Priority priority, long cpuNanos) {
+        RoleShare<T> share = sharesByRoleId.computeIfAbsent(priority.roleId(), _ -> new RoleShare<>());
         share.usedNanos = Math.max(share.usedNanos, laneNanos);
-        share.entries.add(entry);
+        if (priority.delayNanos() > 0 && cpuNanos < ORDERED_CPU_NANOS) {
+            share.orderedSlices.add(entry);
+            share.orderedEntries.add(new Entry<>(entry.query(), priority.startNanos()));
+        } else {
+            share.entries.add(entry);
+        }
         longQueryCount++;
     }
 
@@ -84,7 +111,7 @@ final class RunQueue<T> {
         RoleShare<T> next = null;
         for (Iterator<RoleShare<T>> shares = sharesByRoleId.values().iterator(); shares.hasNext(); ) {
             RoleShare<T> share = shares.next();
-            if (!share.entries.isEmpty()) {
+            if (!share.isEmpty()) {
                 next = next == null || share.usedNanos < next.usedNanos ? share : next;
             } else if (share.usedNanos < laneNanos - MAX_DELAY_NANOS) {
                 shares.remove();
@@ -93,7 +120,7 @@ final class RunQueue<T> {
         laneNanos = Objects.requireNonNull(next).usedNanos;
         overtakingCount = 0;
         longQueryCount--;
-        return next.entries.remove().query();
+        return next.removeQuery();
     }
 
     /** Returns the number of queries outside the long lane. */

@@ -84,6 +84,21 @@ class RunQueueTest {
         assertThat(runSlices(5)).containsOnly(older);
     }
 
+    @Test
+    void largeQueriesOfTheLongLaneRunOldestFirstAndLeaveALongerOneItsShare() {
+        List<Query> queries = Stream.of(2, 1, 3)
+                .map(startNanos ->
+                        new Query(new RunQueue.Priority(1, false, 1, startNanos), RunQueue.SHORT_LANE_CPU_NANOS))
+                .toList();
+        Query longer = new Query(new RunQueue.Priority(1, false, 1, 0), RunQueue.ORDERED_CPU_NANOS);
+        queries.forEach(query -> addQueries(1, query));
+        addQueries(1, longer);
+        runSlices(100);
+        List<Query> order = runSlices(100);
+        assertThat(order).containsOnly(queries.get(1), longer);
+        assertThat(Collections.frequency(order, longer)).isBetween(20, 35);
+    }
+
     private Query startLargeQuery(long delayMillis) {
         Query query = new Query(new RunQueue.Priority(1, false, delayMillis * 1_000_000, nowNanos), 0);
         addQueries(1, query);

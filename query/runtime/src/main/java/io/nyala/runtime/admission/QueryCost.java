@@ -30,6 +30,9 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
     private static final long FREE_STATE_BYTES_PER_NODE = 1 << 20;
 
     private static final long MAX_FREE_STATE_BYTES = 48 << 20;
+    /** A final aggregate holds its groups, and only buffers a part of its input. See journal/heavy-queries.md. */
+    private static final int MERGED_INPUT_DIVISOR = 4;
+
     private static final int WRITE_COPY_COUNT = 5;
     private static final double ROW_OVERHEAD_BYTES = 24;
     private static final double VALUE_BYTES = 16;
@@ -46,6 +49,7 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
         List<Long> fragmentStateBytes = new ArrayList<>();
         for (Fragment fragment : query.plan().fragments()) {
             double stateBytes = 0;
+            double inputBytes = (double) fragment.estimatedInputBytes();
             for (PlanNode node : PlanTraversal.listNodes(fragment.root())) {
                 rowCount += query.estimatedRowCounts().getOrDefault(node, 0.0);
                 expressionRowCount += estimateExpressionCost(query, node);
@@ -59,8 +63,9 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
                     default -> 0;
                 };
             }
-            fragmentStateBytes.add(
-                    (long) Math.min(MAX_STATE_BYTES, Math.max(stateBytes, (double) fragment.estimatedInputBytes())));
+            fragmentStateBytes.add((long) Math.min(
+                    MAX_STATE_BYTES,
+                    Math.max(stateBytes, inputBytes / (mergesPartialStates(fragment) ? MERGED_INPUT_DIVISOR : 1))));
         }
         return new QueryCost(rowCount, expressionRowCount, fragmentStateBytes);
     }
@@ -141,6 +146,13 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
                     .addAllFragmentStateBytes(fragmentStateBytes);
         }
         return request.build();
+    }
+
+    private static boolean mergesPartialStates(Fragment fragment) {
+        return PlanTraversal.containsNode(
+                fragment.root(),
+                node -> node instanceof PlanNode.Aggregate aggregate
+                        && aggregate.step() == PlanNode.AggregateStep.FINAL);
     }
 
     private static double countRows(ScanFiles scan) {
