@@ -77,3 +77,6 @@ The listing then spent 80% of its thread's time in one fsync for each hard link,
 
 On a tmpfs and 16 cores of a machine with a load average of 220, the first 200 tables took 115 s, and 1,400 tables with two thirds of the files 203 s. The others
 went at 25 tables a second, since every import asks all workers three times. A flat layout was rejected: files would have to contain their day, and the pool would grow eightfold.
+
+A second run, on all 32 cores with C1 code only, beside other work, was stopped after 380 s with 5,400 tables. Small tables went at 30 a second. **The aim of five minutes is not met.**
+What remains is the cost per table and worker: a listing, a link request, a request to take the sources, and the deltas.
