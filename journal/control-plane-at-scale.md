@@ -51,5 +51,5 @@ Removing one partition from a million files in 489 manifests, after a collection
 
 ## The simulation
 
-A million connections take 2.3 GB of live heap. A seed that restarts all workers holds two such meshes, and exhausted a heap of 3 GB, so the module's tests may use 6 GB.
-The query attempts at that size first failed in the model of execution, which let the error of an oversized backup scan escape instead of failing the scan.
+A million connections take 2.3 GB of live heap. The module's tests may use 6 GB, and CI runs the first seed of the fence. The second restarts all workers, and exhausted 3 GB and 6 GB. It passed with 12 GB.
+The query attempts at that size first failed in the model of execution, which let the error of an oversized backup scan escape instead of failing the scan. Three seeds passed after that fix.
