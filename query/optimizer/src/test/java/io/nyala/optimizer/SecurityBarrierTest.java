@@ -67,6 +67,17 @@ class SecurityBarrierTest {
                 .isEqualTo(describeShape(template.formatted(SHIPMENTS, "v.day = date '2026-04-10'")));
     }
 
+    @Test
+    void plansATopNAboveABarrierOverAnAggregate() {
+        String sql = """
+                SELECT * FROM (SELECT DISTINCT customer_id, weight FROM shipments ORDER BY 1, 2) v
+                ORDER BY 2 DESC LIMIT 10""";
+
+        assertThat(PlannerFixture.formatPlan(planView(sql, SecurityBarrier.Pruning.NONE)))
+                .containsSubsequence("Partial Aggregate", "Top 10", "Limit all", "Final Aggregate")
+                .doesNotContain("Top Group Filter");
+    }
+
     /** Returns the placement, size and operators of each fragment. */
     private static List<String> describeShape(String sql) {
         PlannedQuery planned = planView(sql);
@@ -81,12 +92,16 @@ class SecurityBarrierTest {
     }
 
     private static PlannedQuery planView(String sql) {
+        return planView(sql, SecurityBarrier.Pruning.DEFERRED);
+    }
+
+    private static PlannedQuery planView(String sql, SecurityBarrier.Pruning pruning) {
         ColumnAllocator allocator = new ColumnAllocator();
         AnalyzedQuery query = PlannerFixture.analyzeQuery(sql, allocator);
         PlanNode root = PlanTraversal.rewriteBottomUp(
                 query.root(),
                 node -> node instanceof Sort sort && sort.keys().size() == 2
-                        ? new SecurityBarrier(sort.input(), "v", SecurityBarrier.Pruning.DEFERRED, false)
+                        ? new SecurityBarrier(sort.input(), "v", pruning, false)
                         : node);
         return PlannerFixture.planRoot(root, query.getResultColumns(), allocator, 4, Set.of());
     }

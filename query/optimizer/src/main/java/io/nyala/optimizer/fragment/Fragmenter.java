@@ -129,7 +129,9 @@ public final class Fragmenter {
             when NodeExpressions.containsExpression(unary, FunctionRegistry::requiresCoordinator) ->
                 gatherPlan(unary.input()).addOperator(unary);
             case SecurityBarrier barrier ->
-                distributePlan(barrier.input(), preference).addOperator(input -> lowerBarrier(barrier, input));
+                // A TopN that PushLimits has left above barrier must not filter the groups below it.
+                distributePlan(barrier.input(), new Preference(preference.readRowCount, preference.keys))
+                        .addOperator(input -> lowerBarrier(barrier, input));
             case Project project -> distributeProject(project, preference);
             case Unary unary -> distributeUnary(unary, preference);
             case Join join -> joinDistributor.distributeJoin(join, preference.keys);
