@@ -7,3 +7,4 @@
 **Fix.** The barrier passes on only the row count and the keys. Where pruning is permitted, `PushLimits` has already moved the `TopN` below it.
 
 **Test.** `SecurityBarrierTest.plansATopNAboveABarrierOverAnAggregate` failed before the fix.
+It builds the barrier itself. Four real views on a cluster did not fail, probably because their projection separates the barrier from the aggregate.
