@@ -71,3 +71,19 @@ Not measured; these follow from the fixes, whose journal files give the reasons.
 
 The data is small, and the benchmark's import keeps hard links. So these runs do not show the copies of an ordinary import, the
 pruning that barrier views have lost, contended updates, `sync_mode = off` or a large cluster.
+
+## From `6e1d1183` to `d9e109f9`
+
+These commits add the probe of overtaken commits, the query history, planned reads and fair shares. Three alternating runs on one 32-core machine: `baseline` at
+200 queries/s for 15 + 30 s on 16 cores, and beside it five workers with writers and schema changes on six cores. Each run checked 8,924 answers, and none failed or was wrong.
+
+| | `6e1d1183` | `d9e109f9` |
+|---|---|---|
+| Query p50, ms | 10.2, 8.5, 8.2 | 9.5, 8.6, 8.5 |
+| Query p99, ms | 32.3, 25.7, 25.9 | 26.2, 26.1, 24.8 |
+| p99 of the first 15 s, ms | 143, 92, 79 | 159, 111, 105 |
+| Commits/s of 8 appenders | 69, 88, 100 | 69, 90, 89 |
+| Commits/s of 64 appenders | 161, 226, 258 | 168, 222, 211 |
+| Commits/s of 64 mixed writers | 143, 213, 231 | 181, 207, 212 |
+
+The first seconds were slower in all three pairs, for a cause that was not examined. The other differences are within the spread.

@@ -1,0 +1,172 @@
+# Journal
+
+One file per design decision: the problem, every option with its figures, and what failed. Entries describe their time, and the [docs](../docs) describe today.
+
+## Architecture and code
+
+- [A symmetric engine with soft state](architecture.md)
+- [Package structure and threading rules](package-structure.md)
+- [The packages of the replicated state](metadata-packages.md)
+- [Formats that can grow](format-evolution.md)
+- [The oldest supported peer](oldest-supported-peer.md)
+- [Our use of Netty, Ratis and Parquet, read against their sources](library-review.md)
+- [The transport](transport.md)
+- [One class for small versioned files](small-files.md)
+- [Error kinds](error-kinds.md)
+
+## Catalog and recovery
+
+- [Packed manifests and operation deltas](metadata-manifests.md)
+- [The visibility fence](visibility-fence.md)
+- [A Raft group that survives old and empty disks](catalog-disk-rules.md)
+- [The catalog under many imports](catalog-overload.md)
+- [Recovering on evidence](recovery-rule.md)
+- [Recovering without an operator](recovery-without-operator.md)
+- [Removing witnesses](witness-removal.md)
+- [Bookkeeping that a recovery may undo](durable-bookkeeping.md)
+- [Failure detection](failure-detection.md)
+- [The control plane at 1,000 workers](control-plane-at-scale.md)
+- [Catalog objects](catalog-objects.md)
+
+## Transactions
+
+- [Sessions: the fence, small inserts, and privileges in transactions](session-layer.md)
+- [Exact conflict detection](conflict-detection.md)
+- [One read set](read-set.md)
+- [A label skips a transaction only while its effect stands](load-label-effects.md)
+- [Bounding the time of a write](write-deadline.md)
+- [DELETE, UPDATE and MERGE](row-modifications.md)
+- [Reading earlier versions, and UNDROP](undo.md)
+- [Temporary tables](temporary-tables.md)
+- [Suspected defects of commits that did not show](commit-leads-without-a-defect.md)
+
+## Files and disks
+
+- [Replica placement and repair](replica-placement.md)
+- [A replica counts only when its worker has confirmed it](replica-confirmation.md)
+- [Verifying what a scan reads](replica-verification.md)
+- [Repair time follows bytes](repair-speed.md)
+- [One enumeration of stored files](file-references.md)
+- [Several disks per worker](several-disks.md)
+- [Cold reads](cold-reads.md)
+- [Scan files](scan-files.md)
+- [A backup that restores](backup.md)
+- [File bounds in the manifests](file-bounds.md)
+- [SORT BY](sorted-tables.md)
+- [Bloom filters, and reads that do not wait](bloom-filters.md)
+- [The Parquet writer and its encodings](parquet-writer.md)
+- [Decoding Snappy in Java](snappy-decoder.md)
+- [Sharded compaction that follows changes](sharded-compaction.md)
+
+## Loading and export
+
+- [Loads that change nothing](exact-loads.md)
+- [Parsing a load in parallel](parallel-loading.md)
+- [Remembering imported files](import-new-files.md)
+- [Trees of other systems](foreign-trees.md)
+- [Text that resembles CSV with a header](text-misreads.md)
+- [Exported numerics](exported-numerics.md)
+
+## SQL
+
+- [SQL front end](sql-front-end.md)
+- [Domains of correlated subqueries](decorrelation.md)
+- [Structs, maps and arrays of them](nested-types.md)
+- [Numbers of mixed scales](numeric-scale.md)
+- [Sums beyond 38 digits](wide-sums.md)
+- [Padding of `char(n)`](character-padding.md)
+- [Regular expressions](regular-expressions.md)
+- [Number templates, interval literals and IN lists](templates-and-literals.md)
+- [Time zone data](time-zone-data.md)
+- [Syntax and functions from other engines](other-dialects.md)
+- [Binding views once, and security barriers](view-bindings.md)
+
+## Planning
+
+- [The optimizer and its cost model](query-planning.md)
+- [One rule interface, one shuffle size, and the time of planning](optimizer-structure.md)
+- [What each optimizer rule gains](optimizer-rules.md)
+- [Joins of two large tables: file bounds or hash buckets](join-routing.md)
+- [Key queries, and plans that backfired](key-queries.md)
+- [The as-of join](as-of-join.md)
+- [The query cache](query-cache.md)
+
+## Operators and memory
+
+- [Instances, time slices and memory](execution-scheduling.md)
+- [Hash tables, top-N and the remaining gaps](operator-performance.md)
+- [Reading dictionary ids in every operator](dictionary-execution.md)
+- [Expression evaluation](expression-evaluation.md)
+- [Memory and cancellation inside expressions](expression-limits.md)
+- [JSON on bytes, and a survey of slow functions](json-on-bytes.md)
+- [The CPU time and bytes of a wide shuffle](shuffle-cost.md)
+- [Spilling](spilling.md)
+- [What the memory limit missed](query-memory.md)
+- [One budget, and a collector that does not look like a failure](memory-budget.md)
+- [Frozen tables, one-word sums and the partitioner](aggregation-tables.md)
+- [A top-N of groups without its shuffle](top-groups.md)
+- [Duplicate keys in a join's build side](join-duplicates.md)
+
+## Scheduling and admission
+
+- [Replica choice, shuffles and hedging on 250 machines](scheduling.md)
+- [Query attempts as a simulated state machine](query-attempts.md)
+- [Backup scans: late binding of files](backup-scans.md)
+- [Slow machines, hot files, receivers and racks](slow-and-hot-workers.md)
+- [Why single workers' queues jumped while the fleet was half idle](load-oscillation.md)
+- [The cost of a query during a backlog](backlog-cost.md)
+- [Admission without a central queue](admission.md)
+- [Equal shares for roles](fair-shares.md)
+- [The path of a small query on a mostly idle coordinator](small-query-path.md)
+- [Scheduling heavy queries at scale 10](heavy-queries.md)
+- [Which reads an overloaded cluster refuses](shedding-by-cost.md)
+
+## The JVM
+
+- [Cold start and idle cost](cold-start.md)
+- [Collector and JVM options of a one-core worker](jvm-options.md)
+- [Inlining limits of the optimizing compiler](inlining-limits.md)
+
+## Clients and security
+
+- [Client paths beside PostgreSQL](client-paths.md)
+- [The protocol server against PostgreSQL's manual](protocol-review.md)
+- [Logins that leak nothing](logins.md)
+- [A token for the counters of work](metrics-token.md)
+- [Pruning below a security barrier](barrier-pruning.md)
+- [A durable query history](durable-query-history.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Runs on the fleet](fleet-runs.md)
+- [Runs of the metadata benchmark](metadata-runs.md)
+- [Earlier runs beside Trino and DuckDB](peer-runs.md)
+- [Web analytics and sensor queries beside DuckDB](untuned-suites.md)
+- [What the correctness fixes cost on the freight workload](cost-of-correctness-fixes.md)
+- [Testing the fleet's scale on one machine](slices.md)
+
+## Testing
+
+- [Checking SQL results against PostgreSQL](sql-oracles.md)
+- [The history checker](history-checker.md)
+- [Which errors the history checker accepts without a fault](history-checker-conflicts.md)
+- [Following the deployment guide](deployment-check.md)
+- [Upgrading from 6b86ebf8 under load](rolling-upgrade-check.md)
+- [The runtime's scripts after its fixes](runtime-acceptance.md)
+- [Tests list the directories of running replicas](tests-list-live-directories.md)
+- [The web page's test pauses a fixed clock](tests-pause-browser-clock.md)
+
+## Single bugs
+
+[bugs/](bugs) has a note per bug, with its symptom, cause, fix and test. A name begins with the area and the number.
+
+| Area | Subject |
+|---|---|
+| `answer` | Results of queries |
+| `catalog` | The catalog, the witnesses and recovery |
+| `commit` | Transactions and load labels |
+| `load` | Loads, imports, exports and clients |
+| `operations` | Backups, repair, removal and upgrades |
+| `runtime` | Memory, timeouts and overload |
+| `security` | Logins, privileges and leaks |
