@@ -38,7 +38,35 @@ public enum Feature {
     /** An import may record the time zone of a file's writer in its column mapping. */
     WRITER_ZONES(6),
     /** The file lists of start messages have tagged fields. */
-    TAGGED_SCAN_FILES(6);
+    TAGGED_SCAN_FILES(6),
+    /** Tables may have rollups. */
+    ROLLUPS(6),
+    /** Tables may have secondary indexes. */
+    INDEXES(6),
+    /** The catalog may hold materialized views. */
+    MATERIALIZED_VIEWS(6),
+    /** Queries are admitted and scheduled by resource group. */
+    RESOURCE_GROUPS(6),
+    /** Tables may list files that are stored outside the cluster. */
+    EXTERNAL_TABLES(6),
+    /** Tables may have row policies and column grants. */
+    ROW_POLICIES(6),
+    /** Coordinators write the audit log. */
+    AUDIT_LOG(6),
+    /** Roles may have the attributes that are stored as extensions. */
+    ROLE_ATTRIBUTES(6),
+    /** The catalog may hold functions that are defined in SQL. */
+    SQL_FUNCTIONS(6),
+    /** Exchanges may merge their small streams through relays. */
+    EXCHANGE_RELAYS(6),
+    /** Plans may contain joins that choose their method at run time. */
+    ADAPTIVE_JOINS(6),
+    /** A file entry may have a deletion vector. */
+    DELETION_VECTORS(6),
+    /** Tables may have an enforced primary key. */
+    PRIMARY_KEYS(6),
+    /** Commits may record the sequence numbers of producers, and tables may have a retention period. */
+    STREAMING_APPENDS(6);
 
     private final int level;
 
