@@ -19,6 +19,7 @@ ones that it has.
 | Field ids | The first choice. Of 40 public test files, 3 ordinary ones have them, and a fourth from Protocol Buffers |
 | Iceberg's pattern of file names | Each writer has a variant of its own |
 | Field ids, and a UUID in the file name or Impala as the writer | Chosen. It refuses pyiceberg's files, and none of the public ones. No real file of Impala or Paimon with field ids was tried |
+| Paimon's columns `_SEQUENCE_NUMBER` and `_VALUE_KIND`; the file names of Paimon and Hudi | Added after a tester loaded hand-built Paimon files without field ids. Hudi's `_hoodie_` columns are no evidence, since a plain export keeps them. The patterns were not tried on real files |
 
 A copy of only the current files looks the same, so the refusal has an option, `ALL_FILES_CURRENT`. A visible log has none.
 

@@ -7,7 +7,7 @@
 | Function | The hint |
 |---|---|
 | `from_utc_timestamp` | Converted in the opposite direction |
-| `to_utc_timestamp`, `convert_timezone` | Depended on the session's zone, or had no target zone |
+| `to_utc_timestamp`, `convert_timezone` | Depended on the session's zone, or had no target zone. The first correction took the second occurrence of a repeated hour, as PostgreSQL does; the hint now also gives the first, as `java.time` does for Spark |
 | `nvl2`, Spark's `isnull` | Lacked the test for NULL |
 | `dayofweek`, `weekday` | Offered two numberings, neither of them Impala's or Spark's |
 | `datediff`, `locate`, `charindex` | Did not say that the argument order differs |

@@ -8,6 +8,8 @@
 
 **Fix.** It remembers the full name of each truncated one, and fails with 42701 for a second. A later load into an existing table still matches the truncated name, which is all that the table stores.
 
+The first fix covered only top-level columns; a second tester merged two fields of a struct in a list. The check now covers fields at any depth and the names of directories (`ForeignTreeTest`).
+
 **Test.** `LoadExactnessTest.refusesToMergeColumnsWhoseTruncatedNamesAreEqual`, which failed first.
 
 **Cost.** Such a tree is refused.

@@ -3,6 +3,7 @@ package io.nyala.storage.importing;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.column.Column;
+import io.nyala.vector.Values;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.net.URLDecoder;
@@ -91,6 +92,21 @@ public final class PartitionPath {
             values.put(column, value);
         });
         return values;
+    }
+
+    /**
+     * Returns whether a directory with pathValue may hold a row with rowValue. Iceberg, whose files have every column,
+     * spells a space as a plus sign, and NULL as null.
+     */
+    public static boolean matchesValue(@Nullable Object pathValue, @Nullable Object rowValue) {
+        if (Values.compareValues(rowValue, pathValue) == 0) {
+            return true;
+        } else if (rowValue == null) {
+            return "null".equals(pathValue);
+        }
+        return pathValue instanceof String pathText
+                && rowValue instanceof String rowText
+                && rowText.replace(' ', '+').equals(pathText);
     }
 
     private static @Nullable Object parseValue(Column column, @Nullable String text, ValueParser parser) {

@@ -25,8 +25,12 @@ public final class TableFormats {
     /** Padded to 7 digits. A date is no write id. */
     private static final String WRITE_ID = "_(?!(?:19|20)\\d{6})\\d{7,8}";
 
-    private static final Pattern UUID_IN_FILE_NAME =
-            Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}[^/]*$");
+    private static final String UUID = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+    private static final Pattern UUID_IN_FILE_NAME = Pattern.compile(UUID + "[^/]*$");
+
+    /** Paimon adds a counter to the UUID, and Hudi a counter, a write token and the commit's time. */
+    private static final Pattern PAIMON_OR_HUDI_FILE_NAME = Pattern.compile(
+            "(^|/)((data|changelog)-" + UUID + "-\\d+|" + UUID + "-\\d+_\\d+-\\d+-\\d+_\\d{14,17})\\.parquet$");
 
     /** The directories of a transactional Hive table. The numbers are write ids, a statement id and a transaction id. */
     private static final Pattern HIVE_DIRECTORY = Pattern.compile(
@@ -85,10 +89,11 @@ public final class TableFormats {
      * other writers set them too, but table formats also put a UUID in each file name.
      */
     public static void checkDataFile(String filePath, FileOrigin origin) {
-        if (origin.isIcebergFile()
+        if (origin.isTableFormatFile()
+                || PAIMON_OR_HUDI_FILE_NAME.matcher(filePath).find()
                 || (origin.hasFieldIds() && UUID_IN_FILE_NAME.matcher(filePath).find())) {
             throw createUnknownStateError(
-                    "its columns have the field ids of an Apache Iceberg, Paimon or Delta Lake table",
+                    "its name, columns or field ids are those of an Apache Iceberg, Paimon, Hudi or Delta Lake table",
                     "Export the table's current rows as plain Parquet files, and load those.");
         }
     }

@@ -28,7 +28,6 @@ import io.nyala.storage.proto.TakeSourcesRequest;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.FileReplicator;
 import io.nyala.storage.transfer.ReplicaPlacement;
-import io.nyala.vector.Values;
 import io.nyala.vector.codec.ValueCodec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -283,7 +282,7 @@ public final class TableImport {
             ByteString stored = file.getKeyValuesByColumnIdMap().get(column.id());
             Object value = stored == null ? pathValues.get(column) : ValueCodec.decodeValue(stored);
             boolean isInPath = pathValues.containsKey(column);
-            if (isInPath ? Values.compareValues(value, pathValues.get(column)) != 0 : stored == null) {
+            if (isInPath ? !PartitionPath.matchesValue(pathValues.get(column), value) : stored == null) {
                 String problem =
                         isInPath ? "its directory and its rows disagree on" : "neither its directory nor its rows set";
                 throw new NyalaException(

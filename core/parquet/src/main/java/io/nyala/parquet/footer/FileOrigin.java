@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a footer tells about the program that wrote the file. Only loads use it, so it never changes how a stored file is read.
  *
- * @param isIcebergFile whether the footer alone shows a file of an Apache Iceberg table
+ * @param isTableFormatFile whether the footer alone shows a file of an Apache Iceberg or Paimon table
  * @param hasFieldIds whether the columns have ids, by which table formats track them across renames
  * @param mayOmitStringAnnotations whether a BYTE_ARRAY without an annotation may be a string
  * @param hiveZoneName the value of the key writer.time.zone, or null
  * @param usesLegacyZoneRules as in WriterZone
  */
 public record FileOrigin(
-        boolean isIcebergFile,
+        boolean isTableFormatFile,
         boolean hasFieldIds,
         boolean mayOmitStringAnnotations,
         @Nullable String hiveZoneName,
@@ -43,8 +43,13 @@ public record FileOrigin(
                 || (keyValues.isEmpty()
                         && !writerName.startsWith("DuckDB")
                         && elements.stream().noneMatch(FileOrigin::isAnnotatedString));
+        boolean hasPaimonChangeColumns = elements.stream()
+                        .filter(element -> element.getName().equals("_VALUE_KIND")
+                                || element.getName().equals("_SEQUENCE_NUMBER"))
+                        .count()
+                == 2;
         return new FileOrigin(
-                keyValues.containsKey("iceberg.schema") || (hasFieldIds && isImpala),
+                keyValues.containsKey("iceberg.schema") || hasPaimonChangeColumns || (hasFieldIds && isImpala),
                 hasFieldIds,
                 mayOmitStringAnnotations,
                 keyValues.get("writer.time.zone"),

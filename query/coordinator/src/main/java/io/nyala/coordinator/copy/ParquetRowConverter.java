@@ -18,7 +18,6 @@ import io.nyala.storage.importing.ValueValidator;
 import io.nyala.vector.Batch;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
@@ -145,7 +144,7 @@ final class ParquetRowConverter implements AutoCloseable {
 
     private static Vector checkPathValue(Column column, Vector values, @Nullable Object pathValue) {
         for (int row = 0; row < values.size(); row++) {
-            if (Values.compareValues(values.getValue(column.type(), row), pathValue) != 0) {
+            if (!PartitionPath.matchesValue(pathValue, values.getValue(column.type(), row))) {
                 throw new NyalaException(
                         SqlState.DATA_EXCEPTION,
                         "its directory and its rows disagree on column \"" + column.name() + "\"");

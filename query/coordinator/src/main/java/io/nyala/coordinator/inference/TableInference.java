@@ -113,6 +113,7 @@ public final class TableInference {
     }
 
     private void addDirectory(PartitionPath.Assignment assignment) {
+        checkTruncation("", assignment.name());
         String name = Names.normalizeName(assignment.name());
         String text = assignment.text();
         if (!coverage.isListed(name)) {
@@ -142,10 +143,9 @@ public final class TableInference {
                 }
                 columnNames.add(name);
                 if (!column.isAlwaysNull()) {
-                    parquetTypes.merge(
-                            name,
-                            removeListedFields(name, column.getType(DataType.UNKNOWN)),
-                            (left, right) -> findCommonType(name, left, right));
+                    DataType type = removeListedFields(name, column.getType(DataType.UNKNOWN));
+                    checkFieldTruncation(name + ".", type);
+                    parquetTypes.merge(name, type, (left, right) -> findCommonType(name, left, right));
                 }
             }
         }
@@ -182,7 +182,7 @@ public final class TableInference {
 
     /** Names that differ only in case keep their spelling. */
     private List<String> getColumnNames(List<String> fileNames) {
-        fileNames.forEach(this::checkTruncation);
+        fileNames.forEach(fileName -> checkTruncation("", fileName));
         List<String> normalized = fileNames.stream().map(Names::normalizeName).toList();
         List<String> names = new ArrayList<>();
         for (int index = 0; index < fileNames.size(); index++) {
@@ -197,10 +197,23 @@ public final class TableInference {
         return names;
     }
 
-    private void checkTruncation(String fileName) {
-        String fullName = Names.foldName(fileName);
-        String otherName = fullNamesByTruncatedName.computeIfAbsent(Names.normalizeName(fileName), _ -> fullName);
-        if (!otherName.equals(fullName) && !coverage.isListed(fileName)) {
+    /** @param prefix the dotted path of a value of type, with a dot at its end */
+    private void checkFieldTruncation(String prefix, DataType type) {
+        for (int index = 0; index < type.children().size(); index++) {
+            String childPrefix = prefix;
+            if (type.kind() == TypeKind.STRUCT) {
+                checkTruncation(prefix, type.fieldNames().get(index));
+                childPrefix += Names.normalizeName(type.fieldNames().get(index)) + ".";
+            }
+            checkFieldTruncation(childPrefix, type.getChildType(index));
+        }
+    }
+
+    private void checkTruncation(String prefix, String fileName) {
+        String fullName = prefix + Names.foldName(fileName);
+        String otherName =
+                fullNamesByTruncatedName.computeIfAbsent(prefix + Names.normalizeName(fileName), _ -> fullName);
+        if (!otherName.equals(fullName) && !coverage.isListed(prefix + fileName)) {
             throw new NyalaException(
                             SqlState.DUPLICATE_COLUMN,
                             "columns \"%s\" and \"%s\" have the same first %d bytes"

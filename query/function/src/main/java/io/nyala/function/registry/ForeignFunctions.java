@@ -47,8 +47,14 @@ public final class ForeignFunctions {
         addSpelling("strftime date_format format_datetime from_timestamp", "to_char(value, 'YYYY-MM-DD HH24:MI:SS')");
         addSpelling("strptime date_parse parse_datetime str_to_date", "to_timestamp(text, 'YYYY-MM-DD HH24:MI:SS')");
         addSpelling("from_utc_timestamp", "value::timestamp AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Berlin'");
-        addSpelling("to_utc_timestamp", "value::timestamp AT TIME ZONE 'Europe/Berlin' AT TIME ZONE 'UTC'");
-        addSpelling("convert_timezone", "value::timestamp AT TIME ZONE source_zone AT TIME ZONE target_zone");
+        String repeatedHour = ", which takes the second occurrence of a repeated hour. For the first, as in Spark, use "
+                + "least(value::timestamp AT TIME ZONE source_zone, (value::timestamp - interval '1 hour') "
+                + "AT TIME ZONE source_zone + interval '1 hour') AT TIME ZONE target_zone";
+        addSpelling(
+                "to_utc_timestamp", "value::timestamp AT TIME ZONE 'Europe/Berlin' AT TIME ZONE 'UTC'" + repeatedHour);
+        addSpelling(
+                "convert_timezone",
+                "value::timestamp AT TIME ZONE source_zone AT TIME ZONE target_zone" + repeatedHour);
         addSpelling(
                 "at_timezone",
                 "value::timestamptz AT TIME ZONE 'Europe/Berlin', which returns the local time without its zone");

@@ -46,11 +46,12 @@ record InputFile(
     private static final Pattern OTHER_FORMAT = Pattern.compile(
             "(?i)(\\.(7z|arrow|avro|bz2|feather|jsonl?|ndjson|ods|orc|tar|tgz|xls[bmx]?|xz|zip))(\\.gz|\\.zst)?$");
 
-    static List<InputFile> listFiles(Path root, boolean skipsHiddenFiles, boolean areAllFilesCurrent, Warnings warnings)
+    static List<InputFile> listFiles(Path path, boolean skipsHiddenFiles, boolean areAllFilesCurrent, Warnings warnings)
             throws IOException {
-        if (!FileLookups.exists(root)) {
-            throw new NyalaException(SqlState.UNDEFINED_FILE, "\"" + root + "\" does not exist");
+        if (!FileLookups.exists(path)) {
+            throw new NyalaException(SqlState.UNDEFINED_FILE, "\"" + path + "\" does not exist");
         }
+        Path root = resolveRoot(path);
         List<InputFile> files = new ArrayList<>();
         SourceTree.Listing listing = SourceTree.listFiles(
                 root, Set.of(FileVisitOption.FOLLOW_LINKS), skipsHiddenFiles, InputFile::formatName);
@@ -75,6 +76,19 @@ record InputFile(
             TableFormats.checkHiveDirectories(files.stream().map(InputFile::name), listing.hiveBasePaths().stream());
         }
         return removeAliases(files, warnings);
+    }
+
+    /** Returns the real path if path omits column=value directories of it, as a symbolic link to a partition or "." does. */
+    private static Path resolveRoot(Path path) throws IOException {
+        Path realPath = path.toRealPath();
+        List<PartitionPath.Assignment> written = listEnclosingAssignments(path);
+        List<PartitionPath.Assignment> real = listEnclosingAssignments(realPath);
+        return real.size() > written.size() && real.containsAll(written) ? realPath : path;
+    }
+
+    private static List<PartitionPath.Assignment> listEnclosingAssignments(Path path) throws IOException {
+        Path file = FileLookups.isDirectory(path) ? path.resolve("file") : path;
+        return PartitionPath.parseAssignments(PartitionPath.extendToTableRoot(formatName(file), "file"));
     }
 
     private static String formatName(Path path) {

@@ -10,6 +10,7 @@ import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.apache.parquet.format.KeyValue;
 import org.junit.jupiter.api.Test;
@@ -195,6 +196,59 @@ class ForeignTreeTest extends LoadTestBase {
             assertThat(query("SELECT city::text, stops[1]::text, hash::text FROM " + table))
                     .containsExactly(expectedText + "|" + expectedText + "|\\xff");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "bucket-0/data-0d4d6db5-b915-46bd-a18a-2cf223066248-0.parquet,'id,a,b'",
+        "0d4d6db5-b915-46bd-a18a-2cf223066248-0_0-27-31_20260101120000123.parquet,'id,a,b'",
+        "renamed.parquet,'id,_SEQUENCE_NUMBER,_VALUE_KIND'"
+    })
+    void refusesTheDataFilesOfATableWithoutFieldIds(String path, String columnNames) throws Exception {
+        writeFile(getPath(0, path), columnNames, Collections.nCopies(3, DataType.BIGINT), createRow(1L, 2L, 3L));
+        assertLoadFails(getPath(0, ""), "--all-files-current", "--create");
+        assertFails(formatCreate(""), "0A000").hasMessageContaining("ALL_FILES_CURRENT");
+    }
+
+    @Test
+    void acceptsTheDirectoryNamesOfIcebergIfTheRowsHaveTheValue() throws Exception {
+        List<DataType> types = List.of(DataType.BIGINT, DataType.TEXT);
+        writeFile(getPath(0, "region=a+b%2Bc/0.parquet"), "id,region", types, createRow(1L, "a b+c"));
+        writeFile(getPath(0, "region=null/0.parquet"), "id,region", types, createRow(2L, null));
+        writeId(0, "region=d+e/0.parquet", 3);
+        assertLoadSucceeds(getPath(0, ""), "--create");
+        execute(formatCreate(""));
+        assertThat(query("SELECT id, region, region IS NULL FROM t ORDER BY id"))
+                .containsExactly("1|a b+c|f", "2|null|t", "3|d+e|f")
+                .isEqualTo(query("SELECT id, region, region IS NULL FROM created ORDER BY id"));
+
+        writeFile(getPath(0, "region=f+g/0.parquet"), "id,region", types, createRow(4L, "f-g"));
+        assertLoadFails(getPath(0, ""), "disagree");
+        assertFails("ALTER TABLE created IMPORT FILES FROM '" + schemaName + "'", "22000");
+    }
+
+    @Test
+    void refusesToMergeFieldsOrDirectoriesWhoseTruncatedNamesAreEqual() throws Exception {
+        String prefix = "x".repeat(63);
+        for (String suffix : List.of("a", "b")) {
+            DataType type = DataType.ofArray(DataType.ofStruct(List.of(prefix + suffix), List.of(DataType.BIGINT)));
+            writeFile(getPath(0, "fields/" + suffix), "s", List.of(type), createRow(List.of(List.of(1L))));
+            writeFile(getPath(0, "columns/" + suffix), suffix, List.of(type), createRow(List.of(List.of(1L))));
+            writeId(0, "directories/" + prefix + suffix + "=1/0", 1);
+        }
+        for (String path : List.of("fields", "directories")) {
+            assertLoadFails(getPath(0, path), "have the same first 63 bytes", "--create");
+            assertFails(formatCreate(path), "42701");
+        }
+        assertLoadSucceeds(getPath(0, "columns"), "--create");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"latest,1|2025|3", "m=3,1|2025|3", "m=4,1|4"})
+    void readsTheDirectoriesAboveTheTargetOfASymbolicLink(String linkName, String expectedRow) throws Exception {
+        Path partition = writeId(0, "y=2025/m=3/0.parquet", 1).getParent();
+        assertLoadSucceeds(Files.createSymbolicLink(getPath(0, linkName), partition), "--create");
+        assertThat(query("TABLE t")).containsExactly(expectedRow);
     }
 
     private String formatImport(String path) {
