@@ -65,6 +65,7 @@ final class BulkStager {
         MetadataState state = runtime.store().getState();
         List<Operation.RegisterReplicaSet> operations = changes.stream()
                 .flatMap(change -> CatalogStore.listNewFiles(change).stream())
+                .filter(file -> !file.isExternal())
                 .map(NewFile::workerNames)
                 .distinct()
                 .map(names -> List.copyOf(new TreeSet<>(names)))

@@ -132,7 +132,7 @@ record LaterStateCheck(
     }
 
     private static Stream<DataFile> streamFiles(MetadataState state) {
-        return state.getTables().flatMap(TableMetadata::streamFiles);
+        return state.getTables().flatMap(TableMetadata::streamFiles).filter(file -> !file.isExternal());
     }
 
     private static List<NodeIdentity> listIdentities(List<WorkerRegistry.Worker> workers) {

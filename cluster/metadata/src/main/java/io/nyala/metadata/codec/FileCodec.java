@@ -33,6 +33,9 @@ public final class FileCodec {
             entries.writeFields(
                     file.fileId(), file.sizeBytes(), file.rowCount(), file.checksum(), workerIndex, mappingIndex);
             entries.writeValue(file.partitionValues());
+            if (file.workerNames().isEmpty()) {
+                entries.writeFields(file.externalSource());
+            }
         }
         if (files.stream().anyMatch(file -> file.attributes().getCount() > 0)) {
             entries.writeFields(
@@ -48,14 +51,7 @@ public final class FileCodec {
         BinaryReader reader = new BinaryReader(bytes);
         List<List<String>> workerLists = reader.readList(reader::readStrings);
         List<ColumnMapping> mappings = reader.readList(reader::readColumnMapping);
-        List<NewFile> files = reader.readList(() -> new NewFile(
-                reader.readLong(),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readInt(),
-                workerLists.get(reader.readInt()),
-                mappings.get(reader.readInt()),
-                reader.readValues()));
+        List<NewFile> files = reader.readList(() -> readFile(reader, workerLists, mappings));
         if (reader.isAtEnd()) {
             return files;
         }
@@ -63,6 +59,24 @@ public final class FileCodec {
         return IntStream.range(0, files.size())
                 .mapToObj(index -> files.get(index).withAttributes(attributes.get(index)))
                 .toList();
+    }
+
+    private static NewFile readFile(BinaryReader reader, List<List<String>> workerLists, List<ColumnMapping> mappings) {
+        long fileId = reader.readLong();
+        long sizeBytes = reader.readLong();
+        long rowCount = reader.readLong();
+        int checksum = reader.readInt();
+        List<String> workerNames = workerLists.get(reader.readInt());
+        return new NewFile(
+                fileId,
+                sizeBytes,
+                rowCount,
+                checksum,
+                workerNames,
+                mappings.get(reader.readInt()),
+                reader.readValues(),
+                FileAttributes.EMPTY,
+                workerNames.isEmpty() ? reader.readBytes() : ByteString.EMPTY);
     }
 
     /** Writes tags only where they differ from the previous file's, and each value as its difference from that file's. */

@@ -20,8 +20,9 @@ import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.table.TableDefinition;
 import io.nyala.metadata.table.TableState;
 import io.nyala.metadata.undo.UndoLog;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -117,18 +118,18 @@ public record FileEditor(MutableState state) {
     }
 
     public void appendManifests(Operation.AppendManifests operation) {
-        BitSet replicaSetIds = new BitSet();
+        IntSet replicaSetIds = new IntOpenHashSet();
         List<List<Object>> partitions = new ArrayList<>();
         for (Blob blob : operation.manifests()) {
             PackedManifest manifest = new PackedManifest(blob);
             for (int index = 0; index < manifest.getFileCount(); index++) {
-                replicaSetIds.set(manifest.getReplicaSetId(index));
+                replicaSetIds.add(manifest.getReplicaSetId(index));
                 if (operation.replacesPartitions()) {
                     partitions.add(manifest.getPartitionValues(index));
                 }
             }
         }
-        replicaSetIds.stream().forEach(this::touchReplicaSet);
+        replicaSetIds.intStream().forEach(this::touchReplicaSet);
         if (operation.replacesPartitions()) {
             removeFiles(
                     operation.tableId(),
@@ -214,7 +215,9 @@ public record FileEditor(MutableState state) {
     }
 
     private void touchReplicaSet(int replicaSetId) {
-        putReplicaSet(replicaSetId, state.getReplicaSet(replicaSetId).workerNames());
+        if (replicaSetId != ReplicaSet.NONE.id()) {
+            putReplicaSet(replicaSetId, state.getReplicaSet(replicaSetId).workerNames());
+        }
     }
 
     private void putReplicaSet(int replicaSetId, List<String> workerNames) {

@@ -13,6 +13,7 @@ import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.manifest.ManifestEntry;
 import io.nyala.metadata.manifest.ManifestWriter;
@@ -44,13 +45,15 @@ public record FileResolver(MutableState state, int featureLevel, Consumer<Change
         List<ManifestEntry> entries = new ArrayList<>(files.size());
         for (NewFile file : files) {
             if (file.partitionValues().size() != definition.partitionColumnIds().size()
-                    || file.workerNames().isEmpty()) {
+                    || file.workerNames().isEmpty() != file.isExternal()) {
                 throw new NyalaException(
                         SqlState.INTERNAL_ERROR,
                         "file %d lacks a replica or the partition values of table \"%s\""
                                 .formatted(file.fileId(), table.getName()));
             }
-            int replicaSetId = replicaSetIds.computeIfAbsent(file.workerNames(), this::resolveReplicaSet);
+            int replicaSetId = file.isExternal()
+                    ? ReplicaSet.NONE.id()
+                    : replicaSetIds.computeIfAbsent(file.workerNames(), this::resolveReplicaSet);
             int mappingId = mappingIds.computeIfAbsent(
                     file.columnMapping(), mapping -> resolveMapping(tableId, definition, mapping));
             entries.add(new ManifestEntry(
@@ -61,7 +64,8 @@ public record FileResolver(MutableState state, int featureLevel, Consumer<Change
                             file.checksum(),
                             replicaSetId,
                             mappingId,
-                            file.partitionValues()),
+                            file.partitionValues(),
+                            file.externalSource()),
                     file.attributes()));
         }
         if (!entries.isEmpty()) {

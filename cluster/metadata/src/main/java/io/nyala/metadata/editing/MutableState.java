@@ -95,7 +95,7 @@ public final class MutableState {
     }
 
     public ReplicaSet getReplicaSet(int replicaSetId) {
-        ReplicaSet replicaSet = replicaSets.get(replicaSetId);
+        ReplicaSet replicaSet = replicaSetId == ReplicaSet.NONE.id() ? ReplicaSet.NONE : replicaSets.get(replicaSetId);
         if (replicaSet == null) {
             throw new NyalaException(SqlState.UNDEFINED_OBJECT, "replica set " + replicaSetId + " does not exist");
         }

@@ -1,5 +1,6 @@
 package io.nyala.metadata.file;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 
 /**
@@ -10,6 +11,8 @@ import java.util.List;
  * @param replicaSetId an argument for MetadataSnapshot.getReplicaSet
  * @param columnMappingId an argument for TableMetadata.getColumnMapping
  * @param partitionValues nullable boxed values, in partition key order
+ * @param externalSource empty for a file that the workers store. Otherwise it locates a file of an external table, whose
+ *     replica set is ReplicaSet.NONE, and whose checksum is that of externalSource
  */
 public record DataFile(
         long fileId,
@@ -18,8 +21,24 @@ public record DataFile(
         int checksum,
         int replicaSetId,
         int columnMappingId,
-        List<Object> partitionValues)
+        List<Object> partitionValues,
+        ByteString externalSource)
         implements ScanFile {
+    public DataFile(
+            long fileId,
+            long sizeBytes,
+            long rowCount,
+            int checksum,
+            int replicaSetId,
+            int columnMappingId,
+            List<Object> partitionValues) {
+        this(fileId, sizeBytes, rowCount, checksum, replicaSetId, columnMappingId, partitionValues, ByteString.EMPTY);
+    }
+
+    public boolean isExternal() {
+        return !externalSource.isEmpty();
+    }
+
     @Override
     public long getPhysicalRowCount() {
         return rowCount;
@@ -30,7 +49,10 @@ public record DataFile(
         return rowCount;
     }
 
+    /** An external file keeps ReplicaSet.NONE. */
     public DataFile withReplicaSetId(int newSetId) {
-        return new DataFile(fileId, sizeBytes, rowCount, checksum, newSetId, columnMappingId, partitionValues);
+        return isExternal()
+                ? this
+                : new DataFile(fileId, sizeBytes, rowCount, checksum, newSetId, columnMappingId, partitionValues);
     }
 }

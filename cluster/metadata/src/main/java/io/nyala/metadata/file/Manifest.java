@@ -52,6 +52,11 @@ public interface Manifest {
 
     int getColumnMappingId(int fileIndex);
 
+    /** Whether the files are external. One manifest never mixes both kinds. */
+    default boolean isExternal() {
+        return false;
+    }
+
     /** Whether all files are known to have the same column mapping. */
     default boolean hasOneColumnMapping() {
         return false;

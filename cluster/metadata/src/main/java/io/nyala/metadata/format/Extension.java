@@ -30,6 +30,8 @@ public enum Extension implements Tagged {
     /** The number of transactions that read the table's rows and renamed it, or renamed or dropped one of its columns. */
     TABLE_MIGRATION_COUNT(21),
 
+    /** Where the files of an external table are. */
+    TABLE_EXTERNAL_DEFINITION(80),
     /** Present while the table may have rows of imports that are missing from its ImportedFiles. */
     TABLE_UNRECORDED_IMPORTS(12);
 

@@ -1,5 +1,6 @@
 package io.nyala.metadata.manifest;
 
+import com.google.protobuf.ByteString;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FileAttributes;
 import io.nyala.vector.Values;
@@ -18,8 +19,13 @@ import org.jspecify.annotations.Nullable;
  * The decoded columns of one manifest.
  *
  * @param fileColumns the id, size, row count, checksum, replica set id and column mapping id of each file
+ * @param externalSources one for each file, or none if the files are not external
  */
-record ManifestColumns(long[][] fileColumns, List<Key> keys, SortedMap<Integer, Attribute> attributesByTag) {
+record ManifestColumns(
+        long[][] fileColumns,
+        List<Key> keys,
+        SortedMap<Integer, Attribute> attributesByTag,
+        List<ByteString> externalSources) {
     static final int FILE_COLUMN_COUNT = 6;
     static final int SIZE_COLUMN = 1;
     static final int ROW_COUNT_COLUMN = 2;
@@ -88,7 +94,10 @@ record ManifestColumns(long[][] fileColumns, List<Key> keys, SortedMap<Integer, 
                         .map(entry -> entry.file().partitionValues().get(keyIndex))
                         .toList()))
                 .toList();
-        return new ManifestColumns(columns, keys, attributesByTag);
+        List<ByteString> externalSources = entries.getFirst().file().isExternal()
+                ? entries.stream().map(entry -> entry.file().externalSource()).toList()
+                : List.of();
+        return new ManifestColumns(columns, keys, attributesByTag, externalSources);
     }
 
     int getFileCount() {

@@ -73,6 +73,7 @@ public final class ManifestWriter {
         for (ManifestColumns.Key key : columns.keys()) {
             dictionaries = dictionaries.concat(writeKey(key, header, body));
         }
+        ByteString externalSources = PackedSources.writeSources(columns.externalSources(), columns.attributesByTag());
         ByteBuffer attributeBody = allocateBody(
                 (fileCount * (Long.BYTES + 1) + 1) * columns.attributesByTag().size());
         columns.attributesByTag()
@@ -82,7 +83,8 @@ public final class ManifestWriter {
                 .toBytes()
                 .concat(UnsafeByteOperations.unsafeWrap(body.flip()))
                 .concat(dictionaries)
-                .concat(UnsafeByteOperations.unsafeWrap(attributeBody.flip())));
+                .concat(UnsafeByteOperations.unsafeWrap(attributeBody.flip()))
+                .concat(externalSources));
     }
 
     private static ByteBuffer allocateBody(int sizeBytes) {

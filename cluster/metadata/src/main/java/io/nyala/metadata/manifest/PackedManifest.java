@@ -1,11 +1,13 @@
 package io.nyala.metadata.manifest;
 
+import com.google.protobuf.ByteString;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.file.AttributeColumn;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Values;
@@ -45,6 +47,7 @@ public final class PackedManifest implements Manifest {
     private final int attributeHeaderOffset;
     private int columnsEnd;
     private int dictionaryBytes;
+    private final @Nullable PackedSources externalSources;
 
     public PackedManifest(Blob blob) {
         this.blob = blob;
@@ -67,6 +70,9 @@ public final class PackedManifest implements Manifest {
             keys[keyIndex] = new KeyColumn(header);
         }
         attributeHeaderOffset = header.getPosition();
+        externalSources = replicaSetIds.base() == ReplicaSet.NONE.id()
+                ? PackedSources.of(readAttributeColumns(Integer.MAX_VALUE))
+                : null;
     }
 
     @Override
@@ -148,12 +154,18 @@ public final class PackedManifest implements Manifest {
                 (int) checksums.getValue(fileIndex),
                 getReplicaSetId(fileIndex),
                 getColumnMappingId(fileIndex),
-                getPartitionValues(fileIndex));
+                getPartitionValues(fileIndex),
+                externalSources == null ? ByteString.EMPTY : externalSources.getSource(fileIndex));
     }
 
     @Override
     public int getColumnMappingId(int fileIndex) {
         return (int) mappingIds.getValue(fileIndex);
+    }
+
+    @Override
+    public boolean isExternal() {
+        return externalSources != null;
     }
 
     @Override
@@ -231,7 +243,15 @@ public final class PackedManifest implements Manifest {
         attributesByTag
                 .values()
                 .removeIf(attribute -> attribute.presentIndexes().isEmpty());
-        return new ManifestColumns(fileColumns, selectedKeys, attributesByTag);
+        return new ManifestColumns(
+                fileColumns,
+                selectedKeys,
+                attributesByTag,
+                externalSources == null
+                        ? List.of()
+                        : Arrays.stream(fileIndexes)
+                                .mapToObj(externalSources::getSource)
+                                .toList());
     }
 
     /** Reads only the header. */

@@ -4,6 +4,7 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.statistics.TableStatistics;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,11 @@ public non-sealed interface TableMetadata extends Relation {
     List<Column> getPartitionKey();
 
     int getNextColumnId();
+
+    /** Whether another system owns the table's files. */
+    default boolean isExternal() {
+        return !getExtensions().getValue(Extension.TABLE_EXTERNAL_DEFINITION).isEmpty();
+    }
 
     TableStatistics getStatistics();
 

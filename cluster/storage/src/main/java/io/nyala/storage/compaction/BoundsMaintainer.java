@@ -59,6 +59,7 @@ public final class BoundsMaintainer {
     public void runRound() {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         List<Integer> tableIds = snapshot.getTables()
+                .filter(table -> !table.isExternal())
                 .map(TableMetadata::getId)
                 .filter(ShardAssignment.of(services, snapshot)::ownsTable)
                 .toList();

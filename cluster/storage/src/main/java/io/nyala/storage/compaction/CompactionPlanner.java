@@ -153,7 +153,7 @@ final class CompactionPlanner {
     /** Returns null if no shard of table belongs to this worker. */
     private @Nullable CandidateIndex findIndex(TableMetadata table, ShardAssignment assignment) {
         int shardMask = assignment.getShardMask(table.getId());
-        if (shardMask == 0 || table.getManifests().isEmpty()) {
+        if (shardMask == 0 || table.getManifests().isEmpty() || table.isExternal()) {
             indexesByTableId.remove(table.getId());
             return null;
         }

@@ -190,7 +190,10 @@ public final class GuardedMetadataService implements MetadataService {
     }
 
     private static List<NewFile> listAllNewFiles(List<? extends Change> changes) {
-        return changes.stream().flatMap(change -> listNewFiles(change).stream()).toList();
+        return changes.stream()
+                .flatMap(change -> listNewFiles(change).stream())
+                .filter(file -> !file.isExternal())
+                .toList();
     }
 
     private static Change mapNewFiles(Change change, UnaryOperator<NewFile> mapper) {

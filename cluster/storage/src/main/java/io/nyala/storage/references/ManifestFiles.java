@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
  */
 record ManifestFiles(Manifest manifest, FileState state) {
     int getFileCount() {
-        return manifest.getFileCount();
+        return manifest.isExternal() ? 0 : manifest.getFileCount();
     }
 
     long getFileId(int index) {

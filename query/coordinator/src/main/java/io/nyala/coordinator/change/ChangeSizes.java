@@ -61,7 +61,9 @@ public final class ChangeSizes {
         Set<Object> countedMappings = Collections.newSetFromMap(new IdentityHashMap<>());
         long byteCount = 0;
         for (NewFile file : files) {
-            byteCount += BYTES_PER_FILE + (long) Long.BYTES * file.attributes().getCount();
+            byteCount += BYTES_PER_FILE
+                    + (long) Long.BYTES * file.attributes().getCount()
+                    + (long) BYTES_PER_ENCODED_BYTE * file.externalSource().size();
             for (Object value : file.partitionValues()) {
                 byteCount += BYTES_PER_ENCODED_BYTE * ValueLimits.estimateBytes(value);
             }
