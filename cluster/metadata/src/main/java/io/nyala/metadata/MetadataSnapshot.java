@@ -1,5 +1,7 @@
 package io.nyala.metadata;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
@@ -35,6 +37,17 @@ public interface MetadataSnapshot {
 
     default boolean hasFeature(Feature feature) {
         return feature.isEnabledAt(getFeatureLevel());
+    }
+
+    /** Throws unless the cluster has feature, which description names in the message. */
+    default void checkFeature(Feature feature, String description) {
+        if (!hasFeature(feature)) {
+            throw new NyalaException(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "%s needs feature level %d, and the cluster has level %d"
+                                    .formatted(description, feature.getLevel(), getFeatureLevel()))
+                    .withHint("Finish the upgrade of all nodes.");
+        }
     }
 
     Extensions getClusterExtensions();

@@ -97,14 +97,14 @@ public final class Analyzer {
 
     /**
      * Returns one result column for each column of table, in its order and with exactly its type. Columns that
-     * insert omits are NULL. The caller checks the INSERT privilege, and the write checks NOT NULL. If the source is a
-     * VALUES list of constants, the root is a Values node whose outputs are the result columns.
+     * insert omits are NULL. Applies the INSERT privileges and policies; the write checks NOT NULL. If the source is a
+     * VALUES list of constants and no policy applies, the root is a Values node whose outputs are the result columns.
      */
     public AnalyzedQuery analyzeInsertSource(TableMetadata table, Statement.Insert insert) {
         return runAnalysis(createLiteralBinder(), scope -> new InsertAnalyzer(scope, table, insert).analyzeSource());
     }
 
-    /** The caller checks the privileges to change table. SELECT is checked if the statement reads one of its columns. */
+    /** Applies the privileges and policies of each action, and those of SELECT if the statement reads a column of table. */
     public ChangedRows analyzeModification(TableMetadata table, Statement.ModifyRows statement) {
         return runUntilStable(
                 createLiteralBinder(), scope -> new ModificationAnalyzer(scope, table, statement).analyzeChanges());

@@ -5,7 +5,9 @@ import static io.nyala.analyzer.scope.Errors.createError;
 
 import io.nyala.analyzer.expression.AssignmentBinder;
 import io.nyala.analyzer.expression.ExpressionBinder;
+import io.nyala.analyzer.query.PolicyPlanner;
 import io.nyala.analyzer.query.QueryAnalyzer;
+import io.nyala.analyzer.query.RelationPrivileges;
 import io.nyala.analyzer.query.ValuesAnalyzer;
 import io.nyala.analyzer.scope.Clause;
 import io.nyala.analyzer.scope.Errors;
@@ -16,6 +18,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parser.ast.Query;
@@ -32,12 +35,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /** Analyzes the source of an INSERT, and arranges it as the columns of the target table. */
 final class InsertAnalyzer {
     private final Scope scope;
     private final TableMetadata table;
     private final Statement.Insert insert;
+    private final RelationPrivileges privileges;
     /** The table's columns that the source supplies, in the order of the source. */
     private final List<Column> targets = new ArrayList<>();
 
@@ -48,6 +53,8 @@ final class InsertAnalyzer {
         this.scope = scope;
         this.table = table;
         this.insert = insert;
+        privileges = new RelationPrivileges(scope, table);
+        privileges.checkPrivilege(Privilege.INSERT, List.of());
         Set<Column> namedColumns = new HashSet<>();
         insert.columnNames().forEach(name -> targets.add(resolveColumn(name, namedColumns)));
         List<Column> trailingTargets = new ArrayList<>();
@@ -88,6 +95,19 @@ final class InsertAnalyzer {
     }
 
     QueryPlan analyzeSource() {
+        QueryPlan rows = planSource();
+        return new QueryPlan(
+                new PolicyPlanner(scope, table)
+                        .checkRows(
+                                rows.root(),
+                                rows.getColumns(),
+                                Literal.TRUE,
+                                Privilege.INSERT,
+                                PolicyPlanner.RowCheck.NEW_ROW),
+                rows.outputs());
+    }
+
+    private QueryPlan planSource() {
         Query source = insert.source();
         List<Expression.Column> outputs = table.getColumns().stream()
                 .map(column -> scope.allocateColumn(column.name(), column.type()))
@@ -130,6 +150,12 @@ final class InsertAnalyzer {
         }
         List<Integer> suppliedIds =
                 targets.subList(0, sourceCount).stream().map(Column::id).toList();
+        privileges.checkPrivilege(
+                Privilege.INSERT,
+                Stream.concat(
+                                suppliedIds.stream(),
+                                partitionValues.keySet().stream().map(Column::id))
+                        .toList());
         return table.getColumns().stream()
                 .mapToInt(column -> suppliedIds.indexOf(column.id()))
                 .toArray();

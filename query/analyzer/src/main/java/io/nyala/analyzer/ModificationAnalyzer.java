@@ -11,7 +11,6 @@ import io.nyala.analyzer.expression.ProjectionBuilder;
 import io.nyala.analyzer.query.CommonTableBinding;
 import io.nyala.analyzer.query.FromAnalyzer;
 import io.nyala.analyzer.query.JoinAnalyzer;
-import io.nyala.analyzer.query.RelationResolver;
 import io.nyala.analyzer.query.TableScans;
 import io.nyala.analyzer.scope.Clause;
 import io.nyala.analyzer.scope.ColumnOrigin;
@@ -56,7 +55,9 @@ import org.jspecify.annotations.Nullable;
 final class ModificationAnalyzer {
     private static final Literal NO_ACTION = new Literal(null, DataType.INTEGER);
 
+    private final Scope outerScope;
     private final Scope scope;
+    private final TargetAccess access;
     private final TableMetadata table;
     private final Statement.ModifyRows statement;
     private final FromItem target;
@@ -68,6 +69,13 @@ final class ModificationAnalyzer {
     private final Column hasSource;
 
     ModificationAnalyzer(Scope outerScope, TableMetadata table, Statement.ModifyRows statement) {
+        this(outerScope, table, statement, true);
+    }
+
+    private ModificationAnalyzer(
+            Scope outerScope, TableMetadata table, Statement.ModifyRows statement, boolean appliesSelectPolicies) {
+        this.outerScope = outerScope;
+        access = new TargetAccess(outerScope, table, statement, appliesSelectPolicies);
         this.table = table;
         this.statement = statement;
         scope = CommonTableBinding.declareTables(outerScope, statement.commonTables(), statement.isRecursive());
@@ -76,7 +84,7 @@ final class ModificationAnalyzer {
                 table, scope.state().getContext().columnAllocator());
         fileId = scan.outputs().get(table.getColumns().size());
         rowIndex = scan.outputs().getLast();
-        target = new FromItem(scan, createTargetNamespace(scan.outputs()));
+        target = new FromItem(access.filterTarget(scan), createTargetNamespace(scan.outputs()));
         FromItem items = FromAnalyzer.analyzeFrom(scope, statement.sources());
         target.namespace().checkNoConflict(items.namespace());
         hasSource = scope.allocateColumn("has_source", DataType.BOOLEAN);
@@ -131,12 +139,12 @@ final class ModificationAnalyzer {
         rows = ProjectionBuilder.appendColumns(
                 DeferredPlanner.planDeferred(scope, rows, List.copyOf(outputs.values())), outputs);
 
+        rows = access.checkChanges(rows, actionTests, assignments, target.plan().getOutputColumns(), newRow);
         AnalyzedQuery query = scope.state().createResult(planReturning(rows, newRow));
-        if (query.dependencies().stream()
-                .anyMatch(dependency -> dependency.relationId() == table.getId()
-                        && !dependency.columnIds().isEmpty())) {
-            RelationResolver.checkReadable(scope, statement.target(), table);
+        if (access.hasNeedlessSelectPolicies()) {
+            return new ModificationAnalyzer(outerScope, table, statement, false).analyzeChanges();
         }
+        access.checkReads();
         return new ChangedRows(
                 table,
                 query.root(),

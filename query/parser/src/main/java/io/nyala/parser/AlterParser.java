@@ -17,6 +17,8 @@ final class AlterParser {
         tokens.expectTokens("alter");
         if (tokens.acceptSequence("default", "privileges")) {
             return RoleParser.parseDefaultPrivileges(tokens);
+        } else if (tokens.acceptToken("policy")) {
+            return PolicyParser.parseAlterPolicy(tokens);
         }
         tokens.rejectFeature("ALTER INDEX", "index");
         ObjectKind kind = DefinitionParser.parseObjectKind(tokens, "ALTER");
@@ -45,6 +47,10 @@ final class AlterParser {
             return new AlterAction.RenameColumn(name, tokens.readIdentifier());
         } else if (kind == ObjectKind.VIEW) {
             throw tokens.createSyntaxError();
+        }
+        AlterAction securityAction = PolicyParser.acceptRowSecurityAction(tokens);
+        if (securityAction != null) {
+            return securityAction;
         }
         if (tokens.isAt("sort") && tokens.peekToken(1).getSyntax().equals("by")) {
             return new AlterAction.SortBy(DefinitionParser.parseSortColumns(tokens));

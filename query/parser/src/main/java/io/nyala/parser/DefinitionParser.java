@@ -54,6 +54,7 @@ final class DefinitionParser {
             case "schema" -> parseCreateSchema(tokens);
             case "index", "unique" -> parseCreateIndex(tokens);
             case "role", "user", "group" -> RoleParser.parseCreateRole(tokens);
+            case "policy" -> PolicyParser.parseCreatePolicy(tokens);
             default -> throw createObjectError(tokens, "CREATE");
         };
     }
@@ -168,6 +169,9 @@ final class DefinitionParser {
 
     static Statement parseDrop(TokenStream tokens) {
         tokens.expectTokens("drop");
+        if (tokens.acceptToken("policy")) {
+            return PolicyParser.parseDropPolicy(tokens);
+        }
         ObjectKind kind = parseObjectKind(tokens, "DROP");
         boolean ifExists = tokens.acceptSequence("if", "exists");
         return new Statement.Drop(

@@ -1,13 +1,16 @@
 package io.nyala.parser;
 
+import io.nyala.common.SqlState;
 import io.nyala.parser.Token.Kind;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
 import io.nyala.parser.ast.Statement.GrantTarget;
 import io.nyala.parser.ast.Statement.ObjectKind;
 import io.nyala.parser.ast.Statement.RoleOptions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the statements about roles and privileges. */
@@ -46,6 +49,7 @@ final class RoleParser {
         @Nullable Boolean isSuperuser = defaults.isSuperuser();
         @Nullable String password = defaults.password();
         @Nullable Integer connectionLimit = defaults.connectionLimit();
+        @Nullable Boolean bypassesRowSecurity = defaults.bypassesRowSecurity();
         tokens.acceptToken("with");
         while (!tokens.isAtStatementEnd() && !tokens.isAt("in")) {
             String keyword = tokens.peekSyntax();
@@ -59,13 +63,15 @@ final class RoleParser {
                     password = tokens.acceptToken("null") ? "" : tokens.readText(Kind.STRING);
                 }
                 case "connection" -> connectionLimit = parseConnectionLimit(tokens);
-                case "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls" -> tokens.readToken();
-                case "noinherit", "createdb", "createrole", "replication", "bypassrls", "valid" ->
+                case "bypassrls", "nobypassrls" ->
+                    bypassesRowSecurity = tokens.readLabel().equals("bypassrls");
+                case "inherit", "nocreatedb", "nocreaterole", "noreplication" -> tokens.readToken();
+                case "noinherit", "createdb", "createrole", "replication", "valid" ->
                     throw tokens.createUnsupportedError("role option " + keyword.toUpperCase(Locale.ROOT));
                 default -> throw tokens.createSyntaxError();
             }
         }
-        return new RoleOptions(canLogin, isSuperuser, password, connectionLimit);
+        return new RoleOptions(canLogin, isSuperuser, password, connectionLimit, bypassesRowSecurity, null, null);
     }
 
     private static int parseConnectionLimit(TokenStream tokens) {
@@ -79,15 +85,16 @@ final class RoleParser {
 
     static Statement parseGrantOrRevoke(TokenStream tokens) {
         boolean isRevoke = tokens.readToken().text().equals("revoke");
-        List<String> names = parseGrantedNames(tokens);
-        if (!names.isEmpty() && !tokens.isAt("on")) {
+        List<Statement.ColumnPrivilege> columnPrivileges = new ArrayList<>();
+        List<String> names = parseGrantedNames(tokens, columnPrivileges::add);
+        if (!names.isEmpty() && columnPrivileges.isEmpty() && !tokens.isAt("on")) {
             return new Statement.GrantRoles(isRevoke, names, parseGrantees(tokens, isRevoke));
         }
         tokens.expectTokens("on");
         GrantTarget target = parseTarget(tokens);
         ObjectKind kind = target == GrantTarget.TABLE ? ObjectKind.TABLE : ObjectKind.SCHEMA;
         List<QualifiedName> objects = tokens.parseList(_ -> DefinitionParser.parseObjectName(tokens, kind));
-        return finishGrant(tokens, isRevoke, names, target, objects);
+        return finishGrant(tokens, isRevoke, names, target, objects, columnPrivileges);
     }
 
     /** Parses what follows ALTER DEFAULT PRIVILEGES. */
@@ -105,30 +112,48 @@ final class RoleParser {
             }
         }
         boolean isRevoke = tokens.expectAny("grant", "revoke").equals("revoke");
-        List<String> names = parseGrantedNames(tokens);
+        List<String> names = parseGrantedNames(tokens, _ -> {
+            throw tokens.createError(SqlState.INVALID_GRANT_OPERATION, "default privileges cannot be set for columns");
+        });
         tokens.expectTokens("on");
         tokens.rejectFeature("a privilege on this kind of object", "sequences", "functions", "routines", "types");
         GrantTarget target =
                 tokens.expectAny("tables", "schemas").equals("tables") ? GrantTarget.TABLE : GrantTarget.SCHEMA;
-        return new Statement.AlterDefaultPrivileges(ownerNames, finishGrant(tokens, isRevoke, names, target, schemas));
+        return new Statement.AlterDefaultPrivileges(
+                ownerNames, finishGrant(tokens, isRevoke, names, target, schemas, List.of()));
     }
 
-    /** Returns the privileges or roles after GRANT or REVOKE, and an empty list for ALL. */
-    private static List<String> parseGrantedNames(TokenStream tokens) {
+    /** Returns the privileges or roles after GRANT or REVOKE, and an empty list for ALL. Those with columns go to columnPrivilegeSink. */
+    private static List<String> parseGrantedNames(
+            TokenStream tokens, Consumer<Statement.ColumnPrivilege> columnPrivilegeSink) {
         if (tokens.peekToken(1).getSyntax().equals("option")) {
             throw tokens.createUnsupportedError("a grant or admin option");
         }
         boolean isAll = tokens.acceptSequence("all", "privileges") || tokens.acceptToken("all");
-        List<String> names = isAll ? List.of() : tokens.parseList(TokenStream::readLabel);
-        tokens.rejectFeature("a column privilege", "(");
+        List<String> names = new ArrayList<>();
+        do {
+            String name = isAll ? "all" : tokens.readLabel();
+            if (tokens.isAt("(")) {
+                columnPrivilegeSink.accept(
+                        new Statement.ColumnPrivilege(name.toUpperCase(Locale.ROOT), tokens.readOptionalColumnNames()));
+            } else if (!isAll) {
+                names.add(name);
+            }
+        } while (!isAll && tokens.acceptToken(","));
         return names;
     }
 
     private static Statement.GrantPrivileges finishGrant(
-            TokenStream tokens, boolean isRevoke, List<String> names, GrantTarget target, List<QualifiedName> objects) {
+            TokenStream tokens,
+            boolean isRevoke,
+            List<String> names,
+            GrantTarget target,
+            List<QualifiedName> objects,
+            List<Statement.ColumnPrivilege> columnPrivileges) {
         List<String> privileges =
                 names.stream().map(name -> name.toUpperCase(Locale.ROOT)).toList();
-        return new Statement.GrantPrivileges(isRevoke, privileges, target, objects, parseGrantees(tokens, isRevoke));
+        return new Statement.GrantPrivileges(
+                isRevoke, privileges, target, objects, parseGrantees(tokens, isRevoke), columnPrivileges);
     }
 
     private static GrantTarget parseTarget(TokenStream tokens) {

@@ -13,6 +13,9 @@ public enum Extension implements Tagged {
     CLUSTER_IDENTITY(6),
     TABLE_BOUND_COLUMNS(7),
     ROLE_DEFAULT_PRIVILEGES(20),
+    TABLE_ROW_SECURITY(90),
+    RELATION_COLUMN_GRANTS(91),
+    ROLE_ATTRIBUTES(92),
     CLUSTER_STANDBYS(30),
     /** See EmptyDiskRecoveries. */
     CLUSTER_EMPTY_DISK_RECOVERIES(31),

@@ -8,4 +8,9 @@ public interface RevocationCheck {
 
     /** Returns false if roleId could read relationId in the snapshot of the analysis, and may have lost that right since. */
     boolean isReadable(int roleId, int relationId);
+
+    /** Returns false if roleId has since lost a column grant on relationId, or is restricted by other policies. */
+    default boolean isWritable(int roleId, int relationId) {
+        return true;
+    }
 }

@@ -80,7 +80,7 @@ public final class NameBinder {
             List<Field> excludedFields =
                     Errors.runAtPosition(reference.position(), () -> findExcludedFields(scope, allFields, reference));
             // A view needs the column whenever its text is analyzed.
-            excludedFields.forEach(scope::useField);
+            excludedFields.forEach(scope::recordDependency);
             fields.removeAll(excludedFields);
         }
         if (fields.isEmpty() && !allFields.isEmpty()) {

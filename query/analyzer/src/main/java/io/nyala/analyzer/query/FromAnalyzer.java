@@ -115,7 +115,12 @@ public final class FromAnalyzer {
             Field field = fields.get(index);
             fields.set(
                     index,
-                    new Field(names.get(index), scope.useField(field), field.origin(), false, field.isComputed()));
+                    new Field(
+                            names.get(index),
+                            scope.recordDependency(field),
+                            field.origin(),
+                            false,
+                            field.isComputed()));
         }
         // Column aliases do not change the row type of a table or view.
         List<Namespace.NamedItem> items = item.namespace().items();

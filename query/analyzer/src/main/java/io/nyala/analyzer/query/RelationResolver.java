@@ -24,7 +24,7 @@ import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.access.Privilege;
-import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.RowSecurity;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
@@ -67,7 +67,7 @@ public final class RelationResolver {
         this.context = scope.state().getContext();
         this.snapshot = context.snapshot();
         this.view = scope.views().isEmpty() ? null : scope.views().getLast();
-        this.roleId = view != null ? view.getView().getOwnerId() : getUserId();
+        this.roleId = scope.getRoleId();
     }
 
     static FromItem resolveRelation(Scope scope, NamedRelation syntax) {
@@ -80,10 +80,6 @@ public final class RelationResolver {
         }
         QueryPlan plan = commonTable.planReference();
         return new FromItem(plan.root(), Namespace.ofItem(name.getName(), null, plan.getFields()));
-    }
-
-    public static void checkReadable(Scope scope, NamedRelation syntax, Relation relation) {
-        new RelationResolver(scope, syntax).checkReadable(relation);
     }
 
     /** The name and the privileges are those of the statement's snapshot. */
@@ -101,7 +97,9 @@ public final class RelationResolver {
         long version = AsOfBinder.bindVersion(scope, asOf);
         TableMetadata table = snapshot.getHistory().getTable(relation.getId(), version);
         return nameColumns(
-                planTable(table, ScanTableIds.createId(snapshot, table.getId(), version)),
+                new RelationPrivileges(scope, relation)
+                        .hideUnreadableColumns(
+                                planTable(table, ScanTableIds.createId(snapshot, table.getId(), version)), table),
                 table,
                 snapshot.getSchemaName(table),
                 null);
@@ -138,10 +136,6 @@ public final class RelationResolver {
             throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + schemaName);
         }
         return null;
-    }
-
-    private int getUserId() {
-        return snapshot.findRole(context.userName()).map(Role::id).orElse(Role.PUBLIC_ID);
     }
 
     private void checkDatabaseName(QualifiedName name) {
@@ -214,8 +208,10 @@ public final class RelationResolver {
 
     /** @param bound null unless the name is in the text of a view */
     private FromItem planRelation(Relation relation, String schemaName, @Nullable BoundRelation bound) {
-        if (scope.state().checksPrivileges(view != null)) {
-            checkReadable(relation);
+        RelationPrivileges privileges = new RelationPrivileges(scope, relation);
+        boolean isChecked = scope.state().checksPrivileges(view != null);
+        if (isChecked) {
+            privileges.checkReadable(List.of());
         }
         if (view == null) {
             scope.state().recordRelationUse(relation.getId());
@@ -227,7 +223,8 @@ public final class RelationResolver {
                         ? ViewBarriers.createBarrier(planView(nestedView), nestedView.getName(), new PlanErrors(scope))
                         : planView(nestedView);
         };
-        return nameColumns(plan, relation, schemaName, bound);
+        return nameColumns(
+                isChecked ? privileges.hideUnreadableColumns(plan, relation) : plan, relation, schemaName, bound);
     }
 
     private FromItem nameColumns(PlanNode plan, Relation relation, String schemaName, @Nullable BoundRelation bound) {
@@ -245,27 +242,12 @@ public final class RelationResolver {
         return new FromItem(plan, Namespace.ofItem(syntax.name().getName(), schemaName, fields, rowFields));
     }
 
-    private void checkReadable(Relation relation) {
-        if (!snapshot.hasPrivilege(roleId, relation.getId(), Privilege.SELECT)) {
-            throw new NyalaException(
-                    SqlState.INSUFFICIENT_PRIVILEGE,
-                    "permission denied for " + (relation instanceof ViewMetadata ? "view " : "table ")
-                            + relation.getName());
-        }
-        if (!context.revocationCheck().isReadable(roleId, relation.getId())) {
-            throw new NyalaException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access: relation \"" + relation.getName()
-                            + "\" was dropped, or the privilege to read it was revoked, concurrently");
-        }
-    }
-
     /** Whether the user, or the owner of an enclosing view, could not read the relations of nestedView directly. */
     private boolean needsBarrier(ViewMetadata nestedView) {
         if (!scope.state().checksPrivileges(view != null)) {
             return false;
         }
-        List<Integer> readerIds = new ArrayList<>(List.of(getUserId()));
+        List<Integer> readerIds = new ArrayList<>(List.of(scope.state().getUserId()));
         scope.views().forEach(enclosing -> readerIds.add(enclosing.getView().getOwnerId()));
         return nestedView.getDefinition().dependencies().stream()
                 .flatMap(dependency -> snapshot.findRelation(dependency.relationId()).stream())
@@ -275,12 +257,16 @@ public final class RelationResolver {
     private boolean canReadDirectly(int readerId, Relation relation) {
         return snapshot.hasPrivilege(readerId, relation.getId(), Privilege.SELECT)
                 && snapshot.hasPrivilege(readerId, relation.getSchemaId(), Privilege.USAGE)
+                && !RowSecurity.restrictsRole(snapshot, readerId, relation)
                 && context.revocationCheck().isReadable(readerId, relation.getId());
     }
 
     private PlanNode planTable(TableMetadata table, long scanTableId) {
         scope.state().recordTableRead(scanTableId);
-        return TableScans.createScan(table, scanTableId, context.columnAllocator());
+        return new PolicyPlanner(scope, table)
+                .filterRows(
+                        TableScans.createScan(table, scanTableId, context.columnAllocator()),
+                        List.of(Privilege.SELECT));
     }
 
     private PlanNode planView(ViewMetadata nestedView) {

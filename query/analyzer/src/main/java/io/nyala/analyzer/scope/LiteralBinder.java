@@ -119,6 +119,13 @@ public final class LiteralBinder {
         return this == NONE ? root : bindNode(root, new IdentityHashMap<>());
     }
 
+    /** Like bindPlan, but leaves the subtree input as it is. */
+    public PlanNode bindPlanAbove(PlanNode root, PlanNode input) {
+        IdentityHashMap<PlanNode, PlanNode> boundNodes = new IdentityHashMap<>();
+        boundNodes.put(input, input);
+        return bindNode(root, boundNodes);
+    }
+
     /** @param boundNodes keeps one node object for all references of a WITH query */
     private PlanNode bindNode(PlanNode node, IdentityHashMap<PlanNode, PlanNode> boundNodes) {
         PlanNode bound = boundNodes.get(node);

@@ -60,12 +60,23 @@ public record Scope(
         return views.size() == 1 ? state.getSourceMap() : null;
     }
 
+    /** Returns the role whose privileges and policies apply: the user's, or inside a view its owner's. */
+    public int getRoleId() {
+        return views.isEmpty() ? state.getUserId() : views.getLast().getView().getOwnerId();
+    }
+
     public boolean hasOuterColumns() {
         return parent != null && (!parent.namespace.fields().isEmpty() || parent.hasOuterColumns());
     }
 
-    /** Returns the value of field, and records the dependency on its column. */
+    /** Returns the value of field. Checks the privilege to read its column, and records the dependency on that. */
     public Expression useField(Field field) {
+        state.runUseCheck(this, field.value());
+        return recordDependency(field);
+    }
+
+    /** Like useField, for syntax that names field without reading its values. */
+    public Expression recordDependency(Field field) {
         if (views.isEmpty() && field.origin() != null) {
             state.recordColumnUse(field.origin());
         }

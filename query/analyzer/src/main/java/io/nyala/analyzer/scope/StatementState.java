@@ -11,9 +11,12 @@ import io.nyala.analyzer.context.Parameters;
 import io.nyala.analyzer.scope.QueryPlan.OutputColumn;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.function.expression.Expression;
+import io.nyala.metadata.access.Role;
 import io.nyala.metadata.relation.ViewDefinition.Dependency;
 import io.nyala.plan.ColumnAllocator;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +34,7 @@ public final class StatementState {
     private final RelationRows relationRows = new RelationRows();
     private final List<ColumnOrigin> selectedRowFields = new ArrayList<>();
     private final Set<Long> tableIds = new LinkedHashSet<>();
+    private final Map<Expression.Column, UseCheck> useChecksByColumn = new HashMap<>();
     private final boolean hasRowMarkers;
 
     private final LiteralBinder literalBinder;
@@ -39,8 +43,11 @@ public final class StatementState {
     private boolean checksViewOwners = true;
     private @Nullable SourceMap sourceMap;
     private boolean needsRowMarkers;
+    private @Nullable Integer userId;
     private int relationCount;
     private int workTableCount;
+
+    private record UseCheck(int viewDepth, Runnable check) {}
 
     public StatementState(
             AnalysisContext context,
@@ -104,6 +111,16 @@ public final class StatementState {
         return context;
     }
 
+    public int getUserId() {
+        if (userId == null) {
+            userId = context.snapshot()
+                    .findRole(context.userName())
+                    .map(Role::id)
+                    .orElse(Role.PUBLIC_ID);
+        }
+        return userId;
+    }
+
     public ParameterTypes getParameters() {
         return parameters;
     }
@@ -152,6 +169,18 @@ public final class StatementState {
 
     void recordColumnUse(ColumnOrigin origin) {
         requireNonNull(columnIdsByRelationId.get(origin.relationId())).add(origin.columnId());
+    }
+
+    /** Runs check whenever the text of scope names column. A policy that is expanded within that text may use it freely. */
+    public void addUseCheck(Scope scope, Expression.Column column, Runnable check) {
+        useChecksByColumn.put(column, new UseCheck(scope.views().size(), check));
+    }
+
+    void runUseCheck(Scope scope, Expression value) {
+        UseCheck useCheck = value instanceof Expression.Column column ? useChecksByColumn.get(column) : null;
+        if (useCheck != null && useCheck.viewDepth == scope.views().size()) {
+            useCheck.check.run();
+        }
     }
 
     public RelationRows getRelationRows() {

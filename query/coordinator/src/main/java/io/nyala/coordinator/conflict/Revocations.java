@@ -3,6 +3,9 @@ package io.nyala.coordinator.conflict;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.ColumnGrant;
+import io.nyala.metadata.authorization.RowPolicy;
+import io.nyala.metadata.authorization.RowSecurity;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewMetadata;
@@ -17,7 +20,7 @@ public final class Revocations {
     /** Returns false if roleId has lost SELECT on relationId, or that is a view whose new owner cannot read its sources. */
     public static boolean isReadable(int roleId, int relationId, MetadataSnapshot earlier, MetadataSnapshot later) {
         Relation relation = earlier.findRelation(relationId).orElse(null);
-        if (relation == null || !earlier.hasPrivilege(roleId, relationId, Privilege.SELECT)) {
+        if (relation == null || !ColumnGrant.hasAnyColumnPrivilege(earlier, roleId, relation, Privilege.SELECT)) {
             return true;
         }
         int ownerId = later.findRelation(relationId).orElse(relation).getOwnerId();
@@ -25,8 +28,16 @@ public final class Revocations {
                 && ownerId != view.getOwnerId()
                 && view.getDefinition().dependencies().stream()
                         .flatMap(dependency -> earlier.findRelation(dependency.relationId()).stream())
-                        .anyMatch(source -> !canRead(ownerId, source, later));
-        return !hasLostSource && canRead(roleId, relation, later);
+                        .anyMatch(source -> !canRead(ownerId, source, later)
+                                || RowSecurity.restrictsRole(
+                                        later,
+                                        ownerId,
+                                        later.findRelation(source.getId()).orElse(source)));
+        boolean readsByColumnGrants = !earlier.hasPrivilege(roleId, relationId, Privilege.SELECT)
+                && later.findRelation(relationId).isPresent();
+        return !hasLostSource
+                && (readsByColumnGrants || canRead(roleId, relation, later))
+                && !hasLostRowsOrColumns(roleId, relation, earlier, later);
     }
 
     /** Ignores dropped objects: isReadable covers a read of them, and a write to them cannot commit. */
@@ -45,6 +56,25 @@ public final class Revocations {
                                 earlier.getSchemas().stream().map(Schema::id),
                                 earlier.getRelations().stream().map(Relation::getId))
                         .anyMatch(objectId -> hasLostRight(roleId, objectId, earlier, later));
+    }
+
+    /** Whether roleId has lost a column grant on relation, or other policies restrict it than before. */
+    public static boolean hasLostRowsOrColumns(
+            int roleId, Relation relation, MetadataSnapshot earlier, MetadataSnapshot later) {
+        Relation current = later.findRelation(relation.getId()).orElse(null);
+        if (current == null) {
+            return false;
+        }
+        boolean hasOtherPolicies = RowSecurity.restrictsRole(later, roleId, current)
+                && !(RowSecurity.restrictsRole(earlier, roleId, relation)
+                        && RowPolicy.listRolePolicies(earlier, relation.getId(), roleId)
+                                .equals(RowPolicy.listRolePolicies(later, relation.getId(), roleId)));
+        return hasOtherPolicies
+                || Stream.of(Privilege.SELECT, Privilege.INSERT, Privilege.UPDATE)
+                        .anyMatch(privilege -> !ColumnGrant.findGrantedColumnIds(later, roleId, current, privilege)
+                                        .containsAll(
+                                                ColumnGrant.findGrantedColumnIds(earlier, roleId, relation, privilege))
+                                && !later.hasPrivilege(roleId, relation.getId(), privilege));
     }
 
     /**

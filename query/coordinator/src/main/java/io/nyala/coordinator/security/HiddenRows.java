@@ -3,7 +3,11 @@ package io.nyala.coordinator.security;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.ColumnGrant;
+import io.nyala.metadata.authorization.RowSecurity;
+import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.ViewMetadata;
+import java.util.stream.Stream;
 
 /**
  * Decides whether a role can run statements over rows that it may not read. What those statements skip depends on the
@@ -12,13 +16,20 @@ import io.nyala.metadata.relation.ViewMetadata;
 public final class HiddenRows {
     private HiddenRows() {}
 
-    /** Whether some view is granted to a role that cannot read all relations of the view. */
+    /** Whether a policy is in effect, or some view is granted to a role that cannot read all relations of the view. */
     public static boolean existIn(MetadataSnapshot snapshot) {
-        return snapshot.getRelations().stream()
-                .anyMatch(relation -> relation instanceof ViewMetadata view
-                        && snapshot.getGrants(view.getId()).stream()
-                                .anyMatch(grant -> grant.privilege() == Privilege.SELECT
-                                        && !canMembersReadRelations(snapshot, grant.granteeId(), view)));
+        return snapshot.getObjects().getObjectsById().values().stream()
+                        .filter(object -> object.kind() == ObjectKind.POLICY)
+                        .flatMap(policy -> snapshot.findTable(policy.parentId()).stream())
+                        .anyMatch(table -> RowSecurity.readFrom(table).isEnabled())
+                || snapshot.getRelations().stream()
+                        .anyMatch(relation -> relation instanceof ViewMetadata view
+                                && Stream.concat(
+                                                snapshot.getGrants(view.getId()).stream(),
+                                                ColumnGrant.listGrants(view).stream()
+                                                        .map(ColumnGrant::grant))
+                                        .anyMatch(grant -> grant.privilege() == Privilege.SELECT
+                                                && !canMembersReadRelations(snapshot, grant.granteeId(), view)));
     }
 
     private static boolean canMembersReadRelations(MetadataSnapshot snapshot, int roleId, ViewMetadata view) {
@@ -27,6 +38,7 @@ public final class HiddenRows {
                 && view.getDefinition().dependencies().stream()
                         .flatMap(dependency -> snapshot.findRelation(dependency.relationId()).stream())
                         .allMatch(relation -> snapshot.hasPrivilege(roleId, relation.getId(), Privilege.SELECT)
-                                && snapshot.hasPrivilege(roleId, relation.getSchemaId(), Privilege.USAGE));
+                                && snapshot.hasPrivilege(roleId, relation.getSchemaId(), Privilege.USAGE)
+                                && !RowSecurity.readFrom(relation).isEnabled());
     }
 }

@@ -25,6 +25,6 @@ final class BarrierErrors {
         }
         return new NyalaException(
                         sqlState, sqlState.name().toLowerCase(Locale.ROOT).replace('_', ' '))
-                .withHint("The value is not shown, because a view may hide it.");
+                .withHint("The value is not shown, because a view or a policy may hide it.");
     }
 }

@@ -4,6 +4,7 @@ import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.conflict.ReadSet;
 import io.nyala.coordinator.label.SourceQuery;
+import io.nyala.coordinator.security.PolicyGuard;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.function.expression.Expression;
@@ -59,6 +60,8 @@ public final class PlanRunner implements SourceQuery.Runner {
     public Plan createPlan(SnapshotScope planScope, PlanNode root, List<Expression.Column> resultColumns) {
         session.getTemporarySchema().checkReads(root);
         for (int tableId : ReadSet.findReadTableIds(root)) {
+            PolicyGuard.checkScans(
+                    planScope.getSnapshot(), planScope.catalog().getRole().id(), tableId, root);
             readTableIds.add(tableId);
             statement.recordRead(planScope.committedSnapshot(), tableId, true);
         }

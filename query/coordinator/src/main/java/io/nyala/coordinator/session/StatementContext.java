@@ -6,6 +6,7 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.coordinator.conflict.ActingRoles;
 import io.nyala.coordinator.label.WriteStatement;
+import io.nyala.coordinator.security.AccessDependencies;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.transaction.InsertBuffer;
 import io.nyala.coordinator.transaction.Transaction;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a statement: its changes to the transaction, and its entry in the query history. */
@@ -153,12 +155,14 @@ public final class StatementContext {
     public void addChanges(List<? extends Change> changes) {
         MetadataSnapshot snapshot =
                 scopes.findScope().map(SnapshotScope::committedSnapshot).orElseGet(scopes::getUnfencedSnapshot);
+        Supplier<MetadataSnapshot> changedSnapshot =
+                () -> getTransaction().getPendingChanges().applyChanges(snapshot);
         getTransaction()
                 .getPendingChanges()
                 .addChanges(
                         snapshot,
                         UnboundViews.bindBeforeRenames(
-                                () -> getTransaction().getPendingChanges().applyChanges(snapshot), changes),
+                                changedSnapshot, AccessDependencies.addPolicyDrops(changedSnapshot, changes)),
                         getActingRoles());
         scopes.refreshScope();
         List<Integer> targetIds =

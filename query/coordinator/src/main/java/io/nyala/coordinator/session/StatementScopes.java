@@ -25,7 +25,9 @@ public final class StatementScopes {
     private final StatementContext statement;
     private final Session session;
     private final @Nullable PreparedStatement prepared;
-    private RevocationCheck revocationCheck = RevocationCheck.NONE;
+    /** The latest snapshot, if the statement reads an earlier one that its transaction has pinned. */
+    private @Nullable MetadataSnapshot latestSnapshot;
+
     private @Nullable SnapshotScope scope;
 
     StatementScopes(StatementContext statement, Session session, @Nullable PreparedStatement prepared) {
@@ -52,8 +54,7 @@ public final class StatementScopes {
             checkMinVersion(pinnedSnapshot);
             MetadataSnapshot currentSnapshot = session.getCancellation().awaitResult(fence);
             checkPrivilegesUnchanged(pinnedSnapshot, currentSnapshot);
-            revocationCheck =
-                    (roleId, relationId) -> Revocations.isReadable(roleId, relationId, pinnedSnapshot, currentSnapshot);
+            latestSnapshot = currentSnapshot;
             fence = CompletableFuture.completedFuture(pinnedSnapshot);
         }
         statement.updateInfo(_ -> {});
@@ -144,13 +145,29 @@ public final class StatementScopes {
                 statement.getParameters(),
                 allocator,
                 prepared == null ? null : prepared.findPreparationContext(session, evaluationContext),
-                // The analyzer asks this for each table and view that it reads.
-                (roleId, relationId) -> {
-                    statement.recordRead(committedSnapshot, relationId, false);
-                    return revocationCheck.isReadable(roleId, relationId);
-                },
+                createRevocationCheck(committedSnapshot),
                 timeMicros -> session.getTransaction().findVersion(catalog.getSnapshot(), timeMicros)));
         return new SnapshotScope(committedSnapshot, catalog, evaluationContext, allocator, analyzer);
+    }
+
+    private RevocationCheck createRevocationCheck(MetadataSnapshot committedSnapshot) {
+        MetadataSnapshot later = latestSnapshot;
+        return new RevocationCheck() {
+            // The analyzer asks this for each table and view that it reads.
+            @Override
+            public boolean isReadable(int roleId, int relationId) {
+                statement.recordRead(committedSnapshot, relationId, false);
+                return later == null || Revocations.isReadable(roleId, relationId, committedSnapshot, later);
+            }
+
+            @Override
+            public boolean isWritable(int roleId, int relationId) {
+                return later == null
+                        || committedSnapshot.findRelation(relationId).stream()
+                                .noneMatch(relation ->
+                                        Revocations.hasLostRowsOrColumns(roleId, relation, committedSnapshot, later));
+            }
+        };
     }
 
     private void checkMinVersion(MetadataSnapshot pinnedSnapshot) {

@@ -4,6 +4,7 @@ import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.statement.access.DefaultPrivilegesCommand;
 import io.nyala.coordinator.statement.access.GrantCommand;
+import io.nyala.coordinator.statement.access.PolicyStatements;
 import io.nyala.coordinator.statement.access.RoleStatements;
 import io.nyala.coordinator.statement.control.LockCommand;
 import io.nyala.coordinator.statement.control.SessionStatements;
@@ -76,6 +77,9 @@ public final class Commands {
             case Statement.AlterRole alter -> context -> RoleStatements.alterRole(alter, context);
             case Statement.GrantRoles grant -> context -> RoleStatements.grantRoles(grant, context);
             case Statement.GrantPrivileges grant -> new GrantCommand(grant);
+            case Statement.CreatePolicy create -> context -> PolicyStatements.createPolicy(create, context);
+            case Statement.AlterPolicy alter -> context -> PolicyStatements.alterPolicy(alter, context);
+            case Statement.DropPolicy drop -> context -> PolicyStatements.dropPolicy(drop, context);
             case Statement.AlterDefaultPrivileges alter -> new DefaultPrivilegesCommand(alter);
             case Statement.SetVariable set -> context -> SettingStatements.setVariable(set, context);
             case Statement.ResetVariable reset -> context -> SettingStatements.resetVariable(reset, context);

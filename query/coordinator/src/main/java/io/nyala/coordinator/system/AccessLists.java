@@ -5,6 +5,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.ColumnGrant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -51,6 +52,22 @@ record AccessLists(CatalogView catalog) {
     List<String> formatGrants(int objectId, int ownerId, Set<Privilege> ownerPrivileges) {
         List<Grant> grants = catalog.getSnapshot().getGrants(objectId);
         return grants.isEmpty() ? null : formatItems(grants, ownerId, ownerPrivileges);
+    }
+
+    /** Returns null if the column has no grant of its own. */
+    @Nullable
+    List<String> formatColumnGrants(CatalogRelation.Attribute attribute) {
+        List<Grant> grants = Stream.ofNullable(attribute.relation().stored())
+                .flatMap(relation -> ColumnGrant.listGrants(relation).stream())
+                .filter(entry -> entry.columnId() == attribute.column().id())
+                .map(ColumnGrant::grant)
+                // The grantee may have been dropped between a DROP TABLE and its UNDROP.
+                .filter(grant -> grant.granteeId() == Role.PUBLIC_ID
+                        || catalog.getSnapshot().findRole(grant.granteeId()).isPresent())
+                .toList();
+        return grants.isEmpty()
+                ? null
+                : formatItems(grants, attribute.relation().ownerId(), Set.of());
     }
 
     List<String> formatDefault(String objectKind, int ownerId) {

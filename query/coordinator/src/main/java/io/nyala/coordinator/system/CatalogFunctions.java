@@ -27,6 +27,9 @@ record CatalogFunctions(CatalogView catalog) {
         if (name.equals("pg_has_role") || name.endsWith("_privilege")) {
             return new PrivilegeFunctions(catalog).invokeFunction(name, arguments);
         }
+        if (name.equals("row_security_active")) {
+            return new PrivilegeFunctions(catalog).isRowSecurityActive(arguments.getFirst());
+        }
         if (arguments.isEmpty()) {
             return invokeWithoutArgument(name);
         }

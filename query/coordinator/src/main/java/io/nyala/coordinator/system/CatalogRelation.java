@@ -7,6 +7,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.authorization.RowSecurity;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
@@ -62,6 +63,10 @@ public record CatalogRelation(
 
     boolean isTable() {
         return stored instanceof TableMetadata;
+    }
+
+    RowSecurity getRowSecurity() {
+        return stored == null ? RowSecurity.DISABLED : RowSecurity.readFrom(stored);
     }
 
     TableStatistics getStatistics() {

@@ -9,6 +9,9 @@ import io.nyala.health.MembershipService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.ColumnGrant;
+import io.nyala.metadata.authorization.RowSecurity;
+import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
@@ -30,6 +33,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -231,12 +235,31 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     public boolean hasAnyPrivilege(Relation relation) {
         return role.superuser()
                 || RELATION_PRIVILEGES.stream()
-                        .anyMatch(privilege -> snapshot.hasPrivilege(role.id(), relation.getId(), privilege));
+                        .anyMatch(privilege ->
+                                ColumnGrant.hasAnyColumnPrivilege(snapshot, role.id(), relation, privilege));
     }
 
+    public boolean isRestrictedByPolicies(Relation relation) {
+        return RowSecurity.restrictsRole(snapshot, role.id(), relation);
+    }
+
+    /** Requires privilege on all rows and columns of relation. As in PostgreSQL, policies do not restrict TRUNCATE. */
     public void checkPrivilege(Relation relation, Privilege privilege) {
+        checkColumnPrivilege(relation, privilege, relation.getColumns());
         checkAllowed(
-                snapshot.hasPrivilege(role.id(), relation.getId(), privilege),
+                privilege == Privilege.TRUNCATE || !isRestrictedByPolicies(relation),
+                "permission denied for table " + relation.getName()
+                        + ": this statement cannot apply its row-level security policies");
+    }
+
+    /** Requires privilege on relation or on each of columns. It ignores policies, so it does not authorize the use of rows. */
+    public void checkColumnPrivilege(Relation relation, Privilege privilege, List<Column> columns) {
+        checkAllowed(
+                snapshot.hasPrivilege(role.id(), relation.getId(), privilege)
+                        || (!columns.isEmpty()
+                                && ColumnGrant.findGrantedColumnIds(snapshot, role.id(), relation, privilege)
+                                        .containsAll(
+                                                columns.stream().map(Column::id).toList())),
                 "permission denied for " + getKindName(relation) + " " + relation.getName());
     }
 
@@ -359,6 +382,21 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     /** Whether information_schema and the system schema list relation to this role. */
     boolean isListed(CatalogRelation relation) {
         return relation.stored() == null || hasAnyPrivilege(relation.stored());
+    }
+
+    /** Returns the columns of a listed relation on which the role has a privilege. */
+    Stream<CatalogRelation.Attribute> streamListedAttributes(CatalogRelation relation) {
+        Relation stored = relation.stored();
+        if (stored == null
+                || RELATION_PRIVILEGES.stream()
+                        .anyMatch(privilege -> snapshot.hasPrivilege(role.id(), stored.getId(), privilege))) {
+            return relation.streamAttributes();
+        }
+        Set<Integer> columnIds = RELATION_PRIVILEGES.stream()
+                .flatMap(privilege -> ColumnGrant.findGrantedColumnIds(snapshot, role.id(), stored, privilege).stream())
+                .collect(Collectors.toSet());
+        return relation.streamAttributes()
+                .filter(attribute -> columnIds.contains(attribute.column().id()));
     }
 
     private Optional<CatalogRelation> findInSchema(String schemaName, String name) {

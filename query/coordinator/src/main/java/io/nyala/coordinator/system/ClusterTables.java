@@ -213,7 +213,8 @@ final class ClusterTables {
                 .filter(table -> restrictions.getTest("table_name").test(table.getName())
                         && restrictions.getTest("schema_name").test(snapshot.getSchemaName(table)))
                 .filter(table -> snapshot.hasPrivilege(roleId, table.getId(), Privilege.SELECT)
-                        && snapshot.hasPrivilege(roleId, table.getSchemaId(), Privilege.USAGE));
+                        && snapshot.hasPrivilege(roleId, table.getSchemaId(), Privilege.USAGE)
+                        && !catalog.isRestrictedByPolicies(table));
     }
 
     private static String formatPartition(CatalogView catalog, TableMetadata table, List<Object> values) {

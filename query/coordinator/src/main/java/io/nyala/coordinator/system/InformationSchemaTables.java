@@ -110,7 +110,7 @@ final class InformationSchemaTables {
                                 "columns",
                                 15,
                                 (catalog, restrictions) -> streamRelations(catalog, restrictions)
-                                        .flatMap(CatalogRelation::streamAttributes)),
+                                        .flatMap(catalog::streamListedAttributes)),
                         Attribute::relation)
                 .addColumns("column_name name", attribute -> attribute.column().name())
                 .addColumns(

@@ -33,12 +33,9 @@ final class PgEmptyTables {
                 ofEmpty(
                         "pg_partitioned_table",
                         "partrelid partdefid oid, partstrat char, partnatts int2, partattrs int2[], partclass oid[], partexprs text"),
-                ofEmpty(
-                        "pg_policy",
-                        "oid polrelid oid, polname name, polcmd char, polpermissive bool, polroles oid[], polqual polwithcheck text"),
-                ofEmpty(
-                        "pg_policies",
-                        "schemaname tablename policyname name, roles name[], permissive cmd qual with_check text"),
+                // These two have rows. They keep their position, which determines their OID.
+                PgPolicyTables.definePolicy(),
+                PgPolicyTables.definePoliciesView(),
                 ofEmpty(
                         "pg_statistic_ext",
                         "oid stxrelid stxnamespace stxowner oid, stxname name, stxstattarget int4, stxkeys int2[], stxkind char[]"),

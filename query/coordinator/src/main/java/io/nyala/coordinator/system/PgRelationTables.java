@@ -78,9 +78,14 @@ final class PgRelationTables {
                 .addConstants(
                         "reltype reloftype relfilenode reltablespace reltoastrelid relrewrite oid, relallvisible int4, relchecks int2",
                         0)
-                .addConstants(
-                        "relhasindex relisshared relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition bool",
-                        false)
+                .addConstants("relhasindex relisshared relhasrules relhastriggers relhassubclass bool", false)
+                .addColumns(
+                        "relrowsecurity bool",
+                        relation -> relation.getRowSecurity().isEnabled())
+                .addColumns(
+                        "relforcerowsecurity bool",
+                        relation -> relation.getRowSecurity().isForced())
+                .addConstants("relispartition bool", false)
                 .addConstants("relispopulated bool", true)
                 .addColumns("relpersistence char", relation -> relation.isTemporary() ? "t" : "p")
                 .addConstants("relreplident char", "d")
@@ -147,7 +152,9 @@ final class PgRelationTables {
                 .addConstants("attidentity attgenerated attcompression char", "")
                 .addConstants("attstorage char", "p")
                 .addConstants("attalign char", "i")
-                .addNulls("attacl attoptions attfdwoptions attmissingval text[]");
+                .addLookups(
+                        "attacl text[]", (catalog, attribute) -> new AccessLists(catalog).formatColumnGrants(attribute))
+                .addNulls("attoptions attfdwoptions attmissingval text[]");
     }
 
     private static SystemTable<DataType> defineType() {
@@ -212,7 +219,10 @@ final class PgRelationTables {
         return defineRelationList("pg_tables", "tablename", CatalogRelation::isTable)
                 .addLookups("tableowner name", (catalog, relation) -> catalog.getRoleName(relation.ownerId()))
                 .addNulls("tablespace name")
-                .addConstants("hasindexes hasrules hastriggers rowsecurity bool", false);
+                .addConstants("hasindexes hasrules hastriggers bool", false)
+                .addColumns(
+                        "rowsecurity bool",
+                        relation -> relation.getRowSecurity().isEnabled());
     }
 
     private static SystemTable<CatalogRelation> defineViewsView() {

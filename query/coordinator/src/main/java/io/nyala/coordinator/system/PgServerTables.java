@@ -2,6 +2,7 @@ package io.nyala.coordinator.system;
 
 import io.nyala.function.datetime.TimeZone;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.RoleAttributes;
 import io.nyala.runtime.proto.QueryInfo;
 import io.nyala.runtime.setting.RoleLimit;
 import io.nyala.runtime.setting.RoleSettings;
@@ -71,7 +72,10 @@ final class PgServerTables {
                 .addColumns("rolsuper rolcreaterole bool", Role::superuser)
                 .addColumns("rolcanlogin bool", Role::canLogin)
                 .addConstants("rolinherit bool", true)
-                .addConstants("rolcreatedb rolreplication rolbypassrls bool", false)
+                .addConstants("rolcreatedb rolreplication bool", false)
+                .addColumns(
+                        "rolbypassrls bool",
+                        role -> RoleAttributes.readFrom(role).bypassesRowSecurity())
                 .addColumns(
                         "rolconnlimit int4",
                         role -> RoleLimit.CONNECTIONS.getValue(role) == Long.MAX_VALUE
@@ -99,7 +103,10 @@ final class PgServerTables {
                 .addColumns("usename name", Role::name)
                 .addColumns("usesysid oid", Role::id)
                 .addColumns("usesuper bool", Role::superuser)
-                .addConstants("usecreatedb userepl usebypassrls bool", false)
+                .addConstants("usecreatedb userepl bool", false)
+                .addColumns(
+                        "usebypassrls bool",
+                        role -> RoleAttributes.readFrom(role).bypassesRowSecurity())
                 .addConstants("passwd text", "********")
                 .addNulls("valuntil timestamptz")
                 .addColumns("useconfig text[]", RoleSettings::formatEntries);

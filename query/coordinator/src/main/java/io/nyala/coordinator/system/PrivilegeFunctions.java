@@ -6,10 +6,13 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.ColumnGrant;
+import io.nyala.metadata.relation.Relation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The has_..._privilege functions and pg_has_role. Users and objects are given by name or by OID. */
@@ -37,14 +40,55 @@ record PrivilegeFunctions(CatalogView catalog) {
                                 : hasAnyPrivilege(roleId, schema.id(), schema.ownerId(), privilegeNames))
                         .orElse(null);
             default ->
-                (object instanceof Long oid
-                                ? catalog.findAnyRelation(oid)
-                                : Optional.of(names.getRelation((String) object)))
+                findRelation(object)
                         .map(relation -> relation.stored() == null
                                 ? privilegeNames.contains("SELECT")
-                                : hasAnyPrivilege(roleId, relation.oid(), relation.ownerId(), privilegeNames))
+                                : hasAnyColumnGrant(
+                                                roleId,
+                                                relation.stored(),
+                                                selectColumns(name, relation.stored(), arguments.get(objectIndex + 1)),
+                                                privilegeNames)
+                                        || hasAnyPrivilege(roleId, relation.oid(), relation.ownerId(), privilegeNames))
                         .orElse(null);
         };
+    }
+
+    boolean isRowSecurityActive(Object table) {
+        return findRelation(table)
+                .map(CatalogRelation::stored)
+                .filter(catalog::isRestrictedByPolicies)
+                .isPresent();
+    }
+
+    private Optional<CatalogRelation> findRelation(Object relation) {
+        return relation instanceof Long oid
+                ? catalog.findAnyRelation(oid)
+                : Optional.of(new ObjectNames(catalog).getRelation((String) relation));
+    }
+
+    /** Returns a test for the ids of the columns whose grants the function functionName counts. */
+    private static Predicate<Integer> selectColumns(String functionName, Relation relation, Object column) {
+        if (!functionName.equals("has_column_privilege")) {
+            return _ -> functionName.equals("has_any_column_privilege");
+        }
+        int columnId = column instanceof Long number
+                ? number.intValue()
+                : relation.findColumn((String) column)
+                        .orElseThrow(() -> new NyalaException(
+                                SqlState.UNDEFINED_COLUMN,
+                                "column \"%s\" of relation \"%s\" does not exist"
+                                        .formatted(column, relation.getName())))
+                        .id();
+        return id -> id == columnId;
+    }
+
+    private boolean hasAnyColumnGrant(
+            int roleId, Relation relation, Predicate<Integer> columnTest, List<String> privilegeNames) {
+        return Arrays.stream(Privilege.values())
+                .filter(privilege -> privilegeNames.contains(privilege.name()))
+                .flatMap(privilege ->
+                        ColumnGrant.findGrantedColumnIds(catalog.getSnapshot(), roleId, relation, privilege).stream())
+                .anyMatch(columnTest);
     }
 
     private int resolveRole(Object user) {

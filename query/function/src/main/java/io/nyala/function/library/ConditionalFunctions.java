@@ -63,6 +63,12 @@ final class ConditionalFunctions {
                     throw new NyalaException(SqlState.NOT_NULL_VIOLATION, row.getString(0));
                 });
         FUNCTIONS
+                .declare("$policy_violation(text) bool", "Fails a write with the given message.")
+                .markInternal()
+                .evaluateRows(row -> {
+                    throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, row.getString(0));
+                });
+        FUNCTIONS
                 .declareStable(
                         "$deferred(bool) bool", "The condition, which the optimizer must not compare with the data.")
                 .markInternal()

@@ -129,6 +129,9 @@ final class SessionFunctionFamily {
     }
 
     private static void declarePrivileges() {
+        declareDelegate(
+                "row_security_active(N) bool for text oid",
+                "Whether the policies of a table apply to the current role.");
         for (String user : List.of("", "name, ", "oid, ")) {
             List<Declaration> declarations = List.of(
                     declareDelegate(
@@ -152,7 +155,12 @@ final class SessionFunctionFamily {
 
     private static void declareConstants() {
         String absentObject = "NULL: no such object can exist.";
-        declareConstant("pg_get_expr(text, oid, bool?) text", absentObject, null);
+        FUNCTIONS
+                .declareStable(
+                        "pg_get_expr(text, oid, bool?) text",
+                        "The first argument, since pg_catalog stores expressions as text.")
+                .markInfallible()
+                .evaluateRows(row -> row.getString(0));
         declareConstant("pg_get_constraintdef pg_get_ruledef pg_get_triggerdef(oid, bool?) text", absentObject, null);
         declareConstant("pg_get_indexdef(oid, int4?, bool?) text", absentObject, null);
         declareConstant("pg_get_serial_sequence(text, text) text", absentObject, null);

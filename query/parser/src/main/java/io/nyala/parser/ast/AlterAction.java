@@ -26,6 +26,12 @@ public sealed interface AlterAction {
 
     record SetOwner(String roleName) implements AlterAction {}
 
+    /** ENABLE or DISABLE ROW LEVEL SECURITY. */
+    record EnableRowSecurity(boolean isEnabled) implements AlterAction {}
+
+    /** FORCE or NO FORCE ROW LEVEL SECURITY. */
+    record ForceRowSecurity(boolean isForced) implements AlterAction {}
+
     /** @param operator one of =, &lt;&gt;, &lt;, &lt;=, &gt; and &gt;=. IS NULL is = with a null value */
     record PartitionFilter(
             String columnName, String operator, @Nullable SqlExpression value) {}

@@ -171,9 +171,12 @@ public sealed interface Statement {
             @Nullable Boolean canLogin,
             @Nullable Boolean isSuperuser,
             @Nullable String password,
-            @Nullable Integer connectionLimit) {
+            @Nullable Integer connectionLimit,
+            @Nullable Boolean bypassesRowSecurity,
+            @Nullable Boolean canCreateRoles,
+            @Nullable String validUntil) {
         public RoleOptions(@Nullable Boolean canLogin, @Nullable Boolean isSuperuser, @Nullable String password) {
-            this(canLogin, isSuperuser, password, null);
+            this(canLogin, isSuperuser, password, null, null, null, null);
         }
 
         @Override
@@ -204,7 +207,7 @@ public sealed interface Statement {
     /**
      * GRANT or REVOKE of privileges.
      *
-     * @param privileges upper-case keywords, such as SELECT; empty for ALL PRIVILEGES
+     * @param privileges upper-case keywords, such as SELECT; empty for ALL PRIVILEGES, unless there are columnPrivileges
      * @param grantees role names; PUBLIC is "public"
      */
     record GrantPrivileges(
@@ -212,8 +215,39 @@ public sealed interface Statement {
             List<String> privileges,
             GrantTarget target,
             List<QualifiedName> objects,
-            List<String> grantees)
+            List<String> grantees,
+            List<ColumnPrivilege> columnPrivileges)
+            implements Statement {
+        public GrantPrivileges(
+                boolean isRevoke,
+                List<String> privileges,
+                GrantTarget target,
+                List<QualifiedName> objects,
+                List<String> grantees) {
+            this(isRevoke, privileges, target, objects, grantees, List.of());
+        }
+    }
+
+    /** @param name an upper-case keyword, which may be ALL */
+    record ColumnPrivilege(String name, List<String> columnNames) {}
+
+    /**
+     * The clauses TO, USING and WITH CHECK of a policy. An absent one is empty or null.
+     *
+     * @param roleNames PUBLIC is "public"
+     */
+    record PolicyClauses(
+            List<String> roleNames,
+            @Nullable String usingText,
+            @Nullable String checkText) {}
+
+    /** @param command ALL, SELECT, INSERT, UPDATE or DELETE */
+    record CreatePolicy(String name, QualifiedName table, boolean isPermissive, String command, PolicyClauses clauses)
             implements Statement {}
+
+    record AlterPolicy(String name, QualifiedName table, String newName, PolicyClauses clauses) implements Statement {}
+
+    record DropPolicy(String name, QualifiedName table, boolean ifExists) implements Statement {}
 
     /**
      * @param ownerNames empty for the current role

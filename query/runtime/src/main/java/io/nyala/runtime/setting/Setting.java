@@ -69,7 +69,7 @@ public enum Setting {
             "A transaction that is idle for this long fails with 40001 once another waits for its locks; 0 is no limit. It is read at the transaction's first lock."),
     WORK_MEM("work_mem", "4MB", TEXT, "Has no effect. The worker's query-memory limits a query."),
     JIT("jit", "off", BOOLEAN, "Has no effect, because no code is generated."),
-    ROW_SECURITY("row_security", "on", BOOLEAN, "Has no effect, because there are no row policies."),
+    ROW_SECURITY("row_security", "on", BOOLEAN, "If off, a statement fails where a row policy would apply."),
     SYNCHRONIZE_SEQSCANS("synchronize_seqscans", "on", BOOLEAN, "Has no effect. pg_dump sets it."),
     QUOTE_ALL_IDENTIFIERS(
             "quote_all_identifiers",

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
@@ -93,10 +94,10 @@ public final class ExportCommand implements Callable<Integer> {
         try (Statement statement = connection.createStatement()) {
             statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL TIME ZONE 'UTC'");
             String sqlName = resolveTable(connection);
-            List<String> headerNames = readColumnNames(statement.executeQuery("SHOW PARTITIONS " + sqlName));
+            List<String> headerNames = describeColumnNames(connection, "SHOW PARTITIONS " + sqlName);
             List<String> keyNames = headerNames.subList(0, headerNames.size() - TOTAL_COLUMN_COUNT);
             ResultSet noRows = statement.executeQuery("SELECT * FROM " + sqlName + " LIMIT 0");
-            List<String> columnNames = readColumnNames(noRows);
+            List<String> columnNames = readColumnNames(noRows.getMetaData());
             Map<String, String> typeNames = new HashMap<>();
             for (int index = 0; index < columnNames.size(); index++) {
                 typeNames.put(columnNames.get(index), noRows.getMetaData().getColumnTypeName(index + 1));
@@ -174,10 +175,17 @@ public final class ExportCommand implements Callable<Integer> {
         return partitions.isEmpty() ? List.of(List.of()) : partitions;
     }
 
-    private static List<String> readColumnNames(ResultSet result) throws SQLException {
+    /** Does not execute sql, which a row policy may forbid. */
+    private static List<String> describeColumnNames(Connection connection, String sql) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            return readColumnNames(statement.getMetaData());
+        }
+    }
+
+    private static List<String> readColumnNames(ResultSetMetaData columns) throws SQLException {
         List<String> names = new ArrayList<>();
-        for (int number = 1; number <= result.getMetaData().getColumnCount(); number++) {
-            names.add(result.getMetaData().getColumnLabel(number));
+        for (int number = 1; number <= columns.getColumnCount(); number++) {
+            names.add(columns.getColumnLabel(number));
         }
         return names;
     }

@@ -9,6 +9,8 @@ import io.nyala.coordinator.statement.control.SettingStatements;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.RoleAttributes;
+import io.nyala.metadata.format.Feature;
 import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.setting.RoleLimit;
 import io.nyala.runtime.setting.RoleSettings;
@@ -32,7 +34,9 @@ public final class RoleStatements {
             throw new NyalaException(SqlState.RESERVED_NAME, "role name \"" + create.name() + "\" is reserved");
         }
         Role role = applyOptions(
-                new Role(context.allocateObjectId(), create.name(), false, false, null, List.of()), create.options());
+                new Role(context.allocateObjectId(), create.name(), false, false, null, List.of()),
+                create.options(),
+                context);
         context.addChange(new Change.CreateRole(role));
         create.memberOf()
                 .forEach(groupName -> context.addChange(
@@ -48,10 +52,11 @@ public final class RoleStatements {
         if (role.id() != catalog.getRole().id()
                 || options.canLogin() != null
                 || options.isSuperuser() != null
-                || options.connectionLimit() != null) {
+                || options.connectionLimit() != null
+                || options.bypassesRowSecurity() != null) {
             catalog.checkSuperuser("change anything but one's own password");
         }
-        context.addChange(new Change.AlterRole(applyOptions(role, options), role));
+        context.addChange(new Change.AlterRole(applyOptions(role, options, context), role));
         return CommandResult.ofTag("ALTER ROLE");
     }
 
@@ -108,7 +113,16 @@ public final class RoleStatements {
         return context.getScope().catalog().getRole(groupName).id();
     }
 
-    private static Role applyOptions(Role role, Statement.RoleOptions options) {
+    private static Role applyOptions(Role role, Statement.RoleOptions options, StatementContext context) {
+        RoleAttributes oldAttributes = RoleAttributes.readFrom(role);
+        RoleAttributes attributes = new RoleAttributes(
+                Objects.requireNonNullElse(options.bypassesRowSecurity(), oldAttributes.bypassesRowSecurity()),
+                oldAttributes.canCreateRoles(),
+                oldAttributes.validUntilMicros(),
+                oldAttributes.administratorIds());
+        if (!attributes.equals(oldAttributes)) {
+            context.getScope().getSnapshot().checkFeature(Feature.ROLE_ATTRIBUTES, "this role option");
+        }
         Role newRole = new Role(
                 role.id(),
                 role.name(),
@@ -116,7 +130,7 @@ public final class RoleStatements {
                 Objects.requireNonNullElse(options.canLogin(), role.canLogin()),
                 options.password() == null ? findUsableVerifier(role) : createVerifier(options.password()),
                 role.memberOfIds(),
-                role.extensions());
+                attributes.applyTo(role).extensions());
         Integer limit = options.connectionLimit();
         return limit == null
                 ? newRole

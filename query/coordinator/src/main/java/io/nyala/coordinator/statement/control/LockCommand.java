@@ -18,7 +18,9 @@ public record LockCommand(Statement.LockTables lock) implements Command {
                     SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
         }
         CatalogView catalog = context.getScope().catalog();
-        lock.tables().forEach(name -> catalog.checkPrivilege(catalog.getRelation(name), Privilege.SELECT));
+        lock.tables().stream()
+                .map(catalog::getRelation)
+                .forEach(relation -> catalog.checkColumnPrivilege(relation, Privilege.SELECT, relation.getColumns()));
         return CommandResult.ofTag("LOCK TABLE");
     }
 }

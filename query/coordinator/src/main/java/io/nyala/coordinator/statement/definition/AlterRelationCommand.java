@@ -8,7 +8,9 @@ import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.authorization.RowSecurity;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
@@ -64,6 +66,18 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
             case AlterAction.SetOwner owner ->
                 context.addChange(new Change.SetOwner(
                         id, catalog.getAssumableRole(owner.roleName()).id()));
+            case AlterAction.EnableRowSecurity enable ->
+                setRowSecurity(
+                        context,
+                        relation,
+                        new RowSecurity(
+                                enable.isEnabled(),
+                                RowSecurity.readFrom(relation).isForced()));
+            case AlterAction.ForceRowSecurity force ->
+                setRowSecurity(
+                        context,
+                        relation,
+                        new RowSecurity(RowSecurity.readFrom(relation).isEnabled(), force.isForced()));
             case AlterAction.AddColumn add -> addColumn(context, CatalogView.toTable(relation), add);
             case AlterAction.DropColumn drop ->
                 CatalogView.toTable(relation)
@@ -94,6 +108,11 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
             case AlterAction.ImportFiles files ->
                 new FileImport(context, files).importFiles(CatalogView.toTable(relation));
         }
+    }
+
+    private static void setRowSecurity(StatementContext context, Relation relation, RowSecurity security) {
+        context.getScope().getSnapshot().checkFeature(Feature.ROW_POLICIES, "row-level security");
+        context.addChange(security.createChange(CatalogView.toTable(relation)));
     }
 
     private static int getColumnId(Relation relation, String columnName) {

@@ -21,7 +21,7 @@ public record CreateTableLikeCommand(Statement.CreateTableLike create) implement
         if (!Definitions.skipExisting(context, create.name(), create.ifNotExists())) {
             CatalogView catalog = context.getScope().catalog();
             Relation source = catalog.getRelation(create.source());
-            catalog.checkPrivilege(source, Privilege.SELECT);
+            catalog.checkColumnPrivilege(source, Privilege.SELECT, source.getColumns());
             context.recordRead(source, false);
             List<Column> columns = new ArrayList<>();
             for (Column column : source.getColumns()) {

@@ -41,13 +41,18 @@ public record CreateViewCommand(Statement.CreateView create) implements Command 
         Relation existing = scope.getSnapshot()
                 .findRelation(schema.id(), create.name().getName())
                 .orElse(null);
-        Extensions comments = existing == null ? Extensions.EMPTY : Comments.retainComments(existing.getExtensions());
+        Extensions retained = existing == null
+                ? Extensions.EMPTY
+                : Comments.retainComments(existing.getExtensions())
+                        .withValue(
+                                Extension.RELATION_COLUMN_GRANTS,
+                                existing.getExtensions().getValue(Extension.RELATION_COLUMN_GRANTS));
         ViewDefinition definition = new ViewDefinition(
                 create.queryText(),
                 Definitions.deriveColumns(query, create.columnNames()),
                 schema.equals(Schema.TEMPORARY) ? catalog.getEffectiveSearchPath() : catalog.getSearchPath(),
                 query.dependencies(),
-                comments.withValue(
+                retained.withValue(
                         Extension.VIEW_RESOLVED_QUERY, view.bindings().toBytes()));
         if (existing != null && create.isReplace()) {
             checkReplacement(catalog, existing, definition);

@@ -89,7 +89,7 @@ public final class Definitions {
     }
 
     /** Like skipOrThrow, for a name that denotes no relation in any schema that the statement searched. */
-    static void skipAbsentRelation(
+    public static void skipAbsentRelation(
             StatementContext context, QualifiedName name, boolean ifExists, NyalaException error) {
         CatalogView catalog = context.getScope().catalog();
         List<DefinitionKey> keys = new ArrayList<>();
@@ -120,7 +120,7 @@ public final class Definitions {
      *
      * @param keys the facts that cause error, which the commit verifies
      */
-    static void skipOrThrow(
+    public static void skipOrThrow(
             StatementContext context,
             boolean isConditional,
             NyalaException error,

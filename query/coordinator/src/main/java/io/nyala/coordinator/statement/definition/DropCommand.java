@@ -2,6 +2,7 @@ package io.nyala.coordinator.statement.definition;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.security.AccessDependencies;
 import io.nyala.coordinator.security.DefaultPrivilege;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
@@ -101,6 +102,7 @@ public record DropCommand(Statement.Drop drop) implements Command {
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                     "role \"" + role.name() + "\" cannot be dropped because default privileges depend on it");
         } else {
+            AccessDependencies.checkRoleIsUnused(catalog.getSnapshot(), role);
             context.addChange(new Change.DropRole(role.id()));
             removeComment(context, role.id());
         }

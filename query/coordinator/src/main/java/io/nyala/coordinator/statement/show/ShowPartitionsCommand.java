@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 public record ShowPartitionsCommand(Statement.ShowPartitions show) implements Command {
     @Override
     public Optional<List<ResultColumn>> describeColumns(StatementContext context) {
-        return Optional.of(getColumns(getTable(context)));
+        return Optional.of(getColumns(context.getScope().catalog().getTable(show.table())));
     }
 
     @Override

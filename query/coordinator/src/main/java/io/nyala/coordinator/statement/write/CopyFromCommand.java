@@ -42,7 +42,15 @@ public record CopyFromCommand(Statement.CopyFrom copy) implements Command {
         context.checkWritable("COPY FROM");
         SnapshotScope scope = context.getScope();
         TableMetadata table = scope.catalog().getTable(copy.table());
-        scope.catalog().checkPrivilege(table, Privilege.INSERT);
+        scope.catalog()
+                .checkColumnPrivilege(
+                        table,
+                        Privilege.INSERT,
+                        ParquetOptions.hasParquetFormat(copy.options()) ? table.getColumns() : getInputColumns(table));
+        if (scope.catalog().isRestrictedByPolicies(table)) {
+            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "COPY FROM not supported with row-level security")
+                    .withHint("Use INSERT statements instead.");
+        }
         TableWriteRunner writer = new TableWriteRunner(context, table);
         WriteResult result;
         try {

@@ -79,7 +79,7 @@ public final class InsertCommand implements Explainable {
 
     private Analyzed analyzeInsert(SnapshotScope scope) {
         TableMetadata table = scope.catalog().getTable(insert.table());
-        scope.catalog().checkPrivilege(table, Privilege.INSERT);
+
         if (insert.isOverwrite()) {
             scope.catalog().checkPrivilege(table, Privilege.DELETE);
         }

@@ -12,10 +12,8 @@ import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.query.Explainable;
 import io.nyala.coordinator.statement.query.SelectCommand;
 import io.nyala.coordinator.system.SnapshotScope;
-import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewMetadata;
-import io.nyala.parser.ast.RowAction;
 import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.history.AttemptProfile;
 import java.util.List;
@@ -119,15 +117,6 @@ public final class ModifyRowsCommand implements Explainable {
                     .withHint("Change the table that the view reads.");
         }
         TableMetadata table = scope.catalog().getTable(statement.target().name());
-        for (RowAction action : statement.actions()) {
-            if (action.kind() != RowAction.Kind.NOTHING) {
-                scope.catalog()
-                        .checkPrivilege(table, Privilege.valueOf(action.kind().name()));
-            }
-        }
-        if (statement.actions().stream().anyMatch(action -> action.kind() == RowAction.Kind.NOTHING)) {
-            scope.catalog().checkPrivilege(table, Privilege.SELECT);
-        }
         ChangedRows rows = scope.analyzer().analyzeModification(table, statement);
         return new Planned(
                 SelectCommand.describeResult(rows.returnedColumns()),

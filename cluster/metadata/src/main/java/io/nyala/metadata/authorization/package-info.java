@@ -1,0 +1,4 @@
+@NullMarked
+package io.nyala.metadata.authorization;
+
+import org.jspecify.annotations.NullMarked;

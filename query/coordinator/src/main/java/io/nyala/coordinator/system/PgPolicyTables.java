@@ -1,0 +1,97 @@
+package io.nyala.coordinator.system;
+
+import io.nyala.analyzer.ViewPrinter;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.RowPolicy;
+import io.nyala.metadata.relation.RelationHeader;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.parser.SourceToken;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The relations of pg_catalog that describe row policies. */
+final class PgPolicyTables {
+    private static final Map<Privilege, String> COMMAND_LETTERS =
+            Map.of(Privilege.SELECT, "r", Privilege.INSERT, "a", Privilege.UPDATE, "w", Privilege.DELETE, "d");
+
+    private PgPolicyTables() {}
+
+    static SystemTable<RowPolicy> definePolicy() {
+        return SystemTable.ofSmall("pg_policy", catalog -> RowPolicy.listAllPolicies(catalog.getSnapshot()).stream())
+                .addColumns("oid oid", RowPolicy::id)
+                .addColumns("polrelid oid", RowPolicy::tableId)
+                .addColumns("polname name", RowPolicy::name)
+                .addColumns(
+                        "polcmd char", policy -> policy.command() == null ? "*" : COMMAND_LETTERS.get(policy.command()))
+                .addColumns("polpermissive bool", RowPolicy::isPermissive)
+                .addColumns(
+                        "polroles oid[]",
+                        policy -> policy.roleIds().stream()
+                                .map(Integer::longValue)
+                                .toList())
+                .addLookups(
+                        "polqual text", (catalog, policy) -> formatCondition(catalog, policy, policy.usingCondition()))
+                .addLookups(
+                        "polwithcheck text",
+                        (catalog, policy) -> formatCondition(catalog, policy, policy.checkCondition()));
+    }
+
+    static SystemTable<RowPolicy> definePoliciesView() {
+        return SystemTable.ofSmall("pg_policies", catalog -> RowPolicy.listAllPolicies(catalog.getSnapshot()).stream())
+                .addLookups(
+                        "schemaname name",
+                        (catalog, policy) -> catalog.getSnapshot().getSchemaName(getTable(catalog, policy)))
+                .addLookups(
+                        "tablename name",
+                        (catalog, policy) -> getTable(catalog, policy).getName())
+                .addColumns("policyname name", RowPolicy::name)
+                .addLookups(
+                        "roles name[]",
+                        (catalog, policy) -> policy.roleIds().stream()
+                                .map(roleId -> roleId == Role.PUBLIC_ID ? "public" : catalog.getRoleName(roleId))
+                                .sorted()
+                                .toList())
+                .addColumns("permissive text", policy -> policy.isPermissive() ? "PERMISSIVE" : "RESTRICTIVE")
+                .addColumns(
+                        "cmd text",
+                        policy -> policy.command() == null
+                                ? "ALL"
+                                : policy.command().name())
+                .addLookups("qual text", (catalog, policy) -> formatCondition(catalog, policy, policy.usingCondition()))
+                .addLookups(
+                        "with_check text",
+                        (catalog, policy) -> formatCondition(catalog, policy, policy.checkCondition()));
+    }
+
+    private static TableMetadata getTable(CatalogView catalog, RowPolicy policy) {
+        return catalog.getSnapshot().findTable(policy.tableId()).orElseThrow();
+    }
+
+    /**
+     * Returns condition under the current names. If renames have made that impossible without an alias of the table, returns
+     * the whole query, so that the restore of a dump fails instead of creating another policy.
+     */
+    private static @Nullable String formatCondition(
+            CatalogView catalog, RowPolicy policy, @Nullable ViewDefinition condition) {
+        if (condition == null) {
+            return null;
+        }
+        TableMetadata table = getTable(catalog, policy);
+        ViewMetadata view = new ViewMetadata(
+                new RelationHeader(policy.id(), table.getSchemaId(), policy.name(), table.getOwnerId()), condition);
+        String query = Objects.requireNonNull(
+                CatalogRelation.of(catalog.getSnapshot(), view).formatViewQuery(catalog));
+        SourceToken token = SourceToken.listTokens(query).stream()
+                .filter(candidate -> Set.of("where", "as", "(").contains(candidate.syntax()))
+                .findFirst()
+                .orElseThrow();
+        return token.syntax().equals("where") && !ViewPrinter.isUnprintable(query)
+                ? query.substring(token.endIndex()).strip()
+                : query;
+    }
+}

@@ -1,0 +1,204 @@
+package io.nyala.testing.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.cli.NyalaCommand;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Policies and column grants on the paths that PostgreSQL lacks. The files in logic/access compare the others with it. */
+class RowPolicyTest extends ClientTestBase {
+    private static final String PASSWORD = "password-for-tests";
+
+    private String readerName;
+    private Connection reader;
+
+    @BeforeEach
+    void createTable() throws SQLException {
+        readerName = schemaName + "_reader";
+        execute(
+                "CREATE USER " + readerName + " PASSWORD '" + PASSWORD + "'",
+                "CREATE TABLE t PARTITIONED BY (tenant) AS SELECT n AS id, n % 2 AS tenant, CASE n % 2 WHEN 0 THEN '1' ELSE 'secret' END AS code FROM generate_series(1, 6) n",
+                "GRANT USAGE ON SCHEMA " + schemaName + " TO PUBLIC",
+                "GRANT ALL ON t TO " + readerName,
+                "CREATE POLICY even ON t USING (tenant = 0)",
+                "ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+        reader = openConnection(1, Map.of("user", readerName, "password", PASSWORD));
+    }
+
+    @AfterEach
+    void closeReader() throws SQLException {
+        reader.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"tenant = 0", "md5(tenant::text) = md5('0')", "id IN (SELECT 2 * n FROM generate_series(1, 3) n)"
+            })
+    void hiddenRowsReachNoExpressionAndSurviveWrites(String condition) throws SQLException {
+        execute("ALTER POLICY even ON t USING (" + condition + ")");
+        for (String rules : List.of("", "check_benefits", "all")) {
+            query(reader, "SET disabled_optimizer_rules = '" + rules + "'");
+            assertThat(query(reader, "SELECT count(*) FROM t JOIN generate_series(0, 2) n ON n = code::int"))
+                    .containsExactly("3");
+            query(reader, "UPDATE t SET code = code::int::text WHERE 1 / (1 - tenant) = 1");
+            query(reader, "DELETE FROM t USING generate_series(5, 6) n WHERE n = code::int");
+            query(
+                    reader,
+                    "MERGE INTO t USING generate_series(1, 2) n ON n = code::int WHEN MATCHED THEN UPDATE SET code = '2'");
+        }
+        query(reader, "DELETE FROM t WHERE id * code::int > 4");
+        assertThat(query("SELECT id, code FROM t ORDER BY id"))
+                .containsExactly("1|secret", "2|2", "3|secret", "5|secret");
+    }
+
+    @Test
+    void errorOfAPolicyQuotesNoValue() throws SQLException {
+        execute("ALTER POLICY even ON t USING (code::int > 0)");
+        assertFails(reader, "SELECT id FROM t", "22P02").hasMessageNotContaining("secret");
+        assertFails(reader, "DELETE FROM t", "22P02").hasMessageNotContaining("secret");
+    }
+
+    @Test
+    void statementsThatCannotApplyAPolicyAreRefused() throws SQLException {
+        assertFails(reader, "INSERT OVERWRITE t VALUES (8, 0, '1')", "42501");
+        assertFails(reader, "SHOW PARTITIONS t", "42501");
+        assertFails(reader, "COPY t FROM STDIN", "0A000").hasMessageContaining("row-level security");
+        assertThat(query("SELECT count(*) FROM t")).containsExactly("6");
+    }
+
+    @Test
+    void filesPlansAndCountersAreHidden() throws Exception {
+        for (String tableName : List.of("tables", "partitions", "files")) {
+            String sql = "SELECT 1 FROM system." + tableName + " WHERE schema_name = current_schema()";
+            assertThat(query(sql)).isNotEmpty();
+            assertThat(query(reader, sql)).isEmpty();
+        }
+        assertThat(String.join("", query(reader, "EXPLAIN ANALYZE SELECT id FROM t WHERE id = 5")))
+                .contains("Security Barrier t")
+                .doesNotContain("rows=", "files");
+        URI metricsUri =
+                URI.create("http://127.0.0.1:" + cluster.getNode("worker-2").getHttpPort() + "/metrics");
+        try (InputStream metrics = metricsUri.toURL().openStream()) {
+            assertThat(new String(metrics.readAllBytes(), StandardCharsets.UTF_8))
+                    .contains("nyala_metrics_withheld 1");
+        }
+    }
+
+    @Test
+    void cachedResultsAndPlansFollowPoliciesAndSettings() throws SQLException {
+        query(reader, "PREPARE total AS SELECT sum(id) FROM t");
+        assertTotal("12");
+        execute("ALTER POLICY even ON t USING (tenant = current_setting('app.tenant')::int)");
+        query(reader, "SET app.tenant = 1");
+        assertTotal("9");
+        query(reader, "SET app.tenant = 0");
+        assertTotal("12");
+        execute("ALTER TABLE t DISABLE ROW LEVEL SECURITY");
+        assertTotal("21");
+        execute("ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+        assertTotal("12");
+    }
+
+    @Test
+    void earlierVersionsHaveTheCurrentPoliciesAndGrants() throws SQLException {
+        execute("ALTER TABLE t DISABLE ROW LEVEL SECURITY");
+        String source = " FROM t FOR SYSTEM_VERSION AS OF "
+                + query("SELECT metadata_version()").getFirst();
+        execute(
+                "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
+                "TRUNCATE t",
+                "REVOKE ALL ON t FROM " + readerName,
+                "GRANT SELECT (id, code) ON t TO PUBLIC",
+                "ALTER TABLE t DROP COLUMN code");
+        assertThat(query(reader, "SELECT sum(id)" + source)).containsExactly("12");
+        assertFails(reader, "SELECT tenant" + source, "42501");
+        assertFails(reader, "SELECT code" + source, "42501");
+        execute("ALTER TABLE t ADD COLUMN label text", "ALTER POLICY even ON t USING (label IS NULL)");
+        assertFails(reader, "SELECT id" + source, "42501");
+    }
+
+    @Test
+    void undropAndDumpRestorePoliciesAndGrants() throws Exception {
+        execute(
+                "REVOKE ALL ON t FROM " + readerName,
+                "GRANT SELECT (id, tenant) ON t TO " + readerName,
+                "CREATE POLICY \"Small\" ON t AS RESTRICTIVE FOR SELECT TO " + readerName
+                        + " USING (t.id < 5 -- comment\n)",
+                "ALTER TABLE t RENAME tenant TO customer",
+                "ALTER TABLE t RENAME TO u",
+                "DROP TABLE u",
+                "UNDROP TABLE u");
+        ProcessResult dump = runClient("", "pg_dump", "--schema=" + schemaName);
+        assertThat(dump.exitStatus()).as(dump.output()).isZero();
+        execute("DROP SCHEMA " + schemaName + " CASCADE");
+        ProcessResult restore = runClient(dump.output(), "psql", "--no-psqlrc", "--set=ON_ERROR_STOP=on");
+        assertThat(restore.exitStatus()).as(restore.output()).isZero();
+
+        assertThat(query(reader, "SELECT * EXCLUDE (code) FROM u ORDER BY id")).containsExactly("2|0", "4|0");
+        assertFails(reader, "SELECT code FROM u", "42501");
+        assertThat(runClient("\\d " + schemaName + ".u\n\\dp " + schemaName + ".u", "psql", "--no-psqlrc")
+                        .output())
+                .contains("POLICY \"even\"", "(customer = 0)", readerName + "=r/admin")
+                .doesNotContain("ERROR");
+    }
+
+    @Test
+    void exportWritesTheVisibleRows(@TempDir Path directory) throws Exception {
+        String url = "postgresql://%s:%s@127.0.0.1:%d/nyala"
+                .formatted(
+                        readerName, PASSWORD, URI.create(cluster.getSqlUrl(0)).getPort());
+        Path tree = directory.resolve("tree");
+        assertThat(NyalaCommand.createCommandLine()
+                        .execute("export", "--url", url, "--table", schemaName + ".t", tree.toString()))
+                .isZero();
+        assertThat(tree.toFile().list()).containsExactly("tenant=0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT id FROM t", "INSERT INTO t VALUES (8, 0)", "UPDATE t SET id = 0"})
+    void repeatableReadFailsAfterANewPolicyOrALostColumn(String sql) throws SQLException {
+        execute("REVOKE ALL ON t FROM " + readerName, "GRANT ALL (id, tenant) ON t TO PUBLIC");
+        for (String change :
+                List.of("CREATE POLICY small ON t AS RESTRICTIVE USING (id < 9)", "REVOKE ALL (id) ON t FROM PUBLIC")) {
+            query(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+            assertThat(query(reader, "SELECT count(*) FROM t")).containsExactly("3");
+            execute(change);
+            assertFails(reader, sql, "40001");
+            query(reader, "ROLLBACK");
+        }
+    }
+
+    @Test
+    void literalOfAPolicyKeepsItsTimeZone() throws SQLException {
+        execute(
+                "SET TIME ZONE 'UTC'",
+                "CREATE TABLE events AS SELECT timestamptz '2025-12-31 20:00' AS at",
+                "GRANT ALL ON events TO PUBLIC",
+                "ALTER TABLE events ENABLE ROW LEVEL SECURITY",
+                "CREATE POLICY recent ON events USING (at >= '2026-01-01')");
+        query(reader, "SET TIME ZONE 'Asia/Tokyo'");
+        assertThat(query(reader, "TABLE events")).isEmpty();
+        assertFails(reader, "INSERT INTO events VALUES ('2026-01-01 08:00')", "42501");
+        query(reader, "INSERT INTO events VALUES ('2026-01-01 10:00')");
+        assertThat(query("SELECT max(at) FROM events")).containsExactly("2026-01-01 01:00:00+00");
+    }
+
+    private void assertTotal(String expectedTotal) throws SQLException {
+        for (int runIndex = 0; runIndex < 5; runIndex++) {
+            assertThat(query(reader, "EXECUTE total")).containsExactly(expectedTotal);
+        }
+    }
+}
