@@ -261,7 +261,8 @@ final class HostedAttempt implements StreamListener {
                 output.maxSenderCount(),
                 files,
                 work.isReplaceable(),
-                assignment.backup());
+                assignment.backup(),
+                assignment.routes().getRelayGroupsMap().get(fragmentId));
         Outbox outbox = host.exchange().openOutbox(source, output.receivers(), output.keyRoutes(), this);
         synchronized (this) {
             outboxes.add(outbox);

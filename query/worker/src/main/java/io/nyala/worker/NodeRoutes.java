@@ -2,10 +2,8 @@ package io.nyala.worker;
 
 import io.nyala.plan.routing.KeyRange;
 import io.nyala.plan.routing.KeyRoutes;
-import io.nyala.rpc.NodeAddress;
 import io.nyala.worker.exchange.Endpoint;
 import io.nyala.worker.exchange.FileTally;
-import io.nyala.worker.proto.EndpointSpec;
 import io.nyala.worker.proto.RoutedInput;
 import io.nyala.worker.proto.RoutedOutput;
 import io.nyala.worker.proto.RoutedReceiver;
@@ -26,10 +24,6 @@ record NodeRoutes(NodeAssignment assignment) {
             List<Endpoint> receivers,
             int maxSenderCount,
             @Nullable KeyRoutes keyRoutes) {}
-
-    static Endpoint decodeEndpoint(EndpointSpec spec) {
-        return new Endpoint(spec.getName(), spec.getIncarnation(), new NodeAddress(spec.getHost(), spec.getPort()));
-    }
 
     /** Returns the streams that this node receives from fragmentId. */
     Input getInput(int fragmentId) {
@@ -57,7 +51,7 @@ record NodeRoutes(NodeAssignment assignment) {
             for (int index = 0; index < receiver.getBoundsCount(); index += 2) {
                 ranges.add(new KeyRange(receiver.getBounds(index), receiver.getBounds(index + 1)));
             }
-            receivers.add(decodeEndpoint(receiver.getEndpoint()));
+            receivers.add(Endpoint.of(receiver.getEndpoint()));
             rangesByReceiver.add(ranges);
         }
         return new Output(

@@ -27,9 +27,8 @@ public final class StartDecoder {
         List<FragmentWork> fragments = new ArrayList<>();
         for (int fragmentId : start.getAssignedFragmentIdsList()) {
             FragmentSpec spec = start.getFragments(fragmentId);
-            List<Endpoint> receivers = spec.getReceiversList().stream()
-                    .map(NodeRoutes::decodeEndpoint)
-                    .toList();
+            List<Endpoint> receivers =
+                    spec.getReceiversList().stream().map(Endpoint::of).toList();
             fragments.add(
                     new FragmentWork(PlanCodec.decodeFragment(spec.getPlan()), receivers, spec.getIsReplaceable()));
         }

@@ -5,6 +5,7 @@ import io.nyala.daemon.http.HttpResponse;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerState;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.worker.exchange.MessageTypes;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -83,6 +84,10 @@ final class Metrics {
                 IntStream.range(0, RpcTransport.MESSAGE_TYPE_COUNT)
                         .mapToLong(transport::getReceivedBytes)
                         .sum());
+        addCounter(
+                "nyala_relayed_bytes",
+                "Bytes of exchange streams received through relays",
+                transport.getReceivedBytes(MessageTypes.FRAME_BUNDLE));
         addGauge(
                 "nyala_incarnation",
                 "This node's incarnation",

@@ -19,10 +19,13 @@ import io.nyala.runtime.admission.QueryCost;
 import io.nyala.runtime.schedule.Exclusions;
 import io.nyala.runtime.schedule.FragmentScheduler;
 import io.nyala.runtime.schedule.Participant;
+import io.nyala.runtime.schedule.RelayGroups;
 import io.nyala.runtime.schedule.RouteTable;
 import io.nyala.runtime.schedule.Schedule;
 import io.nyala.runtime.schedule.SchedulingHistory;
 import io.nyala.runtime.schedule.SchedulingInput;
+import io.nyala.worker.exchange.FrameRelay;
+import io.nyala.worker.proto.RelayGroup;
 import io.nyala.worker.proto.ResourceRequest;
 import io.nyala.worker.proto.ResourceRequest.Admission;
 import java.util.ArrayList;
@@ -44,7 +47,16 @@ import picocli.CommandLine.Option;
 @Command(name = "plans", description = "Plans and schedules the queries for an idle cluster of any size, in this JVM")
 public final class PlansCommand implements Runnable {
     private static final List<String> FIGURE_NAMES = List.of(
-            "plan ms", "schedule ms", "files", "workers", "receivers", "streams", "permits", "scan ms", "longest scan");
+            "plan ms",
+            "schedule ms",
+            "files",
+            "workers",
+            "receivers",
+            "streams",
+            "if relayed",
+            "permits",
+            "scan ms",
+            "longest scan");
     private static final long NODE_OPENING_NANOS = 4_000_000;
 
     @Mixin
@@ -146,7 +158,8 @@ public final class PlansCommand implements Runnable {
                     .mapToInt(id -> schedule.nodesByFragmentId().get(id).size())
                     .max()
                     .orElse(0),
-            countStreams(schedule),
+            countMessages(schedule, false),
+            countMessages(schedule, true),
             (double) countPermits(plan, schedule),
             nodes.stream().mapToDouble(Participant::getWorkNanos).sum() / 1e6,
             nodes.stream().mapToDouble(Participant::getWorkNanos).max().orElse(0) / 1e6
@@ -161,17 +174,25 @@ public final class PlansCommand implements Runnable {
         }
     }
 
-    private static int countStreams(Schedule schedule) {
-        int streamCount = 0;
+    /** Returns the messages that end all streams, without their acknowledgements. */
+    private static double countMessages(Schedule schedule, boolean areStreamsSmall) {
+        double messageCount = 0;
         for (int fragmentId : schedule.consumerIds().keySet()) {
             RouteTable routes = schedule.routeTables().get(fragmentId);
+            Map<Participant, RelayGroup> groups =
+                    areStreamsSmall ? RelayGroups.assignGroups(schedule, fragmentId) : Map.of();
             for (Participant sender : schedule.nodesByFragmentId().get(fragmentId)) {
-                streamCount += routes == null
+                int receiverCount = routes == null
                         ? schedule.getReceivers(fragmentId).size()
                         : routes.getRoutes(sender).size();
+                RelayGroup group = groups.get(sender);
+                messageCount += group == null
+                        ? receiverCount
+                        : Math.ceilDiv(receiverCount, FrameRelay.getGroupSize(receiverCount))
+                                + (double) receiverCount / group.getSenderCount();
             }
         }
-        return streamCount;
+        return messageCount;
     }
 
     private static long countPermits(PlannedQuery plan, Schedule schedule) {

@@ -29,15 +29,6 @@ final class RouteEncoder {
         this.tallyFinder = tallyFinder;
     }
 
-    static EndpointSpec encodeEndpoint(Endpoint endpoint) {
-        return EndpointSpec.newBuilder()
-                .setName(endpoint.name())
-                .setIncarnation(endpoint.incarnation())
-                .setHost(endpoint.address().host())
-                .setPort(endpoint.address().port())
-                .build();
-    }
-
     void addRoutes(Participant node, RouteSpec.Builder routes) {
         if (node.getFragmentIds().contains(fragmentId)) {
             routes.putOutputs(fragmentId, encodeOutput(node));
@@ -50,7 +41,7 @@ final class RouteEncoder {
         table.getRoutes(sender).forEach((receiver, ranges) -> {
             RoutedReceiver.Builder spec = RoutedReceiver.newBuilder()
                     .setEndpoint(endpoints.computeIfAbsent(
-                            receiver, _ -> encodeEndpoint(Endpoint.of(receiver.getWorker()))));
+                            receiver, _ -> Endpoint.of(receiver.getWorker()).toSpec()));
             ranges.forEach(range -> spec.addBounds(range.minimum()).addBounds(range.maximum()));
             output.addReceivers(spec)
                     .setMaxSenderCount(Math.max(

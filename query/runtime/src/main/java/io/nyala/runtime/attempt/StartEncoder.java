@@ -13,6 +13,7 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.runtime.schedule.Participant;
+import io.nyala.runtime.schedule.RelayGroups;
 import io.nyala.runtime.schedule.Schedule;
 import io.nyala.runtime.schedule.Schedule.ReplicatedFile;
 import io.nyala.worker.FileListCodec;
@@ -26,6 +27,7 @@ import io.nyala.worker.proto.BackupSpec;
 import io.nyala.worker.proto.FileSpec;
 import io.nyala.worker.proto.FragmentSpec;
 import io.nyala.worker.proto.MappingSpec;
+import io.nyala.worker.proto.RelayGroup;
 import io.nyala.worker.proto.RouteSpec;
 import io.nyala.worker.proto.ScanSpec;
 import io.nyala.worker.proto.StartRequest;
@@ -50,6 +52,7 @@ final class StartEncoder {
     private final Map<Integer, TableScan> scansById = new HashMap<>();
     private final Map<List<Integer>, MappingSpec> mappingSpecs = new HashMap<>();
     private final List<RouteEncoder> routeEncoders = new ArrayList<>();
+    private final Map<Integer, Map<Participant, RelayGroup>> relayGroupsByFragmentId = new HashMap<>(0);
     private byte @Nullable [] sharedPart;
 
     StartEncoder(
@@ -84,6 +87,13 @@ final class StartEncoder {
         schedule.routeTables()
                 .forEach((fragmentId, table) ->
                         routeEncoders.add(new RouteEncoder(fragmentId, table, node -> getTally(fragmentId, node))));
+        if (request.snapshot().hasFeature(Feature.EXCHANGE_RELAYS)) {
+            schedule.consumerIds()
+                    .keySet()
+                    .forEach(fragmentId ->
+                            relayGroupsByFragmentId.put(fragmentId, RelayGroups.assignGroups(schedule, fragmentId)));
+            relayGroupsByFragmentId.values().removeIf(Map::isEmpty);
+        }
     }
 
     /** Returns the files that node scans in a fragment, without the replicated ones. */
@@ -149,13 +159,22 @@ final class StartEncoder {
 
     /** A backup scan has the routes of the node that it may replace, since each of its receivers awaits the whole group. */
     private RouteSpec encodeRoutes(int nodeIndex) {
-        if (routeEncoders.isEmpty()) {
+        if (!hasRoutes()) {
             return RouteSpec.getDefaultInstance();
         }
         RouteSpec.Builder routes = RouteSpec.newBuilder();
-        routeEncoders.forEach(
-                encoder -> encoder.addRoutes(schedule.participants().get(nodeIndex), routes));
+        Participant node = schedule.participants().get(nodeIndex);
+        routeEncoders.forEach(encoder -> encoder.addRoutes(node, routes));
+        relayGroupsByFragmentId.forEach((fragmentId, groups) -> {
+            if (groups.containsKey(node)) {
+                routes.putRelayGroups(fragmentId, groups.get(node));
+            }
+        });
         return routes.build();
+    }
+
+    private boolean hasRoutes() {
+        return !routeEncoders.isEmpty() || !relayGroupsByFragmentId.isEmpty();
     }
 
     private static FileTally addFiles(FileTally tally, TableScan scan, List<ScanFile> files) {
@@ -171,7 +190,7 @@ final class StartEncoder {
             sharedPart = createSharedPart().toByteArray();
         }
         nodePart.addAllAssignedFragmentIds(participant.getFragmentIds());
-        if (!routeEncoders.isEmpty()) {
+        if (hasRoutes()) {
             nodePart.setRoutes(encodeRoutes(nodePart.getNodeIndex()));
         }
         participant.getFilesByScanId().forEach((scanId, files) -> {
@@ -212,7 +231,7 @@ final class StartEncoder {
             if (!nodes.equals(schedule.participants().subList(0, 1))) {
                 spec.setPlan(PlanCodec.encodeFragment(fragment));
                 for (Endpoint receiver : schedule.getReceivers(fragment.id())) {
-                    spec.addReceivers(RouteEncoder.encodeEndpoint(receiver));
+                    spec.addReceivers(receiver.toSpec());
                 }
             }
         }

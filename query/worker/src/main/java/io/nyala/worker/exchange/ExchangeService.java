@@ -52,6 +52,7 @@ public final class ExchangeService {
 
     private final RpcTransport transport;
     private final ExchangeMemory memory;
+    private final FrameRelay relay;
 
     @GuardedBy("this")
     private final Map<Long, AttemptInboxes> attempts = new HashMap<>();
@@ -69,6 +70,7 @@ public final class ExchangeService {
     public ExchangeService(RpcTransport transport, ExchangeMemory memory) {
         this.memory = memory;
         this.transport = transport;
+        this.relay = new FrameRelay(transport, this, memory);
         transport.registerHandler(
                 MessageTypes.FRAME, message -> receiveFrame(parseFrame(message), message.getConnection()));
         transport.registerHandler(MessageTypes.CREDIT, message -> receiveCredit(message.parsePayload(Credit.parser())));
@@ -144,10 +146,13 @@ public final class ExchangeService {
                 }
             }));
         }
-        return new Outbox(streams, keyRoutes, () -> listener.finishFragmentOutput(source.isReplaceable()));
+        RelayClient relayClient = source.relayGroup() == null
+                ? null
+                : new RelayClient(relay, source, source.relayGroup(), receivers, listener, getControlLoop());
+        return new Outbox(streams, keyRoutes, relayClient, () -> listener.finishFragmentOutput(source.isReplaceable()));
     }
 
-    /** @param connection the route for credit, or null for a frame that arrived in a report */
+    /** @param connection the route for credit, or null for a frame that arrived in a report or from a relay */
     public void receiveFrame(Frame frame, @Nullable Connection connection) {
         Inbox inbox = getInbox(frame.getAttemptId(), frame.getFragmentId());
         if (frame.getBackupGroupId() != 0) {

@@ -10,6 +10,8 @@ public final class MessageTypes {
     public static final int CREDIT = 105;
     public static final int LIST_QUERIES = 106;
     public static final int CANCEL_QUERY = 107;
+    public static final int RELAY = 108;
+    public static final int FRAME_BUNDLE = 109;
 
     private MessageTypes() {}
 }

@@ -16,9 +16,15 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox implements RoutedSink {
     private final List<OutboundStream> streams;
     private final @Nullable KeyRoutes keyRoutes;
+    private final @Nullable RelayClient relayClient;
     private final Runnable finishListener;
 
-    Outbox(List<OutboundStream> streams, @Nullable KeyRoutes keyRoutes, Runnable finishListener) {
+    Outbox(
+            List<OutboundStream> streams,
+            @Nullable KeyRoutes keyRoutes,
+            @Nullable RelayClient relayClient,
+            Runnable finishListener) {
+        this.relayClient = relayClient;
         this.keyRoutes = keyRoutes;
         this.streams = streams;
         this.finishListener = finishListener;
@@ -93,6 +99,9 @@ public final class Outbox implements RoutedSink {
 
     @Override
     public void finishOutput() {
+        if (relayClient != null) {
+            relayClient.finishSmallStreams(streams);
+        }
         for (OutboundStream stream : streams) {
             if (!stream.doneFuture.isDone()) {
                 stream.finishStream();

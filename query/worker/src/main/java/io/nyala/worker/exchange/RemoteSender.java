@@ -18,7 +18,7 @@ final class RemoteSender implements Inbox.Sender {
     @GuardedBy("this")
     private boolean isDone;
 
-    /** @param connection null for a stream that arrived whole in a report, and so needs no credit */
+    /** @param connection null for a stream that arrived whole in a report or from a relay, and so needs no credit */
     RemoteSender(@Nullable Connection connection, Frame frame) {
         this.connection = connection;
         this.route = Credit.newBuilder()

@@ -20,7 +20,7 @@ final class RemoteStream extends OutboundStream {
     static final int FRAME_BYTES = 64 << 10;
 
     /** The first frame binds its receiver to this sender, so a scan that may be replaced holds it back for longer. */
-    private static final int REPLACEABLE_FRAME_BYTES = 512 << 10;
+    static final int REPLACEABLE_FRAME_BYTES = 512 << 10;
 
     private final ExchangeService service;
     private final Endpoint receiver;
@@ -33,6 +33,9 @@ final class RemoteStream extends OutboundStream {
 
     @GuardedBy("this")
     private @Nullable Connection connection;
+
+    @GuardedBy("this")
+    private boolean isRelayed;
 
     RemoteStream(
             ExchangeService service,
@@ -74,7 +77,7 @@ final class RemoteStream extends OutboundStream {
     void finishStream() {
         Frame wholeStream;
         synchronized (this) {
-            if (doneFuture.isDone()) {
+            if (doneFuture.isDone() || isRelayed) {
                 return;
             }
             frame.setIsLast(true).setTotalBatchCount(totalBatchCount);
@@ -86,6 +89,22 @@ final class RemoteStream extends OutboundStream {
         }
         listener.addInlineFrame(wholeStream);
         stopStream();
+    }
+
+    synchronized long getBufferedBytes() {
+        return bufferedBytes;
+    }
+
+    /**
+     * Ends the stream and returns its only frame, which the caller must deliver. Returns null and has no effect if the stream
+     * has more than maxBytes, has sent a frame, or can travel in a report.
+     */
+    synchronized @Nullable Frame takeWholeStream(long maxBytes) {
+        if (connection != null || bufferedBytes > maxBytes || doneFuture.isDone() || listener.isCoordinator(receiver)) {
+            return null;
+        }
+        isRelayed = true;
+        return frame.setIsLast(true).setTotalBatchCount(totalBatchCount).build();
     }
 
     @GuardedBy("this")

@@ -1,6 +1,7 @@
 package io.nyala.worker.exchange;
 
 import io.nyala.worker.proto.BackupSpec;
+import io.nyala.worker.proto.RelayGroup;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param senderCount the number of nodes of the fragment that share a receiver's buffer
  * @param isReplaceable whether backup scans may replace the output
  * @param backup null unless this is a backup scan
+ * @param relayGroup null if all streams are sent directly
  */
 public record StreamSource(
         long attemptId,
@@ -18,4 +20,5 @@ public record StreamSource(
         int senderCount,
         FileTally files,
         boolean isReplaceable,
-        @Nullable BackupSpec backup) {}
+        @Nullable BackupSpec backup,
+        @Nullable RelayGroup relayGroup) {}

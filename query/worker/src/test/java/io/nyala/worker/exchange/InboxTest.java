@@ -162,6 +162,6 @@ class InboxTest {
     }
 
     private static StreamSource createSource(int senderIndex) {
-        return new StreamSource(1, 1, senderIndex, 2, FileTally.EMPTY, false, null);
+        return new StreamSource(1, 1, senderIndex, 2, FileTally.EMPTY, false, null, null);
     }
 }

@@ -177,7 +177,7 @@ class RemoteStreamTest {
             }
         };
         return sender.openOutbox(
-                new StreamSource(ATTEMPT_ID, FRAGMENT_ID, 0, 1, FileTally.EMPTY, isReplaceable, null),
+                new StreamSource(ATTEMPT_ID, FRAGMENT_ID, 0, 1, FileTally.EMPTY, isReplaceable, null, null),
                 List.of(new Endpoint(
                         "receiver", receiver.getLocalIdentity().incarnation(), receiver.getLocalAddress())),
                 null,

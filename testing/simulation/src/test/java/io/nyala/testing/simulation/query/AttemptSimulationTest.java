@@ -13,20 +13,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Concurrent queries under seeded faults. -Dnyala.attemptSeedCount and -Dnyala.attemptWorkerCount set the size of the run. */
 class AttemptSimulationTest {
     private static final int WORKER_COUNT = Integer.getInteger("nyala.attemptWorkerCount", 9);
     private static final int QUERY_COUNT = 40;
 
-    @Test
-    void everyQueryEndsWithAllRowsOrAnErrorAndLeavesNothing() {
+    /** @param isWide whether every query is a shuffle to all workers, which uses relays */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyQueryEndsWithAllRowsOrAnErrorAndLeavesNothing(boolean isWide) {
         int seedCount = Integer.getInteger("nyala.attemptSeedCount", 150);
         long answeredCount = 0;
         for (int seed = 0; seed < seedCount; seed++) {
             try {
-                answeredCount += runSeed(seed);
+                answeredCount += runSeed(seed, isWide);
             } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed " + seed, e);
             }
@@ -34,7 +37,7 @@ class AttemptSimulationTest {
         assertThat(answeredCount).isGreaterThan((long) seedCount * QUERY_COUNT / 2);
     }
 
-    private static long runSeed(int seed) {
+    private static long runSeed(int seed, boolean isWide) {
         QueryCluster cluster = new QueryCluster(seed, WORKER_COUNT);
         Simulator simulator = cluster.simulator;
         RandomGenerator random = simulator.getRandom();
@@ -43,10 +46,16 @@ class AttemptSimulationTest {
         for (int index = 0; index < QUERY_COUNT; index++) {
             String name = simulator.chooseElement(cluster.membership.getWorkerNames());
             if (cluster.network.getProcess(name).isRunning()) {
+                ModelQuery query = ModelQuery.createRandom(random, WORKER_COUNT);
                 Run run = cluster.startQuery(
                         name,
-                        ModelQuery.createRandom(random, WORKER_COUNT),
-                        new RunOptions(1 + random.nextInt(3), 0, random.nextInt(4) > 0, random.nextInt(4000), false));
+                        isWide ? query.toWideShuffle() : query,
+                        new RunOptions(
+                                1 + random.nextInt(3),
+                                0,
+                                random.nextInt(4) > 0,
+                                isWide ? 0 : random.nextInt(4000),
+                                false));
                 runs.add(run);
                 if (random.nextInt(10) == 0) {
                     simulator.schedule(simulator.chooseDuration(Duration.ofMillis(60)), run::cancelQuery);

@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A plan for ModelExecution, with its files. Replica set n is the workers n, n + 1 and n + 2. */
-record ModelQuery(Shape shape, List<DataFile> files, int workerCount) {
+record ModelQuery(Shape shape, List<DataFile> files, int workerCount, long shuffleBytes) {
     enum Shape {
         /** The scans send their rows to the coordinator. */
         GATHER,
@@ -41,6 +41,15 @@ record ModelQuery(Shape shape, List<DataFile> files, int workerCount) {
     }
 
     private static final long SHUFFLE_BYTES = 24L << 20;
+
+    ModelQuery(Shape shape, List<DataFile> files, int workerCount) {
+        this(shape, files, workerCount, SHUFFLE_BYTES);
+    }
+
+    /** Returns a shuffle of the same files that every worker receives. */
+    ModelQuery toWideShuffle() {
+        return new ModelQuery(Shape.SHUFFLE, files, workerCount, workerCount * (64L << 20));
+    }
 
     static ModelQuery createRandom(RandomGenerator random, int workerCount) {
         int fileCount = 1 + random.nextInt(random.nextBoolean() ? 3 : 3 * workerCount);
@@ -113,7 +122,7 @@ record ModelQuery(Shape shape, List<DataFile> files, int workerCount) {
         List<Fragment> fragments = new ArrayList<>();
         fragments.add(createFragment(0, createSource(1), Fragment.Placement.COORDINATOR, Fragment.Output.RESULT, 0));
         if (shape != Shape.GATHER) {
-            long inputBytes = shape == Shape.SHUFFLE ? SHUFFLE_BYTES : 0;
+            long inputBytes = shape == Shape.SHUFFLE ? shuffleBytes : 0;
             fragments.add(
                     createFragment(1, createSource(2), Fragment.Placement.HASH, Fragment.Output.BROADCAST, inputBytes));
         }
