@@ -25,11 +25,11 @@ class RelayedExchangeTest {
                 .awaitFeatureLevel();
         cluster.executeSql(
                 0,
-                "CREATE TABLE accounts PARTITIONED BY (part) AS SELECT id, id / 50 AS part FROM generate_series(1, 5000) id");
+                "CREATE TABLE accounts PARTITIONED BY (part) AS SELECT id, id / 16 AS part FROM generate_series(1, 5000) id");
         // Each file spans the ids of all accounts but the last 10, and the ids up to 0 have no account.
         cluster.executeSql(
                 0,
-                "CREATE TABLE payments PARTITIONED BY (part) AS SELECT id - 1000 AS account_id, (id + copy * 7) % 40 AS part"
+                "CREATE TABLE payments PARTITIONED BY (part) AS SELECT id - 1000 AS account_id, (id + copy * 7) % 300 AS part"
                         + " FROM generate_series(1, 5990) id, generate_series(1, 3) copy");
     }
 
@@ -45,7 +45,7 @@ class RelayedExchangeTest {
         try (Connection connection = cluster.openConnection(1)) {
             LocalCluster.executeSql(
                     connection,
-                    "SET query_cache = off; SET node_opening_micros = 0;"
+                    "SET query_cache = off; SET hedging = off; SET node_opening_micros = 0;"
                             + " SET disabled_optimizer_rules = 'check_benefits,gather_small_inputs,replicate_scans'");
             double initialBytes = sumRelayedBytes();
             Await.waitUntil("a relay has forwarded rows", () -> {
