@@ -40,7 +40,11 @@ public final class ExecutionEngine implements AutoCloseable {
     /** Starts this node's part of a query attempt, and returns at once. Errors arrive through the handle. */
     public QueryHandle startQuery(
             List<FragmentAssignment> assignments, EvaluationContext evaluationContext, QueryShare share) {
-        return startQuery(assignments, evaluationContext, share, spillManager::createSpace);
+        return startQuery(
+                assignments,
+                evaluationContext,
+                share,
+                errorHandler -> spillManager.createSpace(share.spillLimitBytes(), errorHandler));
     }
 
     /** Like startQuery, for work of no client. It fails with DISK_FULL when a query needs its spill space. */
@@ -54,7 +58,7 @@ public final class ExecutionEngine implements AutoCloseable {
             QueryShare share,
             Function<Consumer<Throwable>, SpillSpace> spillSpaceFactory) {
         QueryExecution query = new QueryExecution(
-                scheduler.createQueue(share.roleId(), share.isBackground(), share.delayNanos()),
+                scheduler.createQueue(share.owner(), share.isBackground(), share.delayNanos()),
                 memoryPool,
                 Math.min(config.queryMemoryLimitBytes(), share.memoryLimitBytes()),
                 spillSpaceFactory,

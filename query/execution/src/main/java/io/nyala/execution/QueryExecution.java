@@ -43,7 +43,7 @@ final class QueryExecution implements QueryHandle {
             Consumer<QueryExecution> endListener) {
         this.queue = queue;
         this.endListener = endListener;
-        this.memory = memoryPool.registerQuery(queue.getRoleId(), memoryLimitBytes, this::cancelQuery);
+        this.memory = memoryPool.registerQuery(queue.getOwner(), memoryLimitBytes, this::cancelQuery);
         this.spillSpace = spillSpaceFactory.apply(this::reportError);
     }
 

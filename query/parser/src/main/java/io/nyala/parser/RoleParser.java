@@ -33,6 +33,9 @@ final class RoleParser {
     static Statement parseAlterRole(TokenStream tokens) {
         String name = tokens.readIdentifier();
         tokens.rejectFeature("this form of ALTER ROLE", "rename", "in");
+        if (tokens.acceptSequence("resource", "group")) {
+            return ResourceGroupParser.parseAssignment(tokens, name);
+        }
         if (tokens.isAt("set") || tokens.isAt("reset")) {
             return switch (tokens.isAt("set") ? SessionParser.parseSet(tokens) : SessionParser.parseReset(tokens)) {
                 case Statement.SetVariable set

@@ -29,6 +29,9 @@ final class StatementParser {
     }
 
     private static Statement parseStatement(TokenStream tokens) {
+        if (ResourceGroupParser.isAtStatement(tokens)) {
+            return ResourceGroupParser.parseStatement(tokens);
+        }
         String keyword = tokens.peekSyntax();
         return switch (keyword) {
             case "select", "values", "table", "with", "(", "insert", "update", "delete", "merge" ->

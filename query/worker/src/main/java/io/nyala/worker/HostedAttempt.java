@@ -10,6 +10,7 @@ import io.nyala.execution.cache.AggregateCache;
 import io.nyala.execution.compile.FragmentAssignment;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.execution.exchange.ExchangeSource;
+import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode.RemoteSource;
@@ -179,6 +180,7 @@ final class HostedAttempt implements StreamListener {
                 .setPeakMemoryBytes(statistics.peakMemoryBytes())
                 .setCachedFileCount(statistics.sumCounter(AggregateCache.CACHED_FILES_COUNTER))
                 .setRejectedFileCount(statistics.sumCounter(AggregateCache.REJECTED_FILES_COUNTER))
+                .setScannedByteCount(statistics.sumCounter(OperatorContext.READ_BYTES_COUNTER))
                 .setScannedRowCount(statistics.scannedRowCount());
         // The coordinator sums the spilled bytes from the counters of the operators.
         boolean includesCounters = isProfiled || statistics.getSpilledBytes() > 0;

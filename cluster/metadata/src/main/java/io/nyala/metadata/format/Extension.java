@@ -29,6 +29,8 @@ public enum Extension implements Tagged {
     CLUSTER_LAST_REMOVAL(24),
     /** The last segment of each worker that system.query_history has. */
     CLUSTER_QUERY_HISTORY_WATERMARKS(50),
+    /** The id of the role's resource group. An id that names no group stands for none. */
+    ROLE_RESOURCE_GROUP(51),
 
     /** The number of transactions that read the table's rows and renamed it, or renamed or dropped one of its columns. */
     TABLE_MIGRATION_COUNT(21),

@@ -1,5 +1,6 @@
 package io.nyala.storage.read;
 
+import io.nyala.common.share.ShareOwner;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -7,12 +8,12 @@ import java.util.function.LongPredicate;
 /** The disk time and the buffers that one query's reads use on all disks of this worker. Thread-safe. */
 public final class ReadAccount {
     /** The account of all background work. It has no buffers. */
-    public static final ReadAccount MAINTENANCE = new ReadAccount(0, _ -> false, _ -> {});
+    public static final ReadAccount MAINTENANCE = new ReadAccount(ShareOwner.SYSTEM, _ -> false, _ -> {});
 
     /** Less than a hard disk transfers in the time of a seek, so that a lookup of many columns ranks before a scan. */
     private static final long SEEK_COST_BYTES = 128 << 10;
 
-    final int roleId;
+    final ShareOwner owner;
 
     private final LongPredicate bufferAcquirer;
     private final LongConsumer bufferReleaser;
@@ -20,12 +21,12 @@ public final class ReadAccount {
     private final AtomicLong bufferBytes = new AtomicLong();
 
     /**
-     * @param roleId the accounts of one role share its turns at a disk
+     * @param owner the accounts of one role share its turns at a disk
      * @param bufferAcquirer charges a number of bytes to the worker's budget, or returns false if they do not fit
      * @param bufferReleaser returns bytes to that budget
      */
-    public ReadAccount(int roleId, LongPredicate bufferAcquirer, LongConsumer bufferReleaser) {
-        this.roleId = roleId;
+    public ReadAccount(ShareOwner owner, LongPredicate bufferAcquirer, LongConsumer bufferReleaser) {
+        this.owner = owner;
         this.bufferAcquirer = bufferAcquirer;
         this.bufferReleaser = bufferReleaser;
     }

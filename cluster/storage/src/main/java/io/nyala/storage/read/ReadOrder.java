@@ -1,6 +1,10 @@
 package io.nyala.storage.read;
 
+import io.nyala.common.share.ShareOwner;
+import io.nyala.common.share.ShareUsage;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The order in which a disk serves waiting requests: the first reads of each query, then the further reads of long queries,
- * then maintenance. Within a lane, roles are served round-robin, and so are a role's accounts, each in FIFO order.
+ * then maintenance. Within a lane, groups get turns by weight; a group's roles and a role's accounts are served
+ * round-robin, each in FIFO order.
  * Its DiskQueue's monitor guards it.
  */
 final class ReadOrder<T> {
@@ -22,10 +27,22 @@ final class ReadOrder<T> {
 
     static final int MAX_MAINTENANCE_SKIP_COUNT = 15;
 
+    /** The virtual time between the turns of a role of weight 1. */
+    private static final long TURN_INTERVAL = 1 << 20;
+
+    private final class RoleQueue {
+        final SequencedMap<ReadAccount, Queue<T>> requestsByAccount = new LinkedHashMap<>();
+
+        /** The virtualTime of the role's next turn. */
+        long dueTime;
+    }
+
     private final class Lane {
-        final SequencedMap<Integer, SequencedMap<ReadAccount, Queue<T>>> accountsByRoleId = new LinkedHashMap<>();
+        final Map<ShareOwner, RoleQueue> queuesByOwner = new LinkedHashMap<>();
+        final ShareUsage waitingRoleCounts = new ShareUsage();
         final int maxSkipCount;
         int skipCount;
+        long virtualTime;
 
         Lane(int maxSkipCount) {
             this.maxSkipCount = maxSkipCount;
@@ -33,17 +50,26 @@ final class ReadOrder<T> {
 
         T removeRequest() {
             skipCount = 0;
-            SequencedMap<ReadAccount, Queue<T>> requestsByAccount =
-                    accountsByRoleId.pollFirstEntry().getValue();
-            Map.Entry<ReadAccount, Queue<T>> entry = requestsByAccount.pollFirstEntry();
+            RoleQueue role = Collections.min(queuesByOwner.values(), Comparator.comparingLong(queue -> queue.dueTime));
+            virtualTime = role.dueTime;
+            Map.Entry<ReadAccount, Queue<T>> entry = role.requestsByAccount.pollFirstEntry();
             T request = entry.getValue().remove();
             if (!entry.getValue().isEmpty()) {
-                requestsByAccount.put(entry.getKey(), entry.getValue());
+                role.requestsByAccount.put(entry.getKey(), entry.getValue());
             }
-            if (!requestsByAccount.isEmpty()) {
-                accountsByRoleId.put(entry.getKey().roleId, requestsByAccount);
+            ShareOwner owner = entry.getKey().owner;
+            queuesByOwner.remove(owner);
+            waitingRoleCounts.addAmount(owner, -1);
+            if (!role.requestsByAccount.isEmpty()) {
+                queuesByOwner.put(owner, scheduleTurn(owner, role));
             }
             return request;
+        }
+
+        RoleQueue scheduleTurn(ShareOwner owner, RoleQueue role) {
+            waitingRoleCounts.addAmount(owner, 1);
+            role.dueTime = virtualTime + (long) (TURN_INTERVAL * waitingRoleCounts.getWeightedAmount(owner));
+            return role;
         }
     }
 
@@ -56,8 +82,9 @@ final class ReadOrder<T> {
     boolean addRequest(T request, ReadAccount account, long byteCount) {
         Lane queryLane = account.chargeRead(byteCount) <= MAX_SHORT_COST_BYTES ? shortLane : longLane;
         Lane lane = account == ReadAccount.MAINTENANCE ? maintenanceLane : queryLane;
-        lane.accountsByRoleId
-                .computeIfAbsent(account.roleId, _ -> new LinkedHashMap<>())
+        lane.queuesByOwner
+                .computeIfAbsent(account.owner, owner -> lane.scheduleTurn(owner, new RoleQueue()))
+                .requestsByAccount
                 .computeIfAbsent(account, _ -> new ArrayDeque<>())
                 .add(request);
         return lane == shortLane;
@@ -67,7 +94,7 @@ final class ReadOrder<T> {
     T pollRequest() {
         Lane chosenLane = null;
         for (Lane lane : lanes) {
-            if (!lane.accountsByRoleId.isEmpty() && (lane.skipCount++ >= lane.maxSkipCount || chosenLane == null)) {
+            if (!lane.queuesByOwner.isEmpty() && (lane.skipCount++ >= lane.maxSkipCount || chosenLane == null)) {
                 chosenLane = lane;
             }
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
+import io.nyala.common.share.ShareOwner;
 import io.nyala.parquet.ByteRange;
 import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.UncachedRangeException;
@@ -41,7 +42,7 @@ class FileOpenerTest {
     private final FileOpener opener = new FileOpener();
     private final Queue<Runnable> startedReads = new ArrayDeque<>();
     private DiskQueue queue = new DiskQueue();
-    private ReadAccount account = new ReadAccount(0, _ -> false, _ -> {});
+    private ReadAccount account = new ReadAccount(ShareOwner.ofRole(0), _ -> false, _ -> {});
 
     @TempDir
     Path directory;
@@ -152,7 +153,7 @@ class FileOpenerTest {
     void releasesTheBuffersOfAFileThatIsClosedDuringItsReads() throws Exception {
         FileIdentity identity = writeFile(100_000);
         Semaphore releasedBytes = new Semaphore(0);
-        account = new ReadAccount(0, _ -> true, byteCount -> releasedBytes.release((int) byteCount));
+        account = new ReadAccount(ShareOwner.ofRole(0), _ -> true, byteCount -> releasedBytes.release((int) byteCount));
         for (int run = 0; run < 200; run++) {
             try (OpenFile file = openFile(identity)) {
                 CompletableFuture<?> firstRead = file.input().readRanges(List.of(new ByteRange(0, 100)));
@@ -170,7 +171,7 @@ class FileOpenerTest {
         FileIdentity identity = writeFile(100_000);
         openFile(identity).close();
         queue = new DiskQueue(startedReads::add);
-        account = new ReadAccount(0, _ -> true, _ -> {});
+        account = new ReadAccount(ShareOwner.ofRole(0), _ -> true, _ -> {});
         CompletableFuture<OpenFile> file =
                 opener.openNonblocking(getPath(), identity, queue, account, NyalaException::from);
         runReads();

@@ -2,6 +2,7 @@ package io.nyala.storage.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.common.share.ShareOwner;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ class DiskQueueTest {
     @Test
     void aRoleWithOneQueryGetsAsManyTurnsAsARoleWithFifty() {
         ReadOrder<String> order = new ReadOrder<>();
-        ReadAccount lightAccount = new ReadAccount(1, _ -> true, _ -> {});
+        ReadAccount lightAccount = new ReadAccount(ShareOwner.ofRole(1), _ -> true, _ -> {});
         for (int index = 0; index < 50; index++) {
             order.addRequest("greedy", createAccount(), 0);
         }
@@ -107,7 +108,7 @@ class DiskQueueTest {
     }
 
     private static ReadAccount createAccount() {
-        return new ReadAccount(0, _ -> true, _ -> {});
+        return new ReadAccount(ShareOwner.ofRole(0), _ -> true, _ -> {});
     }
 
     private static ReadAccount createLongAccount() {

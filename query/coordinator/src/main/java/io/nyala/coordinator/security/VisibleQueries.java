@@ -36,7 +36,7 @@ public record VisibleQueries(QueryHistory history, int roleId, String userName) 
         for (QueryInfo info : listQueries()) {
             if (processId != 0
                     && info.getProcessId() == processId
-                    && info.getState().equals("running")) {
+                    && (info.getState().equals("running") || info.getState().equals("queued"))) {
                 isCancelled |= history.cancelClusterQuery(info.getQueryId(), null);
             }
         }
@@ -84,6 +84,8 @@ public record VisibleQueries(QueryHistory history, int roleId, String userName) 
                 .setProcessId(info.getProcessId())
                 .setText(info.getText())
                 .setState(info.getState())
+                .setQueueReason(info.getQueueReason())
+                .setResourceGroup(info.getResourceGroup())
                 .setSqlState(info.getSqlState())
                 .setErrorMessage(info.getErrorMessage())
                 .setStartMicros(info.getStartMicros())

@@ -4,6 +4,8 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.runtime.setting.GroupOption;
+import io.nyala.runtime.setting.ResourceGroup;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -58,15 +60,22 @@ public final class Cancellation {
         }
     }
 
-    /** Starts the timeout unless an earlier message of the same statement has. */
-    synchronized void beginStatement(long timeoutMillis) {
+    /** Starts the session's timeout, or that of group if it is shorter, unless an earlier message of the same statement has. */
+    synchronized void beginStatement(long sessionTimeoutMillis, ResourceGroup group) {
         isRequestActive = true;
         checkNotCancelled();
-        if (timeoutMillis > 0 && timer == null) {
+        long groupTimeoutMillis = group.getLimit(GroupOption.MAX_STATEMENT_TIME);
+        long timeoutMillis =
+                sessionTimeoutMillis > 0 ? Math.min(sessionTimeoutMillis, groupTimeoutMillis) : groupTimeoutMillis;
+        if (timeoutMillis < Long.MAX_VALUE && timer == null) {
             CompletableFuture<Boolean> newTimer = new CompletableFuture<>();
             timer = newTimer;
             newTimer.completeOnTimeout(true, timeoutMillis, TimeUnit.MILLISECONDS)
-                    .thenRun(() -> handleTimeout(newTimer));
+                    .thenRun(() -> handleTimeout(
+                            newTimer,
+                            timeoutMillis == groupTimeoutMillis
+                                    ? ": " + group.describeLimit(GroupOption.MAX_STATEMENT_TIME)
+                                    : ""));
         }
     }
 
@@ -103,9 +112,9 @@ public final class Cancellation {
         setReason(sessionReason);
     }
 
-    private synchronized void handleTimeout(CompletableFuture<?> expiredTimer) {
+    private synchronized void handleTimeout(CompletableFuture<?> expiredTimer, String causeSuffix) {
         if (timer == expiredTimer) {
-            cancelStatement("statement timeout");
+            cancelStatement("statement timeout" + causeSuffix);
         }
     }
 

@@ -17,6 +17,7 @@ import io.nyala.metadata.access.Role;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
+import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class Session {
     private final Cancellation cancellation = new Cancellation();
     private final StatementRegistry statements = new StatementRegistry();
     private final PortalRegistry portals = new PortalRegistry();
+    private ResourceGroup resourceGroup = ResourceGroup.NONE;
     private @Nullable Transaction transaction;
     private @Nullable StatementContext uncommittedStatement;
 
@@ -79,6 +81,11 @@ public final class Session {
 
     public int getRoleId() {
         return roleId;
+    }
+
+    /** Returns the group of the session's user when the current statement began. */
+    public ResourceGroup getResourceGroup() {
+        return resourceGroup;
     }
 
     public SessionSettings getSettings() {
@@ -156,7 +163,7 @@ public final class Session {
         StatementContext context = statement.createCommitContext();
         try {
             if (current.hasChanges()) {
-                cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT));
+                cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT), resourceGroup);
                 context.getTrackedQuery();
                 context.flushRows();
             }
@@ -241,7 +248,11 @@ public final class Session {
         finishUncommittedStatement();
         isCommitUnreported = false;
         catalogCalls.beginStatement();
-        cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT));
+        // No limit may keep a superuser from changing that limit.
+        resourceGroup = statement instanceof Statement.ResourceGroupStatement
+                ? ResourceGroup.NONE
+                : ResourceGroup.resolveForRole(services.metadata().getSnapshot(), roleId);
+        cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT), resourceGroup);
     }
 
     /** @param portal null if the statement that has just succeeded cannot be executed again */
@@ -320,7 +331,7 @@ public final class Session {
     List<ParsedStatement> parseStatements(String sql) {
         isCommitUnreported = false;
         memory.reserveStatement(sql, grant -> {
-            cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT));
+            cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT), resourceGroup);
             cancellation.awaitResult(grant);
         });
         return SqlParser.parseStatements(sql);

@@ -239,6 +239,7 @@ public final class StatementContext {
                     .history()
                     .startQuery(session.getSettings().getValue(Setting.SESSION_AUTHORIZATION), text);
             trackedQuery.updateInfo(info -> info.setRoleId(session.getRoleId())
+                    .setResourceGroup(session.getResourceGroup().name())
                     .setProcessId(
                             text.isEmpty()
                                     ? QueryHistory.UNLISTED_PROCESS_ID

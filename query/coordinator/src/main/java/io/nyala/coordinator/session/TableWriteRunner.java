@@ -10,12 +10,17 @@ import io.nyala.execution.write.WriteResult;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.plan.PlanNode;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.attempt.RunOptions;
 import io.nyala.runtime.history.AttemptProfile;
+import io.nyala.runtime.setting.ByteSizes;
+import io.nyala.runtime.setting.GroupOption;
+import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
@@ -84,6 +89,7 @@ public final class TableWriteRunner {
 
     public void appendFiles(WriteResult result) {
         if (!result.files().isEmpty()) {
+            checkTemporaryBytes(result);
             context.addChange(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
             if (table.isTemporary()
                     && result.getRowCount() > table.getStatistics().rowCount()) {
@@ -116,5 +122,32 @@ public final class TableWriteRunner {
                 ? input
                 : new PlanNode.Filter(
                         input, new Expression.Case(conditions, failures, Expression.Literal.TRUE, DataType.BOOLEAN));
+    }
+
+    private void checkTemporaryBytes(WriteResult result) {
+        ResourceGroup group = context.getSession().getResourceGroup();
+        if (!table.isTemporary()
+                || group.findValue(GroupOption.MAX_TEMPORARY_BYTES).isEmpty()) {
+            return;
+        }
+        MetadataSnapshot snapshot = context.getScopes()
+                .findScope()
+                .map(SnapshotScope::getSnapshot)
+                .orElseGet(() -> context.getTransaction()
+                        .getPendingChanges()
+                        .applyChanges(context.getScopes().getUnfencedSnapshot()));
+        long byteCount = result.files().stream().mapToLong(NewFile::sizeBytes).sum()
+                + snapshot.getTables()
+                        .filter(TableMetadata::isTemporary)
+                        .mapToLong(other -> other.getStatistics().sizeBytes())
+                        .sum();
+        if (byteCount > group.getLimit(GroupOption.MAX_TEMPORARY_BYTES)) {
+            throw new NyalaException(
+                    SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+                    "the session's temporary tables would take %s, which exceeds %s"
+                            .formatted(
+                                    ByteSizes.formatBytes(byteCount),
+                                    group.describeLimit(GroupOption.MAX_TEMPORARY_BYTES)));
+        }
     }
 }

@@ -100,6 +100,7 @@ final class WriteBarrier {
                     Statement.CreateRole _,
                     Statement.AlterRole _,
                     Statement.AlterRoleSetting _,
+                    Statement.ResourceGroupStatement _,
                     Statement.GrantRoles _,
                     Statement.GrantPrivileges _,
                     Statement.AlterDefaultPrivileges _ -> true;

@@ -22,6 +22,7 @@ import io.nyala.coordinator.statement.definition.CreateTableLikeCommand;
 import io.nyala.coordinator.statement.definition.CreateViewCommand;
 import io.nyala.coordinator.statement.definition.DropCommand;
 import io.nyala.coordinator.statement.definition.OnCommitCommand;
+import io.nyala.coordinator.statement.definition.ResourceGroupCommand;
 import io.nyala.coordinator.statement.definition.UndropCommand;
 import io.nyala.coordinator.statement.query.CopyToCommand;
 import io.nyala.coordinator.statement.query.DeclareCursorCommand;
@@ -75,6 +76,7 @@ public final class Commands {
             case Statement.CreateRole create -> context -> RoleStatements.createRole(create, context);
             case Statement.AlterRoleSetting alter -> context -> RoleStatements.alterRoleSetting(alter, context);
             case Statement.AlterRole alter -> context -> RoleStatements.alterRole(alter, context);
+            case Statement.ResourceGroupStatement group -> new ResourceGroupCommand(group);
             case Statement.GrantRoles grant -> context -> RoleStatements.grantRoles(grant, context);
             case Statement.GrantPrivileges grant -> new GrantCommand(grant);
             case Statement.CreatePolicy create -> context -> PolicyStatements.createPolicy(create, context);

@@ -35,6 +35,7 @@ final class QueryHistoryScan {
             "metadata_version",
             "barrier_view_count",
             "role_name",
+            "resource_group",
             "client_address",
             "application_name");
 

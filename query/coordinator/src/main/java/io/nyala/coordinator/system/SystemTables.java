@@ -72,6 +72,7 @@ final class SystemTables {
         addEntries(entries, SystemSchema.PG_CATALOG, List.of(AccessLists.defineDefaultsTable()));
         addEntries(entries, SystemSchema.SYSTEM, List.of(ClusterTables.defineDisks()));
         addEntries(entries, SystemSchema.SYSTEM, List.of(SystemLog.QUERY_HISTORY.defineEmptyTable()));
+        addEntries(entries, SystemSchema.SYSTEM, List.of(ResourceGroupTable.defineTable()));
         return entries;
     }
 

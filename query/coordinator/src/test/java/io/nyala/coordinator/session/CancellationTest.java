@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.runtime.setting.ResourceGroup;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +15,7 @@ class CancellationTest {
     @Test
     void ignoresACancelRequestBetweenRequests() {
         cancellation.cancelStatement("user request");
-        cancellation.beginStatement(0);
+        cancellation.beginStatement(0, ResourceGroup.NONE);
 
         assertThat(cancellation.awaitResult(CompletableFuture.completedFuture(1)))
                 .isEqualTo(1);
@@ -22,17 +23,18 @@ class CancellationTest {
 
     @Test
     void cancelRequestBetweenPipelinedStatementsFailsTheNextOne() {
-        cancellation.beginStatement(0);
+        cancellation.beginStatement(0, ResourceGroup.NONE);
         cancellation.finishStatement();
         cancellation.cancelStatement("user request");
 
-        assertThatThrownBy(() -> cancellation.beginStatement(0)).hasMessageContaining("user request");
+        assertThatThrownBy(() -> cancellation.beginStatement(0, ResourceGroup.NONE))
+                .hasMessageContaining("user request");
     }
 
     @Test
     void timeoutEndsTheWaitAndLeavesTheSharedFutureAlone() {
         CompletableFuture<Integer> future = new CompletableFuture<>();
-        cancellation.beginStatement(1);
+        cancellation.beginStatement(1, ResourceGroup.NONE);
 
         assertThatThrownBy(() -> cancellation.awaitResult(future)).hasMessageContaining("statement timeout");
         assertThat(future).isNotDone();
@@ -43,6 +45,7 @@ class CancellationTest {
         cancellation.cancelSession(new NyalaException(SqlState.CONNECTION_FAILURE, "lost"));
         cancellation.finishRequest();
 
-        assertThatThrownBy(() -> cancellation.beginStatement(0)).hasMessage("lost");
+        assertThatThrownBy(() -> cancellation.beginStatement(0, ResourceGroup.NONE))
+                .hasMessage("lost");
     }
 }

@@ -3,10 +3,10 @@ package io.nyala.execution.memory;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.common.share.ShareOwner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -66,13 +66,13 @@ public final class MemoryPool {
      * @param failureHandler stops the query if a revocation fails, or another query needs its pinned memory; must not
      *     block
      */
-    public QueryMemory registerQuery(int roleId, long queryLimitBytes, Consumer<NyalaException> failureHandler) {
-        return new QueryMemory(this, roleId, Math.min(queryLimitBytes, account.limitBytes), failureHandler);
+    public QueryMemory registerQuery(ShareOwner owner, long queryLimitBytes, Consumer<NyalaException> failureHandler) {
+        return new QueryMemory(this, owner, Math.min(queryLimitBytes, account.limitBytes), failureHandler);
     }
 
     /** Registers a holder of memory that reads for no role. */
     public QueryMemory registerQuery(long queryLimitBytes, Consumer<NyalaException> failureHandler) {
-        return registerQuery(0, queryLimitBytes, failureHandler);
+        return registerQuery(ShareOwner.SYSTEM, queryLimitBytes, failureHandler);
     }
 
     /** Returns a reservation whose growth never fails. Its holder bounds it. It is pinned if revoker is null. */
@@ -294,11 +294,7 @@ public final class MemoryPool {
         if (byteCount <= 0) {
             return;
         }
-        List<MemoryReservation> candidates = holders.stream()
-                .flatMap(holder -> holder.revocableReservations.stream())
-                .filter(reservation -> !reservation.isRevoking)
-                .sorted(Comparator.comparingLong(reservation -> -reservation.chargedBytes))
-                .toList();
+        List<MemoryReservation> candidates = MemoryShares.orderRevocations(holders);
         long remainingBytes = byteCount;
         for (MemoryReservation reservation : candidates) {
             Revoker revoker = reservation.revoker;
@@ -337,8 +333,8 @@ public final class MemoryPool {
     }
 
     /**
-     * Throws unless requester may pin deltaBytes more. If the pool is full of pinned memory, the query that has pinned
-     * the most fails. Until it has stopped, the pool may exceed its limit by at most a quarter.
+     * Throws unless requester may pin deltaBytes more. If the pool is full of pinned memory, the query that
+     * MemoryShares chooses fails. Until it has stopped, the pool may exceed its limit by at most a quarter.
      */
     private void checkPinnedGrowth(MemoryReservation requester, long deltaBytes, List<Runnable> actions) {
         QueryMemory query = requester.query;
@@ -352,19 +348,13 @@ public final class MemoryPool {
         if (excessBytes <= 0) {
             return;
         }
-        QueryMemory largest = query;
-        long largestBytes = query.account.getPinnedBytes() + deltaBytes;
         for (QueryMemory other : queries) {
-            if (other.isEvicted) {
-                excessBytes -= other.account.getPinnedBytes();
-            } else if (!other.isShared && other.account.getPinnedBytes() >= largestBytes) {
-                largest = other;
-                largestBytes = other.account.getPinnedBytes();
-            }
+            excessBytes -= other.isEvicted ? other.account.getPinnedBytes() : 0;
         }
         if (excessBytes <= 0) {
             return;
         }
+        QueryMemory largest = MemoryShares.chooseEviction(queries, query, deltaBytes);
         largest.isEvicted = true;
         if (largest == query) {
             throw createPoolError(requester.ownerName);

@@ -1,6 +1,7 @@
 package io.nyala.execution.memory;
 
 import io.nyala.common.NyalaException;
+import io.nyala.common.share.ShareOwner;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ public final class QueryMemory implements AutoCloseable {
     private static final int MIN_BUFFERS_PER_INSTANCE = 10;
 
     final MemoryPool pool;
+    final ShareOwner owner;
     final MemoryAccount account;
     final Consumer<NyalaException> failureHandler;
     final Set<MemoryReservation> revocableReservations = new HashSet<>();
@@ -40,11 +42,12 @@ public final class QueryMemory implements AutoCloseable {
     private volatile CompletableFuture<Void> awaitedWrite = MemoryPool.READY;
     private @Nullable MemoryReservation largestPinnedReservation;
 
-    QueryMemory(MemoryPool pool, int roleId, long limitBytes, Consumer<NyalaException> failureHandler) {
+    QueryMemory(MemoryPool pool, ShareOwner owner, long limitBytes, Consumer<NyalaException> failureHandler) {
         this.pool = pool;
         this.account = new MemoryAccount(limitBytes);
         this.failureHandler = failureHandler;
-        readBudget = new ReadBudget(pool, roleId);
+        this.owner = owner;
+        readBudget = new ReadBudget(pool, owner);
     }
 
     /** @param ownerName the operator or other holder that a memory error names, such as "Aggregate" */

@@ -1,5 +1,6 @@
 package io.nyala.execution.memory;
 
+import io.nyala.common.share.ShareOwner;
 import io.nyala.storage.read.ReadAccount;
 
 /**
@@ -16,10 +17,10 @@ public final class ReadBudget {
     private final MemoryPool pool;
     private final ReadAccount account;
 
-    ReadBudget(MemoryPool pool, int roleId) {
+    ReadBudget(MemoryPool pool, ShareOwner owner) {
         this.pool = pool;
         account = new ReadAccount(
-                roleId,
+                owner,
                 byteCount -> !pool.isUnderPressure() && pool.getReadQuota().tryAcquire(byteCount),
                 byteCount -> pool.getReadQuota().addBytes(-byteCount));
     }

@@ -7,6 +7,9 @@ import io.nyala.function.EvaluationContext;
 
 /** What the implementation of one plan node needs from its query. Thread-safe. */
 public interface OperatorContext {
+    /** The counter of the stored bytes that a scan has read. */
+    public static final String READ_BYTES_COUNTER = "bytes read";
+
     EvaluationContext getEvaluationContext();
 
     /** Returns the number of threads in the worker's pool. */

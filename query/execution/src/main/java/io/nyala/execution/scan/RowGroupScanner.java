@@ -191,7 +191,7 @@ final class RowGroupScanner {
     void reportCounters(OperatorContext context) {
         context.addToCounter("rows examined", examinedRowCount);
         context.addToCounter(
-                "bytes read",
+                OperatorContext.READ_BYTES_COUNTER,
                 Arrays.stream(columns)
                         .mapToLong(ScanColumnSource::getReadByteCount)
                         .sum());

@@ -51,12 +51,17 @@ public final class SpillManager implements AutoCloseable {
 
     /** @param errorHandler stops the query after a failed write; must not block */
     public SpillSpace createSpace(Consumer<Throwable> errorHandler) {
-        return new SpillSpace(this, errorHandler, false);
+        return createSpace(Long.MAX_VALUE, errorHandler);
+    }
+
+    /** Like createSpace, for a query whose files may take at most limitBytes. */
+    public SpillSpace createSpace(long limitBytes, Consumer<Throwable> errorHandler) {
+        return new SpillSpace(this, errorHandler, false, limitBytes);
     }
 
     /** Like createSpace, for work that is repeated later. errorHandler also stops it when a query needs its space. */
     public synchronized SpillSpace createBackgroundSpace(Consumer<Throwable> errorHandler) {
-        SpillSpace space = new SpillSpace(this, errorHandler, true);
+        SpillSpace space = new SpillSpace(this, errorHandler, true, Long.MAX_VALUE);
         backgroundErrorHandlers.put(space, errorHandler);
         return space;
     }

@@ -44,6 +44,7 @@ public final class SpillSpace implements AutoCloseable {
     final boolean isBackground;
 
     private final SpillManager manager;
+    private final long limitBytes;
     private final Consumer<Throwable> errorHandler;
 
     @GuardedBy("this")
@@ -62,7 +63,8 @@ public final class SpillSpace implements AutoCloseable {
 
     private volatile boolean isClosed;
 
-    SpillSpace(SpillManager manager, Consumer<Throwable> errorHandler, boolean isBackground) {
+    SpillSpace(SpillManager manager, Consumer<Throwable> errorHandler, boolean isBackground, long limitBytes) {
+        this.limitBytes = limitBytes;
         this.isBackground = isBackground;
         this.manager = manager;
         this.errorHandler = errorHandler;
@@ -207,6 +209,12 @@ public final class SpillSpace implements AutoCloseable {
 
     @GuardedBy("this")
     private SpillBlock appendBlock(SpillFile file, int byteCount, int checksum) {
+        if (byteCount > limitBytes - fileBytes) {
+            throw new NyalaException(
+                    SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+                    "the query's spill files on one worker exceed max_temporary_bytes of its resource group, %d MB"
+                            .formatted(limitBytes >> 20));
+        }
         manager.reserveDisk(this, byteCount);
         SpillBlock block = new SpillBlock(file, file.sizeBytes, byteCount, checksum);
         file.sizeBytes += byteCount;

@@ -8,7 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides a worker's processor time equally among the roles that want it. Roles of similar use share one RunQueue, which
+ * Divides a worker's processor time by weight among the roles that want it. Roles of similar use share one RunQueue, which
  * then orders queries without regard to roles. The queries of a role that is MAX_LEAD_NANOS ahead of a waiting role move
  * to a RunQueue of their own, which gets a slice whenever that lead shrinks. See journal/fair-shares.md. Not thread-safe.
  */
@@ -33,6 +33,8 @@ final class FairQueue<T> {
         /** On the scale of virtualNanos. */
         long usedNanos = Long.MIN_VALUE;
 
+        int weight = 1;
+
         private boolean isThrottledTurn;
 
         /** Returns false at every second call while the role has queries in commonQueue too, which would otherwise starve. */
@@ -47,6 +49,11 @@ final class FairQueue<T> {
 
     /** The use of a role that has had exactly its share. */
     private long virtualNanos;
+
+    /** The range of the weights of recently active roles. Use is scaled to minWeight, so that only their ratios matter. */
+    private int minWeight = 1;
+
+    private int maxWeight = 1;
 
     private long lastPollNanos;
     private boolean hasIdleThread = true;
@@ -69,12 +76,17 @@ final class FairQueue<T> {
     @Nullable
     T pollQuery(long nowNanos) {
         // Time that nobody wanted repays every role's use.
-        virtualNanos += (nowNanos - lastPollNanos) / (hasIdleThread ? 1 : FREE_SHARE_DIVISOR);
+        long elapsedNanos = nowNanos - lastPollNanos;
+        virtualNanos += hasIdleThread ? elapsedNanos : elapsedNanos * minWeight / maxWeight / FREE_SHARE_DIVISOR;
+        minWeight = Integer.MAX_VALUE;
+        maxWeight = 1;
         lastPollNanos = nowNanos;
         long minUsedNanos = Long.MAX_VALUE;
         Share<T> firstThrottled = null;
         for (Iterator<Share<T>> shares = sharesByRoleId.values().iterator(); shares.hasNext(); ) {
             Share<T> share = shares.next();
+            minWeight = Math.min(minWeight, share.weight);
+            maxWeight = Math.max(maxWeight, share.weight);
             share.usedNanos = Math.max(share.usedNanos, virtualNanos - MAX_CREDIT_NANOS);
             if (share.waitingCount > 0) {
                 minUsedNanos = Math.min(minUsedNanos, share.usedNanos);
@@ -118,8 +130,10 @@ final class FairQueue<T> {
         return queryCount;
     }
 
-    void recordSlice(int roleId, long sliceNanos) {
-        getShare(roleId).usedNanos += sliceNanos;
+    void recordSlice(int roleId, int weight, long sliceNanos) {
+        Share<T> share = getShare(roleId);
+        share.weight = weight;
+        share.usedNanos += sliceNanos * Math.min(minWeight, weight) / weight;
         commonQueue.recordSlice(roleId, sliceNanos);
     }
 

@@ -2,6 +2,7 @@ package io.nyala.execution.task;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.FatalErrors;
+import io.nyala.common.share.ShareOwner;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
@@ -12,7 +13,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fixed pool that runs tasks in short time slices, in the order of a FairQueue.
+ * A fixed pool that runs tasks in short time slices, in the order of a GroupQueue.
  */
 public final class TaskScheduler implements AutoCloseable {
     private static final long TIME_SLICE_NANOS = 2_000_000;
@@ -26,7 +27,7 @@ public final class TaskScheduler implements AutoCloseable {
     private final ReentrantLock lock = new ReentrantLock();
 
     @GuardedBy("lock")
-    private final FairQueue<QueryQueue> runnableQueries = new FairQueue<>(System.nanoTime());
+    private final GroupQueue<QueryQueue> runnableQueries = new GroupQueue<>(System.nanoTime());
 
     /** A stack, so that the thread with the warmest cache is woken first. */
     @GuardedBy("lock")
@@ -49,6 +50,7 @@ public final class TaskScheduler implements AutoCloseable {
         private final Deque<Task> tasks = new ArrayDeque<>();
 
         private final Deque<Task> deferredTasks = new ArrayDeque<>(0);
+        private final ShareOwner owner;
         private final RunQueue.Priority priority;
         private long enqueueNanos;
         private int runningTaskCount;
@@ -61,12 +63,13 @@ public final class TaskScheduler implements AutoCloseable {
         /** The elapsed time of the running slices up to accountedNanos, less the processor time of the ended ones. */
         private long deficitNanos;
 
-        private QueryQueue(RunQueue.Priority priority) {
+        private QueryQueue(ShareOwner owner, RunQueue.Priority priority) {
+            this.owner = owner;
             this.priority = priority;
         }
 
-        public int getRoleId() {
-            return priority.roleId();
+        public ShareOwner getOwner() {
+            return owner;
         }
 
         public long getCpuNanos() {
@@ -144,8 +147,9 @@ public final class TaskScheduler implements AutoCloseable {
     }
 
     /** The parameters are those of QueryShare. */
-    public QueryQueue createQueue(int roleId, boolean isBackground, long delayNanos) {
-        return new QueryQueue(new RunQueue.Priority(roleId, isBackground, delayNanos, System.nanoTime()));
+    public QueryQueue createQueue(ShareOwner owner, boolean isBackground, long delayNanos) {
+        return new QueryQueue(
+                owner, new RunQueue.Priority(owner.roleId(), isBackground, delayNanos, System.nanoTime()));
     }
 
     /** Returns the number of tasks that wait for a thread. */
@@ -213,7 +217,7 @@ public final class TaskScheduler implements AutoCloseable {
         try {
             if (previousTask != null) {
                 QueryQueue previousQueue = previousTask.getQueue();
-                runnableQueries.recordSlice(previousQueue.priority.roleId(), thread.lastSliceNanos);
+                runnableQueries.recordSlice(previousQueue.owner, thread.lastSliceNanos);
                 previousQueue.recordSliceEnd(thread.lastSliceNanos, System.nanoTime());
                 if (isRunnable) {
                     addTask(previousQueue, previousTask);
@@ -265,7 +269,7 @@ public final class TaskScheduler implements AutoCloseable {
     @GuardedBy("lock")
     private void enqueueQuery(QueryQueue queue, long nowNanos) {
         queue.enqueueNanos = nowNanos;
-        runnableQueries.addQuery(queue, queue.priority, queue.getCpuNanos(), nowNanos);
+        runnableQueries.addQuery(queue, queue.owner, queue.priority, queue.getCpuNanos(), nowNanos);
     }
 
     /** Returns an idle thread for the caller to unpark. Threads are started on first need. */

@@ -3,6 +3,7 @@ package io.nyala.execution.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.common.share.ShareOwner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -113,5 +114,33 @@ class MemoryPoolTest {
         assertThat(pool.getReservedBytes()).isEqualTo(81 * MEBIBYTE);
         assertThat(first.createReservation("COPY").reserveWhenAvailable(91 * MEBIBYTE))
                 .isCompletedExceptionally();
+    }
+
+    @Test
+    void theRoleThatHoldsTheMostSpillsAlthoughItsQueriesAreSmaller() {
+        List<String> revokedNames = new ArrayList<>();
+        for (String name : List.of("light", "greedy", "greedy", "greedy", "greedy")) {
+            pool.registerQuery(ShareOwner.ofRole(name.length()), Long.MAX_VALUE, _ -> {})
+                    .createRevocableReservation("Sort", () -> {
+                        revokedNames.add(name);
+                        return new CompletableFuture<>();
+                    })
+                    .setBytes((name.equals("light") ? 30 : 20) * MEBIBYTE);
+        }
+
+        assertThat(revokedNames).containsOnly("greedy");
+    }
+
+    @Test
+    void theGroupThatPinsTheMostForItsWeightIsEvicted() {
+        pool.registerQuery(new ShareOwner(1, 10, 3), Long.MAX_VALUE, _ -> failedQueries.add("weight 3"))
+                .createReservation("Sort")
+                .setBytes(60 * MEBIBYTE);
+        pool.registerQuery(ShareOwner.ofRole(2), Long.MAX_VALUE, _ -> failedQueries.add("weight 1"))
+                .createReservation("Sort")
+                .setBytes(35 * MEBIBYTE);
+        first.createReservation("Sort").setBytes(10 * MEBIBYTE);
+
+        assertThat(failedQueries).containsExactly("weight 1");
     }
 }

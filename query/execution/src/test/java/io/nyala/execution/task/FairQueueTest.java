@@ -102,7 +102,7 @@ class FairQueueTest {
             } else {
                 Query query = queue.pollQuery(nowNanos);
                 assertThat(waitingQueries.remove(query)).isTrue();
-                queue.recordSlice(query.roleId(), random.nextLong(30 * SLICE_NANOS));
+                queue.recordSlice(query.roleId(), 1, random.nextLong(30 * SLICE_NANOS));
             }
         }
     }
@@ -120,7 +120,7 @@ class FairQueueTest {
         while (order.size() < sliceCount) {
             Query query = queue.pollQuery(nowNanos);
             nowNanos += SLICE_NANOS;
-            queue.recordSlice(query.roleId(), SLICE_NANOS);
+            queue.recordSlice(query.roleId(), 1, SLICE_NANOS);
             addQueries(1, query);
             order.add(query);
         }

@@ -2,6 +2,7 @@ package io.nyala.execution.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.common.share.ShareOwner;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -82,7 +83,7 @@ class TaskSchedulerTest {
     @Test
     void countsTheStarvedTimeOfOverlappingSlicesOnce() throws InterruptedException {
         long startNanos = System.nanoTime();
-        TaskScheduler.QueryQueue queue = scheduler.createQueue(0, false, 0);
+        TaskScheduler.QueryQueue queue = scheduler.createQueue(ShareOwner.SYSTEM, false, 0);
         TaskGroup group = new TaskGroup(queue, reportedError::complete, () -> false);
         CompletableFuture<Void> secondTaskStarted = new CompletableFuture<>();
         CompletableFuture<Void> delay =
@@ -99,7 +100,7 @@ class TaskSchedulerTest {
     }
 
     private TaskGroup createGroup() {
-        return new TaskGroup(scheduler.createQueue(0, false, 0), reportedError::complete, () -> false);
+        return new TaskGroup(scheduler.createQueue(ShareOwner.SYSTEM, false, 0), reportedError::complete, () -> false);
     }
 
     /** Returns awaitedFuture from every time slice, and never finishes. */

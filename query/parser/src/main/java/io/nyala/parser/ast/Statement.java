@@ -198,6 +198,19 @@ public sealed interface Statement {
      */
     record AlterRoleSetting(String roleName, @Nullable String settingName, List<String> values) implements Statement {}
 
+    sealed interface ResourceGroupStatement extends Statement {}
+
+    record CreateResourceGroup(String name, boolean ifNotExists, Map<String, String> options)
+            implements ResourceGroupStatement {}
+
+    record AlterResourceGroup(String name, String newName, Map<String, String> options, List<String> resetOptionNames)
+            implements ResourceGroupStatement {}
+
+    record DropResourceGroup(String name, boolean ifExists) implements ResourceGroupStatement {}
+
+    /** @param groupName null for NONE */
+    record AssignResourceGroup(String roleName, @Nullable String groupName) implements ResourceGroupStatement {}
+
     enum GrantTarget {
         TABLE,
         SCHEMA,

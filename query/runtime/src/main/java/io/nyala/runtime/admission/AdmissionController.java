@@ -4,13 +4,13 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.common.share.ShareOwner;
+import io.nyala.common.share.ShareUsage;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the queries of one coordinator. It enforces the concurrency limits of roles, and bounds the short queries that
- * run at a time; the workers' permits bound the large ones. The role with the fewest running queries goes first.
+ * run at a time; the workers' permits bound the large ones. The owner with the fewest running queries for its weight goes first.
  * Thread-safe.
  */
 public final class AdmissionController {
@@ -34,15 +34,15 @@ public final class AdmissionController {
 
     /** The admission of one query. Close it whether or not it has been granted. */
     public final class Slot implements AutoCloseable {
-        private final int roleId;
+        private final ShareOwner owner;
         private final long roleLimit;
         private final boolean isShort;
         private final CompletableFuture<Void> grantFuture = new CompletableFuture<>();
         /** When it was granted, or else when its role was last at its limit. */
         private long startNanos = clock.getNanos();
 
-        private Slot(int roleId, long roleLimit, boolean isShort) {
-            this.roleId = roleId;
+        private Slot(ShareOwner owner, long roleLimit, boolean isShort) {
+            this.owner = owner;
             this.roleLimit = roleLimit;
             this.isShort = isShort;
         }
@@ -50,6 +50,15 @@ public final class AdmissionController {
         /** Completes when the query may run, or fails with 53000. Its callbacks must not block. */
         public CompletableFuture<Void> getGrantFuture() {
             return grantFuture;
+        }
+
+        /** Returns why the query waits. */
+        public String getQueueReason() {
+            synchronized (AdmissionController.this) {
+                return isWithinRoleLimit(this)
+                        ? "the coordinator is at its limit of short queries"
+                        : "the role is at max_concurrent_queries = " + roleLimit;
+            }
         }
 
         @Override
@@ -67,7 +76,7 @@ public final class AdmissionController {
     @GuardedBy("this")
     private final SequencedSet<Slot> laneSlots = new LinkedHashSet<>();
 
-    private final Map<Integer, Integer> runningCountsByRoleId = new HashMap<>();
+    private final ShareUsage runningCounts = new ShareUsage();
 
     public AdmissionController(MonotonicClock clock, int processorCount, BooleanSupplier isClusterSaturated) {
         this.clock = clock;
@@ -75,12 +84,12 @@ public final class AdmissionController {
         this.isClusterSaturated = isClusterSaturated;
     }
 
-    /** @param roleLimit the most queries of roleId that may run at a time */
-    public synchronized Slot requestSlot(int roleId, long roleLimit, boolean isShort) {
-        if (isShort && waiters.size() >= MAX_QUEUED_QUERY_COUNT && isQueueFull(roleId)) {
+    /** @param roleLimit the most queries of owner's role that may run at a time */
+    public synchronized Slot requestSlot(ShareOwner owner, long roleLimit, boolean isShort) {
+        if (isShort && waiters.size() >= MAX_QUEUED_QUERY_COUNT && isQueueFull(owner.roleId())) {
             throw createOverloadError("%d queries are already queued on this worker".formatted(waiters.size()));
         }
-        Slot slot = new Slot(roleId, roleLimit, isShort);
+        Slot slot = new Slot(owner, roleLimit, isShort);
         waiters.add(slot);
         admitWaiters();
         return slot;
@@ -94,7 +103,7 @@ public final class AdmissionController {
         }
         for (Slot slot = findNextWaiter(nowNanos); slot != null; slot = findNextWaiter(nowNanos)) {
             waiters.remove(slot);
-            runningCountsByRoleId.merge(slot.roleId, 1, Integer::sum);
+            runningCounts.addAmount(slot.owner, 1);
             slot.startNanos = nowNanos;
             if (slot.isShort) {
                 laneSlots.add(slot);
@@ -111,7 +120,7 @@ public final class AdmissionController {
     private synchronized void releaseSlot(Slot slot) {
         if (!waiters.remove(slot) && !slot.grantFuture.isCompletedExceptionally()) {
             laneSlots.remove(slot);
-            runningCountsByRoleId.computeIfPresent(slot.roleId, (_, count) -> count == 1 ? null : count - 1);
+            runningCounts.addAmount(slot.owner, -1);
             admitWaiters();
         }
     }
@@ -124,16 +133,14 @@ public final class AdmissionController {
         }
         boolean hasCapacity = hasCapacity(laneSlots.size());
         // A role without a running query does not wait for the queries of a few others.
-        boolean admitsIdleRole = hasCapacity || hasCapacity(runningCountsByRoleId.size());
+        boolean admitsIdleRole = hasCapacity || hasCapacity(runningCounts.getRoleCount());
         Slot next = null;
         for (Iterator<Slot> iterator = waiters.iterator(); iterator.hasNext(); ) {
             Slot slot = iterator.next();
             if (!isWithinRoleLimit(slot)) {
                 slot.startNanos = nowNanos;
             } else if (hasCapacity || !slot.isShort || (admitsIdleRole && getRunningCount(slot) == 0)) {
-                next = next == null || (slot.roleId != next.roleId && getRunningCount(slot) < getRunningCount(next))
-                        ? slot
-                        : next;
+                next = next == null || runningCounts.compare(slot.owner, next.owner) < 0 ? slot : next;
             } else if (nowNanos - slot.startNanos > MAX_QUEUE_TIME.toNanos()) {
                 iterator.remove();
                 slot.grantFuture.completeExceptionally(
@@ -152,7 +159,7 @@ public final class AdmissionController {
     private boolean isQueueFull(int roleId) {
         List<Integer> roleIds = waiters.stream()
                 .filter(this::isWithinRoleLimit)
-                .map(slot -> slot.roleId)
+                .map(slot -> slot.owner.roleId())
                 .toList();
         return roleIds.size() >= 2 * MAX_QUEUED_QUERY_COUNT
                 || (roleIds.size() >= MAX_QUEUED_QUERY_COUNT
@@ -165,7 +172,7 @@ public final class AdmissionController {
         return slot.roleLimit == Long.MAX_VALUE || getRunningCount(slot) < slot.roleLimit;
     }
 
-    private int getRunningCount(Slot slot) {
-        return runningCountsByRoleId.getOrDefault(slot.roleId, 0);
+    private long getRunningCount(Slot slot) {
+        return runningCounts.getRoleAmount(slot.owner);
     }
 }

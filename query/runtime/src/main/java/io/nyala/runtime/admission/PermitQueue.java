@@ -1,6 +1,8 @@
 package io.nyala.runtime.admission;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.share.ShareOwner;
+import io.nyala.common.share.ShareUsage;
 import io.nyala.worker.proto.ResourceRequest;
 import io.nyala.worker.proto.ResourceRequest.Admission;
 import java.util.ArrayList;
@@ -12,12 +14,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which large queries run on one worker. A permit stands for a query's estimated state; it reserves no memory.
- * The role with the fewest permits goes first. It does no I/O. Thread-safe.
+ * The owner with the fewest permits for its weight goes first. It does no I/O. Thread-safe.
  */
 final class PermitQueue {
     /** One permit takes at most this part of the capacity, and that part is kept for a role's first query of a size class. */
@@ -30,7 +31,7 @@ final class PermitQueue {
     private static final int MIN_PARALLEL_COUNT = 4;
     private static final long STATE_BYTES_PER_PARALLEL_QUERY = 48 << 20;
 
-    private record Share(int roleId, int sizeClass) {}
+    private record Share(ShareOwner owner, int sizeClass) {}
 
     private record Usage(int permitCount, long stateBytes) {
         static final Usage NONE = new Usage(0, 0);
@@ -64,7 +65,7 @@ final class PermitQueue {
     private final Set<Permit> waiters = new LinkedHashSet<>();
 
     @GuardedBy("this")
-    private final Map<Integer, Integer> countsByRoleId = new HashMap<>();
+    private final ShareUsage permitCounts = new ShareUsage();
 
     @GuardedBy("this")
     private final Map<Share, Usage> usagesByShare = new HashMap<>();
@@ -129,7 +130,9 @@ final class PermitQueue {
                 ? capacityBytes
                 : bufferBytes + Math.min(stateBytes, capacityBytes / MAX_PERMIT_DIVISOR - bufferBytes);
         Permit permit = new Permit(
-                new Share(resources.getRoleId(), resources.getSizeClass()), byteCount, Math.min(stateBytes, byteCount));
+                new Share(GroupRequests.getOwner(resources), resources.getSizeClass()),
+                byteCount,
+                Math.min(stateBytes, byteCount));
         permitsById.put(resources.getPermitId(), permit);
         waiters.add(permit);
         return permit;
@@ -151,11 +154,11 @@ final class PermitQueue {
 
     @GuardedBy("this")
     private @Nullable Permit findNextWaiter() {
-        Map<Integer, Integer> roleCounts = countsByRoleId;
+
         Map<Share, Usage> usages = usagesByShare;
         return waiters.stream()
                 .filter(permit -> !isSaturated(usages.getOrDefault(permit.share, Usage.NONE)))
-                .min(Comparator.<Permit>comparingInt(permit -> roleCounts.getOrDefault(permit.share.roleId(), 0))
+                .min(Comparator.<Permit, ShareOwner>comparing(permit -> permit.share.owner(), permitCounts)
                         .thenComparingInt(permit ->
                                 usages.getOrDefault(permit.share, Usage.NONE).permitCount()))
                 .orElse(null);
@@ -180,8 +183,7 @@ final class PermitQueue {
     @GuardedBy("this")
     private void countPermit(Permit permit, int delta) {
         grantedBytes += delta * permit.byteCount;
-        BinaryOperator<Integer> addOrRemove = (left, right) -> left + right == 0 ? null : left + right;
-        countsByRoleId.merge(permit.share.roleId(), delta, addOrRemove);
+        permitCounts.addAmount(permit.share.owner(), delta);
         Usage usage = usagesByShare.getOrDefault(permit.share, Usage.NONE);
         if (usage.permitCount() + delta == 0) {
             usagesByShare.remove(permit.share);

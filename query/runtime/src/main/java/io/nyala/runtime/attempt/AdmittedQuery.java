@@ -1,28 +1,34 @@
 package io.nyala.runtime.attempt;
 
-import io.nyala.common.Futures;
 import io.nyala.execution.memory.MemoryContentionException;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
 import io.nyala.plan.DistributedPlan;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.runtime.admission.AdmissionController;
 import io.nyala.runtime.admission.CongestionMonitor;
+import io.nyala.runtime.admission.GroupRequests;
 import io.nyala.runtime.admission.PermitClient;
 import io.nyala.runtime.admission.PermitServer;
 import io.nyala.runtime.admission.QueryCost;
+import io.nyala.runtime.admission.ScanLimit;
 import io.nyala.runtime.history.TrackedQuery;
+import io.nyala.runtime.lease.LeaseClient;
 import io.nyala.runtime.schedule.Participant;
 import io.nyala.runtime.schedule.Schedule;
+import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.runtime.setting.RoleLimit;
 import io.nyala.worker.proto.ResourceRequest.Admission;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 
 /**
  * Takes one query through admission, and runs it. If other queries hold the memory that it needs, it waits for permits
@@ -44,6 +50,8 @@ final class AdmittedQuery {
             RpcTransport transport,
             AttemptRuntime runtime,
             AdmissionController admission,
+            LeaseClient leases,
+            Supplier<MetadataSnapshot> latestSnapshot,
             CongestionMonitor congestion,
             AtomicInteger queuedCount,
             long poolBytes) {}
@@ -52,7 +60,9 @@ final class AdmittedQuery {
     private final QueryEnvironment environment;
     private final QueryThread thread;
     private final TrackedQuery query;
+    private final AdmissionWaiter waiter;
     private final Role role;
+    private final ResourceGroup group;
 
     AdmittedQuery(Services services, QueryEnvironment environment, QueryThread thread, TrackedQuery query, Role role) {
         this.services = services;
@@ -60,6 +70,8 @@ final class AdmittedQuery {
         this.thread = thread;
         this.query = query;
         this.role = role;
+        group = ResourceGroup.resolveForRole(services.latestSnapshot().get(), role.id());
+        waiter = new AdmissionWaiter(services, thread, query);
     }
 
     QueryResult runQuery(QueryRequest request) {
@@ -67,15 +79,24 @@ final class AdmittedQuery {
         boolean isRestartable = request.options().maxAttemptCount() > 1;
         Admission admission =
                 !cost.isLarge() ? Admission.NONE : isRestartable ? Admission.OPTIMISTIC : Admission.RESERVED;
-        try (AdmissionController.Slot slot = services.admission()
-                .requestSlot(role.id(), RoleLimit.CONCURRENT_QUERIES.getValue(role), admission == Admission.NONE)) {
+        new ScanLimit(group).checkEstimate(request.query(), query::getInfo);
+        // The group's slot comes first, so that a query holds nothing while it waits for one.
+        try (Registration _ = waiter.acquireGroupSlot(
+                        group.isNone() || isCatalogQuery(request, cost) ? ResourceGroup.NONE : group);
+                AdmissionController.Slot slot = services.admission()
+                        .requestSlot(
+                                group.createOwner(role.id()),
+                                RoleLimit.CONCURRENT_QUERIES.getValue(role),
+                                admission == Admission.NONE)) {
             // Any waiter's poll admits the others, so each polls less often in a long queue.
-            awaitGrant(
+            waiter.awaitGrant(
                     slot.getGrantFuture(),
+                    slot::getQueueReason,
                     Math.min(QUEUE_POLL_NANOS * (1 + services.queuedCount().get()), MAX_QUEUE_POLL_NANOS));
             for (int restartCount = 0; ; restartCount++) {
                 try {
-                    return runAttempts(request.withResources(cost.createRequest(role, admission, isRestartable)));
+                    return runAttempts(request.withResources(
+                            GroupRequests.addGroup(cost.createRequest(role, admission, isRestartable), group)));
                 } catch (MemoryContentionException e) {
                     if (!isRestartable || restartCount == MAX_RESTART_COUNT) {
                         throw e;
@@ -92,7 +113,10 @@ final class AdmittedQuery {
                 QuerySupervisor supervisor = new QuerySupervisor(services.runtime(), environment, request)) {
             Schedule schedule = supervisor.createSchedule();
             if (permits != null) {
-                awaitGrant(permits.acquirePermits(estimateNodeBytes(request, schedule)), PERMIT_POLL_NANOS);
+                waiter.awaitGrant(
+                        permits.acquirePermits(estimateNodeBytes(request, schedule)),
+                        () -> "other large queries hold the memory permits of its workers",
+                        PERMIT_POLL_NANOS);
                 schedule = isCurrent(schedule) ? schedule : supervisor.createSchedule();
             } else if (services.congestion().isShedding() && !request.isWrite()) {
                 services.congestion()
@@ -111,27 +135,14 @@ final class AdmittedQuery {
         }
     }
 
-    private void awaitGrant(CompletableFuture<Void> grantFuture, long pollNanos) {
-        query.checkCancellation();
-        if (grantFuture.state() == Future.State.SUCCESS) {
-            return;
-        }
-        // Updated during the wait, so that system.queries shows which running statements are queued.
-        long startNanos = System.nanoTime() - query.getInfo().getQueuedNanos();
-        Runnable recordQueueTime = () -> query.updateInfo(info -> info.setQueuedNanos(System.nanoTime() - startNanos));
-        grantFuture.whenComplete((_, _) -> thread.wakeThread());
-        services.queuedCount().incrementAndGet();
-        try {
-            while (!grantFuture.isDone()) {
-                thread.awaitEvents(pollNanos);
-                recordQueueTime.run();
-                services.admission().admitWaiters();
-            }
-            Futures.awaitResult(grantFuture);
-        } finally {
-            services.queuedCount().decrementAndGet();
-            recordQueueTime.run();
-        }
+    /** Such a query takes no slot, so that the members of a full group can still list and cancel their statements. */
+    private static boolean isCatalogQuery(QueryRequest request, QueryCost cost) {
+        return request.query().scans().isEmpty()
+                && !cost.isLarge()
+                && !request.isWrite()
+                && request.query().plan().fragments().stream()
+                        .anyMatch(fragment ->
+                                PlanTraversal.containsNode(fragment.root(), PlanNode.VirtualScan.class::isInstance));
     }
 
     private QueryResult awaitResult(QuerySupervisor supervisor, DistributedPlan plan) {
@@ -144,9 +155,14 @@ final class AdmittedQuery {
                         info.setAttemptCount(supervisor.getAttemptCount()).setNodeCount(supervisor.getNodeCount()));
             }
             if (result != null) {
+                long unusedCpuNanos = supervisor.getUnusedCpuNanos();
+                query.updateInfo(info -> info.setCpuNanos(info.getCpuNanos() + unusedCpuNanos));
                 return result;
             }
-            supervisor.pollProgress().ifPresent(sample -> query.recordProgress(plan, sample));
+            supervisor.pollProgress().ifPresent(sample -> {
+                query.recordProgress(plan, sample);
+                new ScanLimit(group).checkProgress(query.getInfo());
+            });
             thread.awaitEvents(supervisor.getTickNanos());
         }
     }

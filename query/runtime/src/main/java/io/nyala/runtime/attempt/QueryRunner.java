@@ -12,15 +12,20 @@ import io.nyala.health.MembershipService;
 import io.nyala.health.MembershipView;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.access.Role;
+import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.runtime.admission.AdmissionController;
 import io.nyala.runtime.admission.CongestionMonitor;
+import io.nyala.runtime.admission.GroupRequests;
 import io.nyala.runtime.admission.LoadMeter;
 import io.nyala.runtime.admission.PermitServer;
 import io.nyala.runtime.admission.QueryCost;
 import io.nyala.runtime.admission.WorkerMemory;
 import io.nyala.runtime.cache.CacheAdmission;
 import io.nyala.runtime.history.TrackedQuery;
+import io.nyala.runtime.lease.LeaseClient;
+import io.nyala.runtime.lease.LeaseServer;
+import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.runtime.spool.SpoolDirectory;
 import io.nyala.storage.FileWriteAccess;
 import io.nyala.worker.FragmentHost;
@@ -82,8 +87,18 @@ public final class QueryRunner {
         this.spools = spools;
         AdmissionController admission = new AdmissionController(
                 MonotonicClock.SYSTEM, processorCount, () -> LoadMeter.isClusterSaturated(membership.getView()));
+        LeaseServer.registerHandlers(transport);
+        LeaseClient leases = new LeaseClient(transport, membership::getView);
+        membership.addListener(_ -> leases.refreshView());
         this.admissionServices = new AdmittedQuery.Services(
-                transport, runtime, admission, congestion, new AtomicInteger(), engine.getMemoryLimitBytes());
+                transport,
+                runtime,
+                admission,
+                leases,
+                metadata::getSnapshot,
+                congestion,
+                new AtomicInteger(),
+                engine.getMemoryLimitBytes());
         membership.setLoadSupplier(this::updateLoads);
     }
 
@@ -113,6 +128,11 @@ public final class QueryRunner {
         query.updateInfo(info -> info.setResultRowCount(result.rows().getRowCount()));
         query.recordSuccess(request.query().plan(), result.profile(), result.lateReports());
         return result;
+    }
+
+    /** Blocks until group has a slot for query, which runs no plan. The caller closes the result. */
+    public Registration acquireGroupSlot(ResourceGroup group, TrackedQuery query) {
+        return new AdmissionWaiter(admissionServices, new QueryThread(query), query).acquireGroupSlot(group);
     }
 
     /** Returns the number of attempts, of any coordinator, that have fragments on this worker. */
@@ -161,10 +181,11 @@ public final class QueryRunner {
     private static QueryShare getShare(NodeAssignment assignment) {
         ResourceRequest resources = assignment.resources();
         return new QueryShare(
-                resources.getRoleId(),
+                GroupRequests.getOwner(resources),
                 QueryCost.isBackground(resources, assignment.nodeCount()),
                 QueryCost.getDelayNanos(resources),
-                resources.getMemoryLimitBytes() == 0 ? Long.MAX_VALUE : resources.getMemoryLimitBytes());
+                resources.getMemoryLimitBytes() == 0 ? Long.MAX_VALUE : resources.getMemoryLimitBytes(),
+                resources.getSpillLimitBytes() == 0 ? Long.MAX_VALUE : resources.getSpillLimitBytes());
     }
 
     /** Takes in the peers' loads, whose changes call no listener, and returns this worker's. Runs with each heartbeat. */

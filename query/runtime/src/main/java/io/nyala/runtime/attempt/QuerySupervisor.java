@@ -69,6 +69,7 @@ public final class QuerySupervisor implements AutoCloseable {
     private int attemptCount;
     private int damagedReplicaCount;
     private int nodeCount;
+    private long discardedCpuNanos;
     private long lastSilenceNanos;
     /** The workers that still answered while the connection of lastSilenceNanos was silent. */
     private List<String> responsiveNames = List.of();
@@ -150,6 +151,14 @@ public final class QuerySupervisor implements AutoCloseable {
 
     public int getAttemptCount() {
         return attemptCount;
+    }
+
+    /** Returns the processor time that the failed attempts, and those that are still running, have reported. */
+    long getUnusedCpuNanos() {
+        return discardedCpuNanos
+                + attempts.stream()
+                        .mapToLong(attempt -> attempt.getProfile().sumCpuNanos())
+                        .sum();
     }
 
     /** Returns the number of nodes in the latest attempt. */
@@ -342,6 +351,7 @@ public final class QuerySupervisor implements AutoCloseable {
     }
 
     private void discardAttempt(Attempt attempt) {
+        discardedCpuNanos += attempt.getProfile().sumCpuNanos();
         attempts.remove(attempt);
         attempt.releaseNodes(false);
         attempt.getSpool().close();

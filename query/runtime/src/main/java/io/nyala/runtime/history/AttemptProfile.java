@@ -32,6 +32,7 @@ public record AttemptProfile(
         List<NodeProfile> nodes,
         int backupScanCount,
         long backupCpuNanos,
+        long backupByteCount,
         long backupRowCount,
         Set<String> backedUpNames)
         implements PlanPrinter.Annotations {
@@ -50,7 +51,14 @@ public record AttemptProfile(
     }
 
     /** The profile of a statement that ran no attempt. */
-    public static final AttemptProfile EMPTY = new AttemptProfile(0, 0, 0, List.of(), 0, 0, 0, Set.of());
+    public static final AttemptProfile EMPTY = new AttemptProfile(0, 0, 0, List.of(), 0, 0, 0, 0, Set.of());
+
+    public long sumCpuNanos() {
+        return backupCpuNanos
+                + nodes.stream()
+                        .mapToLong(node -> node.statistics().getCpuNanos())
+                        .sum();
+    }
 
     /** Adds the totals to the query's row of system.queries. */
     public QueryInfo.Builder addTotals(QueryInfo.Builder info) {
@@ -68,6 +76,7 @@ public record AttemptProfile(
     /** Updates info, which has the totals of previous, an earlier profile of the same attempt. */
     QueryInfo.Builder replaceTotals(AttemptProfile previous, QueryInfo.Builder info) {
         info.setCpuNanos(info.getCpuNanos() + backupCpuNanos - previous.backupCpuNanos)
+                .setScannedByteCount(info.getScannedByteCount() + backupByteCount - previous.backupByteCount)
                 .setScannedRowCount(info.getScannedRowCount() + backupRowCount - previous.backupRowCount);
         Set<NodeProfile> replacedNodes = Collections.newSetFromMap(new IdentityHashMap<>(previous.nodes.size()));
         replacedNodes.addAll(previous.nodes);
@@ -90,6 +99,7 @@ public record AttemptProfile(
         return info.setInstanceCount(info.getInstanceCount() + sign * statistics.getInstanceCount())
                 .setCpuNanos(info.getCpuNanos() + sign * statistics.getCpuNanos())
                 .setScannedRowCount(info.getScannedRowCount() + sign * statistics.getScannedRowCount())
+                .setScannedByteCount(info.getScannedByteCount() + sign * statistics.getScannedByteCount())
                 .setCachedFileCount(info.getCachedFileCount() + sign * statistics.getCachedFileCount())
                 .setSpilledByteCount(info.getSpilledByteCount()
                         + sign * sumCounter(statistics, SpillableRows.SPILLED_BYTES_COUNTER));

@@ -111,6 +111,7 @@ public final class ProfileCollector {
         Map<Integer, Long> rowCountsByGroupId = new HashMap<>();
         long[] backupRowCounts = new long[profiles.length];
         long backupCpuNanos = 0;
+        long backupByteCount = 0;
         Set<String> backedUpNames = new HashSet<>();
         for (Backup backup : backups) {
             // Each group of a node reads the same files.
@@ -118,6 +119,7 @@ public final class ProfileCollector {
                     backupRowCounts[backup.nodeIndex],
                     rowCountsByGroupId.merge(backup.groupId, backup.statistics.getScannedRowCount(), Long::sum));
             backupCpuNanos += backup.statistics.getCpuNanos();
+            backupByteCount += backup.statistics.getScannedByteCount();
             backedUpNames.add(workerNames.get(backup.nodeIndex));
         }
         List<NodeProfile> nodes = new ArrayList<>(profiles.length);
@@ -139,6 +141,7 @@ public final class ProfileCollector {
                 nodes,
                 backups.size(),
                 backupCpuNanos,
+                backupByteCount,
                 backupRowCount,
                 backedUpNames);
     }

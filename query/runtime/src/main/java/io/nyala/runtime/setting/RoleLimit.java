@@ -7,26 +7,20 @@ import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.format.Extension;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A limit that a superuser sets on a role. Each worker enforces it by itself, so that no statement waits for a peer. */
 public enum RoleLimit {
     CONNECTIONS("connection_limit", SettingParser.ofInteger(0, Integer.MAX_VALUE)),
     CONCURRENT_QUERIES("max_concurrent_queries", SettingParser.ofInteger(1, Integer.MAX_VALUE)),
-    QUERY_MEMORY("max_query_memory", RoleLimit::parseMemorySize);
-
-    private static final Pattern SIZE = Pattern.compile("(?i)\\s*(\\d{1,6})\\s*([MGT])i?B\\s*");
-    private static final long MIN_MEMORY_BYTES = 16 << 20;
+    QUERY_MEMORY("max_query_memory", ByteSizes.createParser(16 << 20));
 
     private final String sqlName;
 
     @SuppressWarnings("ImmutableEnumChecker") // The parsers are stateless.
-    private final SettingParser parser;
+    final SettingParser parser;
 
     RoleLimit(String sqlName, SettingParser parser) {
         this.sqlName = sqlName;
@@ -67,18 +61,5 @@ public enum RoleLimit {
         }
         BinaryReader reader = new BinaryReader(bytes);
         return reader.readMap(reader::readString, reader::readLong);
-    }
-
-    private static String parseMemorySize(String name, String text) {
-        Matcher size = SIZE.matcher(text);
-        long byteCount = size.matches()
-                ? Long.parseLong(size.group(1))
-                        << (20 + 10 * "MGT".indexOf(size.group(2).toUpperCase(Locale.ROOT)))
-                : 0;
-        if (byteCount < MIN_MEMORY_BYTES) {
-            throw SettingParser.createValueError(
-                    name, text, "The value must be at least 16MB, with a unit of MB, GB or TB.");
-        }
-        return Long.toString(byteCount);
     }
 }

@@ -3,6 +3,7 @@ package io.nyala.runtime.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.common.share.ShareOwner;
 import io.nyala.runtime.admission.AdmissionController.Slot;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -48,7 +49,7 @@ class AdmissionControllerTest {
     @Test
     void theRoleWithFewerQueriesGoesFirst() {
         List<Slot> slots = requestSlots(50, 1, UNLIMITED, true);
-        Slot other = controller.requestSlot(2, UNLIMITED, true);
+        Slot other = controller.requestSlot(ShareOwner.ofRole(2), UNLIMITED, true);
 
         slots.getFirst().close();
         assertThat(isGranted(other)).isTrue();
@@ -60,7 +61,8 @@ class AdmissionControllerTest {
         List<Slot> slots = requestSlots(2 * AdmissionController.MAX_QUEUED_QUERY_COUNT, 1, 1, true);
         nowNanos.addAndGet(2 * AdmissionController.MAX_QUEUE_TIME.toNanos());
 
-        assertThat(isGranted(controller.requestSlot(2, UNLIMITED, true))).isTrue();
+        assertThat(isGranted(controller.requestSlot(ShareOwner.ofRole(2), UNLIMITED, true)))
+                .isTrue();
         assertThat(slots.get(1).getGrantFuture()).isNotDone();
         slots.getFirst().close();
         assertThat(slots).filteredOn(AdmissionControllerTest::isGranted).containsExactly(slots.get(0), slots.get(1));
@@ -69,7 +71,7 @@ class AdmissionControllerTest {
     @Test
     void refusesPastTheQueueBoundAndTheQueueTime() {
         List<Slot> slots = requestSlots(4 + AdmissionController.MAX_QUEUED_QUERY_COUNT, 1, UNLIMITED, true);
-        assertThatThrownBy(() -> controller.requestSlot(1, UNLIMITED, true))
+        assertThatThrownBy(() -> controller.requestSlot(ShareOwner.ofRole(1), UNLIMITED, true))
                 .hasMessageContaining("the cluster is overloaded");
 
         nowNanos.addAndGet(AdmissionController.MAX_QUEUE_TIME.toNanos() + 1);
@@ -84,12 +86,12 @@ class AdmissionControllerTest {
         assertThat(requestSlots(3, 2, UNLIMITED, true))
                 .extracting(AdmissionControllerTest::isGranted)
                 .containsExactly(true, false, false);
-        assertThatThrownBy(() -> controller.requestSlot(1, UNLIMITED, true))
+        assertThatThrownBy(() -> controller.requestSlot(ShareOwner.ofRole(1), UNLIMITED, true))
                 .hasMessageContaining("the cluster is overloaded");
     }
 
     private List<Slot> requestSlots(int slotCount, int roleId, long roleLimit, boolean isShort) {
-        return Stream.generate(() -> controller.requestSlot(roleId, roleLimit, isShort))
+        return Stream.generate(() -> controller.requestSlot(ShareOwner.ofRole(roleId), roleLimit, isShort))
                 .limit(slotCount)
                 .toList();
     }

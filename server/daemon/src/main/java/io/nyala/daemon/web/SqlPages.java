@@ -15,7 +15,7 @@ record SqlPages(LocalSession session) {
             scanned_row_count, count(*) OVER () AS total_count
             FROM system.queries WHERE strpos(lower(concat_ws(' ', text, user_name, state, query_id)), lower($1)) > 0
                 OR query_id = ANY (string_to_array($2, ' '))
-            ORDER BY state = 'running' DESC, query_id = ANY (string_to_array($2, ' ')) DESC, start_time DESC LIMIT 100""";
+            ORDER BY state IN ('running', 'queued') DESC, query_id = ANY (string_to_array($2, ' ')) DESC, start_time DESC LIMIT 100""";
     private static final String LIST_TABLES = """
             SELECT *, count(*) OVER () AS total_count
             FROM system.tables WHERE strpos(lower(schema_name || '.' || table_name), lower($1)) > 0

@@ -1,7 +1,7 @@
 import { createCard, createElement, createLink } from "./dom.js";
 import { renderOverview } from "./overview.js";
 import { patchChildren } from "./patch.js";
-import { keepRowOrder, renderQueries, renderQuery } from "./queries.js";
+import { isActive, keepRowOrder, renderQueries, renderQuery } from "./queries.js";
 import { renderReplication, renderTable, renderTables } from "./tables.js";
 
 const PAGES = new Map([
@@ -131,7 +131,7 @@ async function refreshPage() {
   }
   refreshTimer = setTimeout(() => showError("Waiting for an answer. The page shows the last one."), LATE_ANSWER_MILLIS);
   // A row that stays under the pointer needs its final state, also if the filter no longer matches it.
-  const keptQueries = content.matches(":hover") ? shownQueries.filter((query) => query.state === "running") : [];
+  const keptQueries = content.matches(":hover") ? shownQueries.filter((query) => isActive(query)) : [];
   const kept = keptQueries.map((query) => query.query_id).join(" ");
   const result = await callApi("page", { page: name, argument, schema: schemaName, kept }).catch((error) => error);
   if (refreshIndex !== refreshCount) {
@@ -152,7 +152,7 @@ async function refreshPage() {
   if (!hasFailed) {
     showPage(name, result);
   }
-  const isFinal = !hasFailed && name === "query" && result.content.state !== "running";
+  const isFinal = !hasFailed && name === "query" && !isActive(result.content);
   if (!isFinal && !document.hidden) {
     refreshTimer = setTimeout(refreshPage, PAGES.get(name).refreshSeconds * 1000);
   }

@@ -14,17 +14,17 @@ function createState(query) {
 
 /** main.js handles the click. The button of a finished query is invisible, so that all rows have the same height. */
 function createCancelButton(query) {
-  const attributes = query.state === "running" ? { "data-cancel": query.query_id } : { class: "invisible" };
+  const attributes = isActive(query) ? { "data-cancel": query.query_id } : { class: "invisible" };
   return dom.createElement("button", { type: "button", ...attributes }, "Cancel");
 }
 
 /** Returns queries in the row order of shownQueries, followed by the new ones. A row that has left the list stays. */
 export function keepRowOrder(shownQueries, queries) {
   const formerQueries = shownQueries.map((query) =>
-    query.state === "running" ? { ...query, state: "unknown" } : query,
+    isActive(query) ? { ...query, state: "unknown" } : query,
   );
   const queriesById = new Map([...formerQueries, ...queries].map((query) => [query.query_id, query]));
-  return [...queriesById.values()].filter((query, index) => index < MAX_ROW_COUNT || query.state === "running");
+  return [...queriesById.values()].filter((query, index) => index < MAX_ROW_COUNT || isActive(query));
 }
 
 /** A statement that has not finished has figures only from its last sample, so a zero means that there is none. */
@@ -119,4 +119,8 @@ export function renderQuery(query) {
     query.timeline?.length > 0 &&
       dom.createCard("Fragments per node, from the start of dispatch", createTimeline(query.timeline)),
   ];
+}
+
+export function isActive(query) {
+  return query.state === "running" || query.state === "queued";
 }

@@ -51,8 +51,8 @@ class DisconnectTest extends ClientTestBase {
                 .formatted(schemaName));
         execute("ALTER ROLE %s SET max_concurrent_queries = 1".formatted(schemaName));
         Map<String, String> login = Map.of("user", schemaName, "password", "secret");
-        String countSql =
-                "SELECT count(*) FROM system.queries WHERE state = 'running' AND user_name = '" + schemaName + "' AND ";
+        String countSql = "SELECT count(*) FROM system.queries WHERE state IN ('running', 'queued') AND user_name = '"
+                + schemaName + "' AND ";
         try (Connection blocker = openConnection(0, login);
                 Connection loader = openConnection(0, login)) {
             Thread.startVirtualThread(new FutureTask<>(
@@ -66,7 +66,8 @@ class DisconnectTest extends ClientTestBase {
             Thread.startVirtualThread(copy);
             waitUntil(
                     "the COPY has been probed",
-                    () -> query(countSql + "queued_ms > 6500").contains("1"));
+                    () -> query(countSql + "state = 'queued' AND queued_ms > 6500")
+                            .contains("1"));
 
             if (disconnects) {
                 loader.abort(Runnable::run);

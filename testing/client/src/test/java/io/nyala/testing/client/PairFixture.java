@@ -48,6 +48,7 @@ final class PairFixture implements AutoCloseable {
         List<String> entries = new ArrayList<>(query("""
                 SELECT nspname, pg_get_userbyid(nspowner), nspacl::text FROM pg_namespace WHERE nspname LIKE '@%'
                 UNION ALL SELECT rolname, rolsuper::text, '' FROM pg_roles WHERE rolname LIKE '@%'
+                UNION ALL SELECT name, 'group of', role_names::text FROM system.resource_groups WHERE name LIKE '@%'
                 UNION ALL SELECT pg_get_userbyid(member), 'in', pg_get_userbyid(roleid) FROM pg_auth_members
                 WHERE pg_get_userbyid(member) LIKE '@%'"""));
         for (String relation : query("""

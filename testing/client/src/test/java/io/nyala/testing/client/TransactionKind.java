@@ -66,13 +66,18 @@ enum TransactionKind {
     DEMOTE_OPERATOR("ALTER ROLE @operator NOSUPERUSER; REVOKE @group FROM @operator", Change.AlterRole.class),
     CREATE_ROLE("SET LOCAL ROLE @operator; CREATE ROLE @member IN ROLE @group", Change.CreateRole.class),
     DROP_ROLE("DROP ROLE IF EXISTS @group", Change.DropRole.class),
+    CREATE_RESOURCE_GROUP(
+            "SET LOCAL ROLE @operator; CREATE RESOURCE GROUP IF NOT EXISTS @b; ALTER ROLE @reader RESOURCE GROUP @b",
+            Change.CreateObject.class),
+    RENAME_RESOURCE_GROUP("ALTER RESOURCE GROUP @a RENAME TO @b", Change.ReplaceObject.class),
+    DROP_RESOURCE_GROUP("DROP RESOURCE GROUP IF EXISTS @a", Change.DropObject.class),
     ACTIVATE_WORKER(
             "SET LOCAL ROLE @operator; CALL system.set_worker_lifecycle('worker-1', 'active')",
             Change.SetWorkerLifecycle.class);
 
     /** Each is a transaction. */
     static final List<String> SETUP = List.of("""
-            CREATE ROLE @owner; CREATE ROLE @reader; CREATE ROLE @group; CREATE ROLE @operator SUPERUSER;
+            CREATE ROLE @owner; CREATE ROLE @reader; CREATE ROLE @group; CREATE ROLE @operator SUPERUSER; CREATE RESOURCE GROUP @a;
             GRANT @group TO @operator; CREATE SCHEMA @a; CREATE SCHEMA @b; GRANT ALL ON SCHEMA @a, @b TO @owner;
             SET LOCAL ROLE @owner;
             CREATE TABLE @a.t (id int NOT NULL, w int, day int) PARTITIONED BY (day); INSERT INTO @a.t VALUES (1, 10, 1);
@@ -81,7 +86,8 @@ enum TransactionKind {
             ALTER DEFAULT PRIVILEGES IN SCHEMA @b GRANT SELECT ON TABLES TO @reader""", "DROP TABLE @a.@dropped");
 
     static final String TEARDOWN = """
-            DROP SCHEMA IF EXISTS @a, @b, @c, @d CASCADE; DROP ROLE IF EXISTS @owner, @reader, @group, @operator, @member""";
+            DROP SCHEMA IF EXISTS @a, @b, @c, @d CASCADE; DROP ROLE IF EXISTS @owner, @reader, @group, @operator, @member;
+            DROP RESOURCE GROUP IF EXISTS @a; DROP RESOURCE GROUP IF EXISTS @b""";
 
     final String sql;
 

@@ -88,6 +88,9 @@ class TransactionPairTest {
             "COMMENT ON VIEW @a.v IS NULL",
             "CREATE TABLE @b.granted (id int); GRANT SELECT ON @b.granted TO @reader",
             "DROP ROLE @member",
+            "ALTER RESOURCE GROUP @b RENAME TO @a",
+            "CREATE RESOURCE GROUP @a",
+            "ALTER ROLE @reader RESOURCE GROUP NONE",
             "CREATE ROLE @group",
             "ALTER ROLE @operator SUPERUSER",
             "REVOKE @group FROM @operator",
@@ -142,9 +145,6 @@ class TransactionPairTest {
     @Test
     void everyChangeThatSqlProducesHasATransaction() {
         List<Class<?>> internalClasses = List.of(
-                Change.CreateObject.class,
-                Change.ReplaceObject.class,
-                Change.DropObject.class,
                 Change.Verify.class,
                 Change.SplitReplicaSet.class,
                 Change.VerifyReplicas.class,

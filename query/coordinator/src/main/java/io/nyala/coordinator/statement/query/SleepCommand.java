@@ -4,10 +4,12 @@ import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.RowSource;
+import io.nyala.coordinator.session.Session;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.TypeName;
+import io.nyala.rpc.Registration;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import java.util.List;
@@ -56,8 +58,13 @@ public record SleepCommand(SqlExpression seconds, String columnName) implements 
                         .evaluateConstant(seconds, DataType.DOUBLE)
                         .value()
                 instanceof Double duration) {
-            context.awaitResult(new CompletableFuture<Boolean>()
-                    .completeOnTimeout(true, (long) (duration * 1e6), TimeUnit.MICROSECONDS));
+            Session session = context.getSession();
+            try (Registration _ = session.getServices()
+                    .runner()
+                    .acquireGroupSlot(session.getResourceGroup(), context.getTrackedQuery())) {
+                context.awaitResult(new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, (long) (duration * 1e6), TimeUnit.MICROSECONDS));
+            }
         }
         return new CommandResult(
                 "SELECT",

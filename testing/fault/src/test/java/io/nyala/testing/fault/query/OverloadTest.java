@@ -305,7 +305,9 @@ class OverloadTest {
 
     private static void cancelEndlessQueries() throws SQLException {
         for (List<String> row : cluster.executeSql(
-                0, "SELECT query_id FROM system.queries WHERE state = 'running' AND text = '" + ENDLESS_QUERY + "'")) {
+                0,
+                "SELECT query_id FROM system.queries WHERE state IN ('running', 'queued') AND text = '" + ENDLESS_QUERY
+                        + "'")) {
             cluster.executeSql(0, "SELECT cancel_query('" + row.getFirst() + "')");
         }
     }
