@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.SessionProvider;
+import io.nyala.coordinator.security.AuditLog;
 import io.nyala.coordinator.session.ProtocolSession;
 import io.nyala.coordinator.session.SessionServices;
 import io.nyala.coordinator.statement.Commands;
@@ -61,6 +62,7 @@ public final class Coordinator implements SessionProvider {
                         new SpoolDirectory(spoolDirectory, memory.results(), spoolLimit)),
                 new PreparedPlans(),
                 new QueryHistory(transport, membership),
+                new AuditLog(),
                 memory,
                 executionConfig.queryMemoryLimitBytes());
     }

@@ -156,10 +156,13 @@ final class WorkerNode implements Node {
                 .getControlLoop()
                 .scheduleRepeating(
                         CACHE_CHARGE_INTERVAL, () -> cacheCharge.setBytes(storage.getCachedMetadataBytes())));
-        startQueryHistory(dataDirectory);
+        startSystemLogs(dataDirectory);
         ClusterOverview overview =
                 new ClusterOverview(transport, membership, metadata, queryMetrics.latencyHistory, settings);
-        authenticator = new Authenticator(metadata, context.network.transport().secret());
+        authenticator = new Authenticator(
+                metadata,
+                context.network.transport().secret(),
+                coordinator.getServices().auditLog());
         new WebBackend(transport, membership, coordinator, overview, authenticator).registerHandlers();
     }
 
@@ -301,13 +304,21 @@ final class WorkerNode implements Node {
         }
     }
 
-    private void startQueryHistory(Path dataDirectory) throws IOException {
+    private void startSystemLogs(Path dataDirectory) throws IOException {
         Settings settings = context.settings;
         SystemLogService logs = context.addResource(new SystemLogService(
                 coordinator.getServices(),
                 context.transport,
                 dataDirectory.resolve("system-logs"),
                 settings.getValue(DaemonSetting.QUERY_HISTORY_INTERVAL)));
+        int auditDays = settings.getValue(DaemonSetting.AUDIT_LOG_DAYS);
+        if (auditDays > 0) {
+            LogRecorder auditRecorder = logs.openLog(SystemLog.AUDIT_LOG, auditDays);
+            coordinator
+                    .getServices()
+                    .auditLog()
+                    .startRecording(settings.getValue(DaemonSetting.NAME), auditRecorder::addRecord);
+        }
         int retentionDays = settings.getValue(DaemonSetting.QUERY_HISTORY_DAYS);
         LogRecorder recorder = retentionDays == 0 ? null : logs.openLog(SystemLog.QUERY_HISTORY, retentionDays);
         Duration slowStatementThreshold = settings.getValue(DaemonSetting.SLOW_STATEMENT_THRESHOLD);

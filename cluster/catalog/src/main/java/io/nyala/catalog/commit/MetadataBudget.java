@@ -8,6 +8,8 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.state.DefinitionSizes;
 import io.nyala.metadata.state.MetadataEditor;
@@ -109,7 +111,15 @@ final class MetadataBudget {
             }
         }
         checkTables(base, editor.getState(), limitBytes);
-        return DefinitionSizes.measureRootGrowth(base, editor.getState());
+        long growthBytes = DefinitionSizes.measureRootGrowth(base, editor.getState());
+        long auditBytes = changes.stream()
+                .mapToLong(change -> change instanceof Change.CreateObject(CatalogObject object)
+                                && object.kind() == ObjectKind.AUDIT_RECORDS
+                        ? DefinitionSizes.measureObject(object)
+                        : 0)
+                .sum();
+        // A drop must pass at the limit, although its audit record may be larger than what it frees.
+        return growthBytes < auditBytes ? 0 : growthBytes;
     }
 
     private static void checkTables(MetadataState base, MetadataState state, long limitBytes) {

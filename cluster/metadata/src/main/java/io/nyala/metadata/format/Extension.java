@@ -16,6 +16,7 @@ public enum Extension implements Tagged {
     TABLE_ROW_SECURITY(90),
     RELATION_COLUMN_GRANTS(91),
     ROLE_ATTRIBUTES(92),
+    CLUSTER_AUDIT_LOG_WATERMARKS(93),
     CLUSTER_STANDBYS(30),
     /** See EmptyDiskRecoveries. */
     CLUSTER_EMPTY_DISK_RECOVERIES(31),

@@ -7,6 +7,8 @@ public enum ObjectKind implements Tagged {
     ROLLUP(0, "rollup", Parent.TABLE),
     INDEX(1, "index", Parent.TABLE),
     POLICY(2, "policy", Parent.TABLE),
+    /** The audit records of one commit, until the table of system.audit_log has them. */
+    AUDIT_RECORDS(9, "audit records", Parent.CLUSTER),
     FUNCTION(3, "function", Parent.SCHEMA),
     RESOURCE_GROUP(4, "resource group", Parent.CLUSTER);
 

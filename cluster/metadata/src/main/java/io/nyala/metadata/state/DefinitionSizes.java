@@ -4,6 +4,7 @@ import io.nyala.metadata.access.Role;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
@@ -46,9 +47,7 @@ public final class DefinitionSizes {
                 + measureGrowth(
                         oldState.getObjects().getObjectsById(),
                         newState.getObjects().getObjectsById(),
-                        object -> OBJECT_BYTES
-                                + measureFields(object)
-                                + (long) ID_BYTES * object.columnIds().size())
+                        DefinitionSizes::measureObject)
                 + measureGrowth(
                         oldState.content.definitions.schemas, newState.content.definitions.schemas, _ -> OBJECT_BYTES)
                 + measureGrowth(
@@ -81,6 +80,12 @@ public final class DefinitionSizes {
                     }
                 });
         return changes;
+    }
+
+    public static long measureObject(CatalogObject object) {
+        return OBJECT_BYTES
+                + measureFields(object)
+                + (long) ID_BYTES * object.columnIds().size();
     }
 
     private static long measureRelation(Relation relation) {

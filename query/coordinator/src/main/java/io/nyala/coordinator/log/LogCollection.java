@@ -1,8 +1,6 @@
 package io.nyala.coordinator.log;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Message;
-import io.netty.buffer.Unpooled;
 import io.nyala.common.Futures;
 import io.nyala.common.HeapBudget;
 import io.nyala.coordinator.session.MaintenanceTransaction;
@@ -14,9 +12,9 @@ import io.nyala.health.WorkerState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.rpc.Lane;
-import io.nyala.rpc.Payloads;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.runtime.proto.LogRecords;
 import io.nyala.runtime.proto.LogRequest;
@@ -54,6 +52,7 @@ final class LogCollection {
     private final SessionServices services;
     private final RpcTransport transport;
     private final List<ByteString> records = new ArrayList<>();
+    private final List<Change> objectDrops = new ArrayList<>();
     private final Map<String, Long> receivedSequences = new TreeMap<>();
     private LogWatermarks committedWatermarks = LogWatermarks.getDefaultInstance();
     private ByteString committedValue = ByteString.EMPTY;
@@ -83,8 +82,13 @@ final class LogCollection {
         Queue<WorkerInfo> workers =
                 new ArrayDeque<>(services.membership().getView().getWorkers());
         workers.removeIf(worker -> worker.state() != WorkerState.ALIVE || isRemoved.test(worker.name()));
+        Queue<CatalogObject> objects = new ArrayDeque<>(log.listCommittedObjects(snapshot));
         while (!workers.isEmpty()) {
-            requestSegments(workers);
+            if (objects.isEmpty()) {
+                requestSegments(workers);
+            } else {
+                takeRecords(objects.remove());
+            }
             if (byteCount >= MAX_COMMIT_BYTES || (workers.isEmpty() && !records.isEmpty())) {
                 commitRecords();
             }
@@ -125,6 +129,13 @@ final class LogCollection {
         });
     }
 
+    /** The drop fails the commit if another round has loaded object. */
+    private void takeRecords(CatalogObject object) {
+        records.addAll(SystemLog.listRecords(object));
+        byteCount += object.definition().size();
+        objectDrops.add(new Change.DropObject(object.id()));
+    }
+
     private void commitRecords() {
         LogWatermarks watermarks =
                 LogWatermarks.newBuilder().putAllSequences(receivedSequences).build();
@@ -133,10 +144,11 @@ final class LogCollection {
             context.addChanges(log.listMissingDefinitions(context.getScope().getSnapshot()));
             context.addChange(new Change.SetExtension(
                     Change.SetExtension.CLUSTER_ID, log.watermarks().getTag(), value, committedValue));
+            context.addChanges(objectDrops);
             TableMetadata table =
                     context.getScope().getSnapshot().findTable(log.tableId()).orElseThrow();
             List<Batch> batches = records.stream()
-                    .map(this::parseRecord)
+                    .map(log::parseRecord)
                     .gather(Gatherers.windowFixed(Batch.TARGET_ROW_COUNT))
                     .map(window -> log.createBatch(table, window))
                     .toList();
@@ -146,10 +158,7 @@ final class LogCollection {
         committedWatermarks = watermarks;
         committedValue = value;
         records.clear();
+        objectDrops.clear();
         byteCount = 0;
-    }
-
-    private Message parseRecord(ByteString bytes) {
-        return Payloads.parse(log.prototype().getParserForType(), Unpooled.wrappedBuffer(bytes.asReadOnlyByteBuffer()));
     }
 }

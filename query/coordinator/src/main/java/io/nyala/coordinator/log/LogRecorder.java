@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class LogRecorder {
     private static final Logger LOG = LoggerFactory.getLogger(LogRecorder.class);
     private static final long MAX_SPOOL_BYTES = 256 << 20;
+    private static final int RECORD_OVERHEAD_BYTES = 400;
 
     private record Entry(long heapBytes, BooleanSupplier isFinal, Supplier<? extends Message> recordSupplier) {}
 
@@ -38,6 +39,10 @@ public final class LogRecorder {
     LogRecorder(SystemLog log, Path directory) throws IOException {
         this.log = log;
         spool = new LogSpool(directory, MAX_SPOOL_BYTES);
+    }
+
+    public void addRecord(Message record) {
+        addRecord(RECORD_OVERHEAD_BYTES + 2L * record.getSerializedSize(), () -> true, () -> record);
     }
 
     /** Calls recordSupplier on another thread, once isFinal is true or the worker stops. */

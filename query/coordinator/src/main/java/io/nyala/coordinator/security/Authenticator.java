@@ -8,18 +8,22 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.access.Role;
 import io.nyala.rpc.config.ClusterSecret;
+import io.nyala.runtime.proto.AuditRecord;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Decides the logins of SQL clients and of the web page. An unknown user is treated like a wrong password. Thread-safe. */
 public final class Authenticator {
     private final MetadataService metadata;
     private final ClusterSecret secret;
+    private final AuditLog auditLog;
     private final LoginThrottle throttle = new LoginThrottle();
 
-    public Authenticator(MetadataService metadata, ClusterSecret secret) {
+    public Authenticator(MetadataService metadata, ClusterSecret secret, AuditLog auditLog) {
+        this.auditLog = auditLog;
         this.metadata = metadata;
         this.secret = secret;
     }
@@ -51,6 +55,32 @@ public final class Authenticator {
      * verifier may be stale, whether or not the role exists.
      */
     public Optional<Role> finishLogin(
+            String userName, String clientHost, ScramVerifier verifier, boolean isPasswordValid) {
+        return auditLogin(
+                userName, clientHost, "password", () -> decideLogin(userName, clientHost, verifier, isPasswordValid));
+    }
+
+    /** Records the outcome of decision. A name that no role has is left out, since users sometimes type their password there. */
+    private Optional<Role> auditLogin(
+            String userName, String clientHost, String methodName, Supplier<Optional<Role>> decision) {
+        AuditRecord.Builder record =
+                AuditRecord.newBuilder().setClientAddress(clientHost).setDetail(methodName);
+        Optional<Role> role = Optional.empty();
+        try {
+            role = decision.get();
+            return role;
+        } catch (NyalaException e) {
+            record.setDetail(methodName + ": " + e.getMessage());
+            throw e;
+        } finally {
+            metadata.getSnapshot()
+                    .findRole(userName)
+                    .ifPresent(_ -> record.setUserName(userName).setRoleName(userName));
+            auditLog.recordEvent(role.isPresent() ? AuditLog.Event.LOGIN : AuditLog.Event.FAILED_LOGIN, record);
+        }
+    }
+
+    private Optional<Role> decideLogin(
             String userName, String clientHost, ScramVerifier verifier, boolean isPasswordValid) {
         Duration delay = throttle.recordAttempt(userName, clientHost, isPasswordValid, System.nanoTime());
         if (delay.isPositive()) {

@@ -183,8 +183,14 @@ public final class PreparedStatement {
         session.getFence().getWriteBarrier().passIfNeeded(session, this, true);
         StatementContext context = new StatementContext(session, parsed.text(), new Parameters.Declared(declaredTypes));
         Command command = session.createCommand(parsed.statement());
-        List<ResultColumn> columns = command.describeColumns(context).orElse(null);
-        command.analyzeParameters(context);
+        List<ResultColumn> columns;
+        try {
+            columns = command.describeColumns(context).orElse(null);
+            command.analyzeParameters(context);
+        } catch (NyalaException e) {
+            context.finishStatement(e);
+            throw e;
+        }
         List<DataType> types = replaceUnknownTypes(context.getInferredTypes().orElse(declaredTypes));
         return new StatementDescription(types, columns == null ? null : hideVaryingModifiers(columns, types));
     }

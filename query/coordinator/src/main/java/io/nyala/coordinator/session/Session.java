@@ -76,7 +76,8 @@ public final class Session {
                 catalogCalls,
                 new CommitClients(channel, cancellation::checkNotCancelled),
                 settings,
-                temporarySchema);
+                temporarySchema,
+                services.auditLog());
     }
 
     public int getRoleId() {

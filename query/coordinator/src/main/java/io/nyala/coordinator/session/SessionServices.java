@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.security.AuditLog;
 import io.nyala.health.MembershipService;
 import io.nyala.metadata.MetadataService;
 import io.nyala.runtime.admission.WorkerMemory;
@@ -20,5 +21,6 @@ public record SessionServices(
         QueryRunner runner,
         PreparedPlans preparedPlans,
         QueryHistory history,
+        AuditLog auditLog,
         WorkerMemory memory,
         long queryMemoryBytes) {}

@@ -47,6 +47,7 @@ public final class StatementContext {
     private final @Nullable PreparedStatement prepared;
     private final StatementScopes scopes;
     private final PlanRunner runner;
+    private final StatementAudit audit;
     private @Nullable TrackedQuery trackedQuery;
 
     /** A plan with the scope that it was made in. */
@@ -63,6 +64,7 @@ public final class StatementContext {
         this.parameters = parameters;
         scopes = new StatementScopes(this, session, prepared);
         runner = new PlanRunner(this, session, prepared);
+        audit = new StatementAudit(this, session);
     }
 
     public StatementScopes getScopes() {
@@ -147,6 +149,7 @@ public final class StatementContext {
             WriteStatement statement =
                     new WriteStatement(parsed, parameters, session.getSettings(), runner.getReadTableIds());
             getTrackedQuery().markWrite();
+            audit.setCommandName(commandName);
             getTransaction().recordWriteStatement(getTrackedQuery().getQueryId(), statement);
         }
     }
@@ -157,6 +160,8 @@ public final class StatementContext {
                 scopes.findScope().map(SnapshotScope::committedSnapshot).orElseGet(scopes::getUnfencedSnapshot);
         Supplier<MetadataSnapshot> changedSnapshot =
                 () -> getTransaction().getPendingChanges().applyChanges(snapshot);
+        MetadataSnapshot previousSnapshot = changedSnapshot.get();
+        int firstIndex = getTransaction().getPendingChanges().getChanges().size();
         getTransaction()
                 .getPendingChanges()
                 .addChanges(
@@ -165,6 +170,13 @@ public final class StatementContext {
                                 changedSnapshot, AccessDependencies.addPolicyDrops(changedSnapshot, changes)),
                         getActingRoles());
         scopes.refreshScope();
+        if (prepared != null) {
+            audit.recordChanges(
+                    Objects.requireNonNull(prepared.getParsedStatement()),
+                    firstIndex,
+                    previousSnapshot,
+                    changedSnapshot.get());
+        }
         List<Integer> targetIds =
                 changes.stream().map(ChangeTargets::getObjectId).toList();
         recordTables(snapshot, targetIds);
@@ -282,6 +294,9 @@ public final class StatementContext {
     }
 
     void finishStatement(@Nullable Throwable error) {
+        if (error instanceof NyalaException exception) {
+            audit.recordError(exception);
+        }
         if (trackedQuery != null) {
             trackedQuery.finishQuery(error == null ? null : NyalaException.from(error));
             trackedQuery = null;

@@ -85,6 +85,9 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
 
     @Override
     public PlanNode planScan(PlanNode.VirtualScan scan, ColumnAllocator allocator) {
+        if (scan.table().getName().equals(SystemLog.AUDIT_LOG.name())) {
+            return AuditLogScan.createPlan(this, scan, allocator);
+        }
         return scan.table().getName().equals(SystemLog.QUERY_HISTORY.name())
                 ? QueryHistoryScan.createPlan(this, scan, allocator)
                 : scan;

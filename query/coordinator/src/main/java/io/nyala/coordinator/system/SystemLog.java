@@ -1,14 +1,22 @@
 package io.nyala.coordinator.system;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.netty.buffer.Unpooled;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.rpc.Payloads;
+import io.nyala.runtime.proto.AuditRecord;
+import io.nyala.runtime.proto.LogRecords;
 import io.nyala.runtime.proto.QueryRecord;
 import io.nyala.vector.Batch;
 import io.nyala.vector.Vector;
@@ -22,7 +30,6 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +37,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param prototype the default instance of a record, which has a column for each field
  * @param timeGetter gives a record's time in microseconds, which decides its partition
+ * @param commitKind the kind of the catalog objects in which commits store records, or null
  */
 public record SystemLog(
-        String name, int tableId, Extension watermarks, Message prototype, ToLongFunction<Message> timeGetter) {
+        String name,
+        int tableId,
+        Extension watermarks,
+        Message prototype,
+        ToLongFunction<Message> timeGetter,
+        @Nullable ObjectKind commitKind) {
     public static final SystemLog QUERY_HISTORY = new SystemLog(
             "query_history",
             13_100,
             Extension.CLUSTER_QUERY_HISTORY_WATERMARKS,
             QueryRecord.getDefaultInstance(),
-            record -> ((QueryRecord) record).getInfo().getStartMicros());
+            record -> ((QueryRecord) record).getInfo().getStartMicros(),
+            null);
+    public static final SystemLog AUDIT_LOG = new SystemLog(
+            "audit_log",
+            13_101,
+            Extension.CLUSTER_AUDIT_LOG_WATERMARKS,
+            AuditRecord.getDefaultInstance(),
+            record -> ((AuditRecord) record).getEventMicros(),
+            ObjectKind.AUDIT_RECORDS);
 
     /** The partition key: the date in UTC. */
     private static final Column DAY = new Column(1, "day", DataType.DATE, false);
@@ -79,6 +100,21 @@ public record SystemLog(
                 .map(_ -> new Change.DropPartitions(tableId, conditions));
     }
 
+    /** Returns the objects whose definition is a LogRecords message that the table does not have yet. */
+    public List<CatalogObject> listCommittedObjects(MetadataSnapshot snapshot) {
+        return snapshot.getObjects().listChildren(0).stream()
+                .filter(object -> object.kind() == commitKind)
+                .toList();
+    }
+
+    public static List<ByteString> listRecords(CatalogObject object) {
+        return parseMessage(LogRecords.parser(), object.definition()).getRecordsList();
+    }
+
+    public Message parseRecord(ByteString bytes) {
+        return parseMessage(prototype.getParserForType(), bytes);
+    }
+
     /** Returns records as rows of table. A column of a later release is NULL. */
     public Batch createBatch(TableMetadata table, List<Message> records) {
         Map<String, Function<Message, @Nullable Object>> gettersByName = new HashMap<>();
@@ -96,9 +132,18 @@ public record SystemLog(
         return new Batch(vectors, records.size());
     }
 
-    /** Returns the system table as it is before the first load. */
-    SystemTable<Message> defineEmptyTable() {
+    /** Returns the system table without the rows that have been loaded. */
+    SystemTable<Message> defineUnloadedTable() {
         return MessageColumn.addColumns(
-                SystemTable.<Message>ofSmall(name, _ -> Stream.empty()), prototype.getDescriptorForType());
+                SystemTable.<Message>ofSmall(
+                        name,
+                        catalog -> listCommittedObjects(catalog.getSnapshot()).stream()
+                                .flatMap(object -> listRecords(object).stream())
+                                .map(this::parseRecord)),
+                prototype.getDescriptorForType());
+    }
+
+    private static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
+        return Payloads.parse(parser, Unpooled.wrappedBuffer(bytes.asReadOnlyByteBuffer()));
     }
 }

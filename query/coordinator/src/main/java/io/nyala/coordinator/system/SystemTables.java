@@ -71,8 +71,9 @@ final class SystemTables {
         addEntries(entries, SystemSchema.PG_CATALOG, PgDependencyTables.defineTables());
         addEntries(entries, SystemSchema.PG_CATALOG, List.of(AccessLists.defineDefaultsTable()));
         addEntries(entries, SystemSchema.SYSTEM, List.of(ClusterTables.defineDisks()));
-        addEntries(entries, SystemSchema.SYSTEM, List.of(SystemLog.QUERY_HISTORY.defineEmptyTable()));
+        addEntries(entries, SystemSchema.SYSTEM, List.of(SystemLog.QUERY_HISTORY.defineUnloadedTable()));
         addEntries(entries, SystemSchema.SYSTEM, List.of(ResourceGroupTable.defineTable()));
+        addEntries(entries, SystemSchema.SYSTEM, List.of(SystemLog.AUDIT_LOG.defineUnloadedTable()));
         return entries;
     }
 

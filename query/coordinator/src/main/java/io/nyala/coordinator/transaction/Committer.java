@@ -2,6 +2,7 @@ package io.nyala.coordinator.transaction;
 
 import io.nyala.coordinator.conflict.ActingRoles;
 import io.nyala.coordinator.label.CommitLabels;
+import io.nyala.coordinator.security.AuditLog;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitClient;
 import io.nyala.metadata.CommitResult;
@@ -22,7 +23,8 @@ public record Committer(
         CatalogCalls catalogCalls,
         CommitClients clients,
         SessionSettings settings,
-        TemporarySchema temporarySchema) {
+        TemporarySchema temporarySchema,
+        AuditLog auditLog) {
     /**
      * Returns nothing if there was nothing to commit. The caller must have flushed the row buffers.
      *
@@ -76,6 +78,8 @@ public record Committer(
                     .forEach(request::add);
             request.addAll(pending.listMigrationRecords());
             request.addAll(BulkCommits.limitBounds(changes));
+            auditLog.createChange(pending.getBaseSnapshot(), pending.listAuditRecords(), catalogCalls::allocateObjectId)
+                    .ifPresent(request::add);
             request.add(new Change.RecordTime(Transaction.getNowMicros()));
         }
         request.addAll(labels.listChanges());

@@ -10,13 +10,16 @@ import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Operation;
+import io.nyala.runtime.proto.AuditRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,9 @@ public final class PendingChanges {
     private final BitSet temporaryChangeIndexes = new BitSet();
     private final Map<Integer, InsertBuffer> insertBuffers = new LinkedHashMap<>();
     private final ReadSet readSet = new ReadSet();
+
+    /** Each key is the index of the first change of the record's statement. */
+    private final NavigableMap<Integer, AuditRecord.Builder> auditRecords = new TreeMap<>();
 
     /** The last argument and result of applyChanges. */
     private @Nullable MetadataSnapshot baseSnapshot;
@@ -136,6 +142,19 @@ public final class PendingChanges {
         }
     }
 
+    /** Makes the commit store record, unless the change at changeIndex is rolled back. */
+    public void addAuditRecord(int changeIndex, AuditRecord.Builder record) {
+        auditRecords.put(changeIndex, record);
+    }
+
+    public boolean isPermanentChange(int changeIndex) {
+        return !temporaryChangeIndexes.get(changeIndex);
+    }
+
+    List<AuditRecord.Builder> listAuditRecords() {
+        return List.copyOf(auditRecords.values());
+    }
+
     Stream<Change> streamVerifications(boolean isSingleRemoval) {
         return readSet.streamVerifications(isSingleRemoval);
     }
@@ -147,7 +166,7 @@ public final class PendingChanges {
 
     List<Change> listPermanentChanges() {
         return IntStream.range(0, changes.size())
-                .filter(index -> !temporaryChangeIndexes.get(index))
+                .filter(this::isPermanentChange)
                 .mapToObj(changes::get)
                 .toList();
     }
@@ -163,6 +182,7 @@ public final class PendingChanges {
     /** Also discards all buffered rows. */
     void discardAfter(Mark mark) {
         changes.subList(mark.changeCount(), changes.size()).clear();
+        auditRecords.tailMap(mark.changeCount()).clear();
         insertBuffers.clear();
         changedSnapshot = null;
         readSet.discardAfter(mark.readSetMark());

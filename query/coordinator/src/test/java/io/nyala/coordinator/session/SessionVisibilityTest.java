@@ -9,6 +9,7 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.Portal;
+import io.nyala.coordinator.security.AuditLog;
 import io.nyala.coordinator.statement.Commands;
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.metadata.Change;
@@ -263,6 +264,7 @@ class SessionVisibilityTest {
                 null,
                 null,
                 new QueryHistory(transport, null),
+                new AuditLog(),
                 WorkerMemory.createQuotas(new MemoryPool(1 << 20)),
                 0);
         return new ProtocolSession(services, Commands::createCommand, ADMINISTRATOR, Map.of(), channel);

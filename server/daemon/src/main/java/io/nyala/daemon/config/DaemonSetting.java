@@ -323,13 +323,20 @@ public record DaemonSetting<T>(
             "30",
             EnumSet.of(WORKER),
             "The days for which system.query_history keeps a statement. With 0, none is recorded or dropped. Use the same value on all workers.");
+    public static final DaemonSetting<Integer> AUDIT_LOG_DAYS = define(
+            "audit-log-days",
+            "COUNT",
+            ValueParsers.createIntegerParser(0, 36_500),
+            "400",
+            EnumSet.of(WORKER),
+            "The days for which system.audit_log keeps a record. With 0, none is recorded or dropped. Use the same value on all workers.");
     public static final DaemonSetting<Duration> QUERY_HISTORY_INTERVAL = define(
             "query-history-interval",
             "DURATION",
             ValueParsers.createDurationParser(Duration.ofMillis(100)),
             "20s",
             EnumSet.of(WORKER),
-            "The time between two loads of system.query_history. Use the same value on all workers.");
+            "The time between two loads of system.query_history and of system.audit_log. Use the same value on all workers.");
     public static final DaemonSetting<Integer> PARENT_PID = define(
             "parent-pid",
             "PID",

@@ -1,0 +1,132 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.change.ChangeTargets;
+import io.nyala.coordinator.security.AuditLog;
+import io.nyala.coordinator.transaction.PendingChanges;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.parser.SourceToken;
+import io.nyala.parser.ast.ParsedStatement;
+import io.nyala.parser.ast.Statement;
+import io.nyala.runtime.history.QueryHistory;
+import io.nyala.runtime.proto.AuditRecord;
+import io.nyala.runtime.setting.Setting;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Produces the records of system.audit_log for one execution of a statement. Confined to the session's thread. */
+final class StatementAudit {
+    private static final int MAX_OBJECT_COUNT = 100;
+
+    private final StatementContext context;
+    private final Session session;
+    private String commandName = "";
+    private AuditRecord.@Nullable Builder changeRecord;
+
+    StatementAudit(StatementContext context, Session session) {
+        this.context = context;
+        this.session = session;
+    }
+
+    void setCommandName(String name) {
+        commandName = name;
+    }
+
+    /**
+     * Records the changes of the transaction from firstIndex on, which statement has made, unless they only write rows.
+     *
+     * @param before the transaction's snapshot without those changes
+     */
+    void recordChanges(ParsedStatement statement, int firstIndex, MetadataSnapshot before, MetadataSnapshot after) {
+        if (writesRows(statement.statement())) {
+            return;
+        }
+        PendingChanges pending = session.getTransaction().getPendingChanges();
+        for (int index = firstIndex; index < pending.getChanges().size(); index++) {
+            Change change = pending.getChanges().get(index);
+            // Any statement may write the rows that an earlier INSERT has buffered.
+            if (!pending.isPermanentChange(index) || change instanceof Change.AddFiles) {
+                continue;
+            }
+            if (changeRecord == null) {
+                changeRecord = createRecord(removeSecrets(statement)).setDetail(commandName);
+                pending.addAuditRecord(index, changeRecord);
+            }
+            AuditRecord.Builder record = changeRecord;
+            Stream.of(before, after)
+                    .flatMap(snapshot -> findName(snapshot, ChangeTargets.getObjectId(change)).stream())
+                    .filter(name -> record.getObjectNamesCount() < MAX_OBJECT_COUNT
+                            && !record.getObjectNamesList().contains(name))
+                    .forEach(record::addObjectNames);
+        }
+    }
+
+    /** Records error if it is a denial. */
+    void recordError(NyalaException error) {
+        if (error.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE) {
+            session.getServices()
+                    .auditLog()
+                    .recordEvent(
+                            AuditLog.Event.DENIAL,
+                            createRecord(context.getText()).setDetail(QueryHistory.truncateText(error.getMessage())));
+        }
+    }
+
+    private AuditRecord.Builder createRecord(String text) {
+        return AuditRecord.newBuilder()
+                .setUserName(session.getSettings().getValue(Setting.SESSION_AUTHORIZATION))
+                .setRoleName(session.getSettings().getRoleName())
+                .setClientAddress(session.getChannel().getClientAddress())
+                .setQueryId(context.isTracked() ? context.getTrackedQuery().getQueryId() : "")
+                .setText(QueryHistory.truncateText(text));
+    }
+
+    private static boolean writesRows(Statement statement) {
+        return switch (statement) {
+            case Statement.Explain explain -> writesRows(explain.statement());
+            case Statement.Insert _, Statement.ModifyRows _, Statement.CopyFrom _ -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns the text without passwords, and without comments, which could push its meaning beyond the length limit. */
+    private static String removeSecrets(ParsedStatement statement) {
+        boolean canHavePassword = statement.statement() instanceof Statement.CreateRole
+                || statement.statement() instanceof Statement.AlterRole;
+        StringBuilder result = new StringBuilder();
+        SourceToken previous = null;
+        for (SourceToken token : SourceToken.listTokens(statement.text())) {
+            if (previous != null && previous.endIndex() < token.startIndex()) {
+                result.append(' ');
+            }
+            if (canHavePassword
+                    && previous != null
+                    && previous.syntax().equals("password")
+                    && token.syntax().isEmpty()) {
+                result.append("<redacted>");
+            } else {
+                result.append(statement.text(), token.startIndex(), token.endIndex());
+            }
+            previous = token;
+        }
+        return result.toString();
+    }
+
+    private static Optional<String> findName(MetadataSnapshot snapshot, int objectId) {
+        return snapshot.findRelation(objectId)
+                .map(relation -> snapshot.getSchemaName(relation) + "." + relation.getName())
+                .or(() -> snapshot.findSchema(objectId).map(Schema::name))
+                .or(() -> snapshot.findRole(objectId).map(Role::name))
+                .or(() -> snapshot.getObjects()
+                        .findObject(objectId)
+                        .map(object -> findName(snapshot, object.parentId())
+                                        .map(parentName -> parentName + ".")
+                                        .orElse("")
+                                + object.name()));
+    }
+}
