@@ -271,7 +271,7 @@ public final class TestWorkers implements AutoCloseable {
         executor.shutdownNow();
     }
 
-    private synchronized void commit(List<? extends Change> changes, List<Long> writeIds) {
+    public synchronized void commit(List<? extends Change> changes, List<Long> writeIds) {
         MetadataEditor editor = new MetadataEditor(state);
         changes.forEach(editor::applyChange);
         writeIds.forEach(writeId -> editor.applyChange(new Operation.CloseWrite(writeId)));

@@ -247,8 +247,7 @@ public final class BackupCopier {
     private static NyalaException createCopyError(MetadataState state, FileIdentity file, String problem) {
         String tableNames = state.getTables()
                 .filter(table -> FileReferences.ofTable(table)
-                        .findUnreferencedIds(LongStream.of(file.fileId()))
-                        .isEmpty())
+                        .streamIdentities().anyMatch(file::equals))
                 .map(table -> state.getSchemaName(table) + "." + table.getName())
                 .collect(Collectors.joining(", "));
         return new NyalaException(

@@ -1,5 +1,9 @@
 package io.nyala.storage.deletion;
 
+import java.util.stream.Gatherers;
+import io.nyala.storage.references.IndexedFiles;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import io.nyala.storage.references.FileState;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
@@ -41,6 +45,9 @@ import org.slf4j.LoggerFactory;
 public final class FileDeleter {
     private static final Logger LOG = LoggerFactory.getLogger(FileDeleter.class);
     static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+
+/** Bounds the time between the verification of a file and its deletion, and the work that a retry repeats. */
+private static final int HANDOVER_FILE_COUNT = 256;
 
     public final LongAdder deletedCount = new LongAdder();
 
@@ -104,12 +111,15 @@ public final class FileDeleter {
         claimDisks();
         LongSet unreferencedIds = replicas.copyFileIds();
         MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
-        IntSet storedSetIds = new IntOpenHashSet();
-        FileReferences.ofSnapshot(snapshot).forEachFile((fileId, setId) -> {
-            if (unreferencedIds.remove(fileId) && replicas.isOwnFile(fileId)) {
-                storedSetIds.add(setId);
-            }
-        });
+        IndexedFiles files = services.fileIndex().getFiles(snapshot);
+files.findLocalFiles(unreferencedIds::contains).forEach(file -> unreferencedIds.remove(file.getFileId()));
+IntSet storedSetIds = new IntOpenHashSet();
+files.forEachReference(new LongOpenHashSet(unreferencedIds), (fileId, setId) -> {
+unreferencedIds.remove(fileId);
+if (replicas.isOwnFile(fileId)) {
+storedSetIds.add(setId);
+}
+});
         storedSetIds
                 .intStream()
                 .filter(setId -> !isSetRetained(snapshot, setId))
@@ -203,22 +213,28 @@ public final class FileDeleter {
         if (isSetRetained(snapshot, setId)) {
             return true;
         }
-        List<FileIdentity> files =
-                FileReferences.ofLiveFiles(snapshot).findFiles(IntSet.of(setId), replicas::containsFile).stream()
-                        .map(StoredFile::identity)
-                        .toList();
-        ForkHolds holds = readHolds();
+        IndexedFiles indexedFiles = services.fileIndex().getFiles(snapshot);
+List<FileIdentity> files = StoredFile.selectFiles(indexedFiles.findFiles(IntSet.of(setId), replicas::containsFile), FileState.LIVE);
+// After a split, an earlier version of an entry may name the same content in a set of this worker.
+LongSet surplusIds = LongOpenHashSet.toSet(files.stream().mapToLong(FileIdentity::fileId));
+indexedFiles.findLocalFiles(surplusIds::contains).forEach(file -> surplusIds.remove(file.getFileId()));
+return files.stream()
+.filter(file -> surplusIds.contains(file.fileId()))
+.gather(Gatherers.windowFixed(HANDOVER_FILE_COUNT))
+.allMatch(batch -> deleteAfterHandover(batch, setId, snapshot));
+}
+
+/** Returns false if one of files, which are of setId in snapshot, has to be kept for now. */
+private boolean deleteAfterHandover(List<FileIdentity> files, int setId, MetadataSnapshot snapshot) {
+ForkHolds holds = readHolds();
         if (files.stream().anyMatch(file -> holds.holdsFile(file.fileId()))
                 || !handOverFiles(files, snapshot.getReplicaSet(setId))) {
             return false;
         }
         for (FileIdentity file : files) {
             MetadataSnapshot latest = services.metadata().getSnapshot();
-            if (isSetRetained(latest, setId)) {
-                return true;
-            }
             // A split may have given file to a new set, which this worker may join.
-            if (latest.getReplicaSets().size() != snapshot.getReplicaSets().size()
+if (isSetRetained(latest, setId) || latest.getReplicaSets().size() != snapshot.getReplicaSets().size()
                     || !pins.runUnlessPinned(latest.getReplicaSet(setId), () -> deleteFile(file.fileId()))) {
                 return false;
             }

@@ -59,7 +59,7 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
         removedNames.forEach(name -> setIds.addAll(FileReferences.findSetIds(snapshot, name)));
         Removal removal = new Removal(snapshot, removedNames, isDraining, cancellationCheck);
         Set<String> keeperNames = new TreeSet<>(reports.keeperNames);
-        List<StoredFile> files = FileReferences.ofSnapshot(snapshot).findFiles(setIds, _ -> true);
+        List<StoredFile> files = services.fileIndex().getFiles(snapshot).findFiles(setIds, _ -> true);
         for (FileState state : List.of(FileState.LIVE, FileState.RETIRED)) {
             keeperNames.addAll(verifySets(
                     removal,
@@ -98,8 +98,7 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
                     collectKeepers(
                             listKeepers(removal, set),
                             requiredCount,
-                            name -> RetainedFiles.requestBatches(
-                                    services.metadata(),
+                            name -> RetainedFiles.requestBatches(services,
                                     setFiles.stream().map(StoredFile::identity).toList(),
                                     batch -> copier.requestVerification(name, batch, set.workerNames(), areRetired))));
         });

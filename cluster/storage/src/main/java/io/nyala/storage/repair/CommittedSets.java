@@ -1,5 +1,6 @@
 package io.nyala.storage.repair;
 
+import io.nyala.storage.references.SetSizes;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
@@ -22,7 +23,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /** The replica sets of live and retired files, which the catalog records. */
-record CommittedSets(ClusterServices services, ReplicaCopier copier, RepairPlanner planner) implements ReplicaSetStore {
+record CommittedSets(ClusterServices services, ReplicaCopier copier, RepairPlanner planner, SetSizes sizes) implements ReplicaSetStore {
     @Override
     public List<Move> planRepairs(
             MetadataSnapshot snapshot, MembershipView view, IntFunction<Set<String>> failedNames, long nowNanos) {
@@ -41,7 +42,7 @@ record CommittedSets(ClusterServices services, ReplicaCopier copier, RepairPlann
     @Override
     public Optional<Move> planBalancing(MetadataSnapshot snapshot, MembershipView view, long nowNanos) {
         return planner.planBalancing(
-                snapshot, view, () -> FileReferences.ofLiveFiles(snapshot).sumBytesBySetId(), nowNanos);
+                snapshot, view, () -> sizes.sumBytesBySetId(services.fileIndex().getFiles(snapshot)), nowNanos);
     }
 
     @Override
@@ -49,14 +50,13 @@ record CommittedSets(ClusterServices services, ReplicaCopier copier, RepairPlann
         MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
         return new SetContent(
                 snapshot.getReplicaSet(setId),
-                FileReferences.ofSnapshot(snapshot).findFiles(IntSet.of(setId), _ -> true));
+                services.fileIndex().getFiles(snapshot).findFiles(IntSet.of(setId), _ -> true));
     }
 
     @Override
     public CompletableFuture<?> requestCopies(
             String targetName, List<FileIdentity> files, ReplicaSet set, CopyMode mode) {
-        return RetainedFiles.requestBatch(
-                services.metadata(),
+        return RetainedFiles.requestBatch(services,
                 files,
                 retainedFiles -> copier.requestSetCopies(targetName, retainedFiles, set, mode));
     }

@@ -23,7 +23,7 @@ public record HandoverEstimator(ClusterServices services, ReplicaCopier copier) 
     public HandoverEstimate estimateHandover(String workerName, Runnable cancellationCheck) {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         IntSet setIds = FileReferences.findSetIds(snapshot, workerName);
-        long sizeBytes = FileReferences.ofSnapshot(snapshot).findFiles(setIds, _ -> true).stream()
+        long sizeBytes = services.fileIndex().getFiles(snapshot).findFiles(setIds, _ -> true).stream()
                 .map(StoredFile::identity)
                 .mapToLong(ReplicaCopier::getRepairCostBytes)
                 .sum();

@@ -76,8 +76,7 @@ public final class LinkedReplicaCopier {
 
     private void copyCommittedFiles() {
         MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
-        IntSet setIds = FileReferences.findSetIds(snapshot, services.getLocalName());
-        StoredFile.groupBySetId(FileReferences.ofSnapshot(snapshot).findFiles(setIds, this::mayBeHardLinked))
+        StoredFile.groupBySetId(services.fileIndex().getFiles(snapshot).findLocalFiles(this::mayBeHardLinked))
                 .forEach((setId, files) -> files.stream()
                         .map(StoredFile::identity)
                         .gather(Gatherers.windowFixed(BATCH_FILE_COUNT))

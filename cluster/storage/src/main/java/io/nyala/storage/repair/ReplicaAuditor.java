@@ -1,5 +1,9 @@
 package io.nyala.storage.repair;
 
+import java.util.Collections;
+import io.nyala.storage.references.StoredFile;
+import java.util.ArrayList;
+import java.util.List;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.LocalReplicas;
@@ -119,10 +123,7 @@ public final class ReplicaAuditor {
         knownSetCount = snapshot.getReplicaSets().size();
     }
 
-    private void findMissingFiles(MetadataSnapshot snapshot) {
-        IntSet setIds = FileReferences.findSetIds(snapshot, services.getLocalName());
-        FileReferences.ofSnapshot(snapshot)
-                .findFiles(setIds, fileId -> !replicas.containsFile(fileId))
+    private void findMissingFiles(MetadataSnapshot snapshot) { services.fileIndex().getFiles(snapshot).findLocalFiles( fileId -> !replicas.containsFile(fileId))
                 .forEach(file -> suspects.addFile(file.getFileId()));
     }
 
@@ -132,8 +133,10 @@ public final class ReplicaAuditor {
     }
 
     private void checkReplicas(MetadataSnapshot snapshot, IntSet setIds, Predicate<FileIdentity> isIntact) {
-        FileReferences.ofSnapshot(snapshot)
-                .streamShuffledFiles(setIds)
+        List<StoredFile> files = new ArrayList<>(services.fileIndex().getFiles(snapshot).findFiles(setIds, _ -> true));
+// Passes that a restart interrupts then still reach every file.
+Collections.shuffle(files);
+files.stream()
                 .filter(file -> !isIntact.test(file.identity()))
                 .forEach(file -> suspects.addFile(file.getFileId()));
     }

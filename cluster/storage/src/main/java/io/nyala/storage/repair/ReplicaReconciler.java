@@ -1,5 +1,6 @@
 package io.nyala.storage.repair;
 
+import io.nyala.storage.references.SetSizes;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
@@ -82,7 +83,7 @@ public final class ReplicaReconciler {
             Duration repairDelay,
             MonotonicClock clock) {
         RepairPlanner planner = new RepairPlanner(services.getLocalName(), repairDelay, clock.getNanos());
-        return new ReplicaReconciler(services, copier, repairView, new CommittedSets(services, copier, planner), clock);
+        return new ReplicaReconciler(services, copier, repairView, new CommittedSets(services, copier, planner, new SetSizes()), clock);
     }
 
     public static ReplicaReconciler forTemporaryTables(

@@ -66,8 +66,7 @@ public final class ReplicaRestorer {
         retrySeconds = hasReport ? 1 : Math.min(2 * retrySeconds, MAX_RETRY_SECONDS);
         Set<Long> fileIds = suspects.copyFileIds();
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        Map<Boolean, List<StoredFile>> filesByIsLive = FileReferences.ofSnapshot(snapshot)
-                .findFiles(FileReferences.findSetIds(snapshot, services.getLocalName()), fileIds::contains)
+        Map<Boolean, List<StoredFile>> filesByIsLive = services.fileIndex().getFiles(snapshot).findLocalFiles(fileIds::contains)
                 .stream()
                 .collect(Collectors.partitioningBy(file -> file.state() == FileState.LIVE));
         List<StoredFile> files = filesByIsLive.getOrDefault(true, List.of());

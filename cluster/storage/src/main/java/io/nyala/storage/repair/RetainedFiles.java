@@ -1,5 +1,6 @@
 package io.nyala.storage.repair;
 
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.storage.local.FileIdentity;
@@ -19,35 +20,35 @@ public final class RetainedFiles {
 
     /** Calls sender for one batch of files after the other. A batch that fails is repeated without its expired files. */
     public static CompletableFuture<?> requestBatches(
-            MetadataService metadata,
+            ClusterServices services,
             List<FileIdentity> files,
             Function<List<FileIdentity>, CompletableFuture<?>> sender) {
         CompletableFuture<?> result = CompletableFuture.completedFuture(null);
         for (List<FileIdentity> batch :
                 files.stream().gather(Gatherers.windowFixed(BATCH_FILE_COUNT)).toList()) {
-            result = result.thenCompose(_ -> requestBatch(metadata, batch, sender));
+            result = result.thenCompose(_ -> requestBatch(services, batch, sender));
         }
         return result;
     }
 
     static CompletableFuture<Boolean> requestBatch(
-            MetadataService metadata,
+            ClusterServices services,
             List<FileIdentity> batch,
             Function<List<FileIdentity>, CompletableFuture<?>> sender) {
         return sender.apply(batch)
                 .thenApply(_ -> true)
                 .exceptionallyComposeAsync(
                         error -> {
-                            List<FileIdentity> retainedFiles = selectRetainedFiles(metadata.getSnapshot(), batch);
+                            List<FileIdentity> retainedFiles = selectRetainedFiles(services, batch);
                             return retainedFiles.size() < batch.size()
-                                    ? requestBatch(metadata, retainedFiles, sender)
+                                    ? requestBatch(services, retainedFiles, sender)
                                     : CompletableFuture.failedFuture(error);
                         },
                         Thread::startVirtualThread);
     }
 
-    private static List<FileIdentity> selectRetainedFiles(MetadataSnapshot snapshot, List<FileIdentity> files) {
-        LongSet expiredIds = FileReferences.ofSnapshot(snapshot)
+    private static List<FileIdentity> selectRetainedFiles(ClusterServices services, List<FileIdentity> files) {
+        LongSet expiredIds = services.fileIndex().getFiles(services.metadata().getSnapshot())
                 .findUnreferencedIds(files.stream().mapToLong(FileIdentity::fileId));
         return files.stream()
                 .filter(file -> !expiredIds.contains(file.fileId()))

@@ -1,5 +1,6 @@
 package io.nyala.storage.transfer;
 
+import io.nyala.storage.references.FileIndex;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.nyala.common.Futures;
@@ -18,7 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The cluster as the parts of the store see it. */
-public record ClusterServices(RpcTransport transport, MembershipService membership, MetadataService metadata) {
+public record ClusterServices(RpcTransport transport, MembershipService membership, MetadataService metadata, FileIndex fileIndex) {
     public static final int READ_MESSAGE = 70;
     public static final int COPY_MESSAGE = 71;
     public static final int LIST_IMPORT_MESSAGE = 72;
@@ -42,7 +43,11 @@ public record ClusterServices(RpcTransport transport, MembershipService membersh
     public static final int HANDOVER_MESSAGE = 90;
     public static final int DISKS_MESSAGE = 91;
 
-    public String getLocalName() {
+    public ClusterServices(RpcTransport transport, MembershipService membership, MetadataService metadata) {
+this(transport, membership, metadata, new FileIndex(transport.getLocalIdentity().name()));
+}
+
+public String getLocalName() {
         return transport.getLocalIdentity().name();
     }
 

@@ -220,8 +220,7 @@ public final class ReplicaCopier {
         }
     }
 
-    private static boolean isCommitted(MetadataSnapshot snapshot, long fileId) {
-        return FileReferences.ofSnapshot(snapshot)
+    private boolean isCommitted(MetadataSnapshot snapshot, long fileId) { return services.fileIndex().getFiles(snapshot)
                 .findUnreferencedIds(LongStream.of(fileId))
                 .isEmpty();
     }

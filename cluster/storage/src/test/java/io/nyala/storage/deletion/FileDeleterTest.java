@@ -113,7 +113,7 @@ class FileDeleterTest {
         FileDeleter deleter = createDeleter();
         workers.purgeRetired().forEach(deleter::submitDeletion);
         List<FileIdentity> files =
-                FileReferences.ofLiveFiles(workers.getState()).findFiles(IntSet.of(0), _ -> true).stream()
+                FileReferences.ofLiveFiles(workers.getState()).streamFiles()
                         .map(StoredFile::identity)
                         .toList();
         Futures.awaitResult(workers.getWorker("a")

@@ -1,5 +1,8 @@
 package io.nyala.storage.repair;
 
+import io.nyala.storage.references.SetSizes;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import io.nyala.storage.references.FileIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.health.MembershipView;
@@ -173,8 +176,7 @@ class RepairPlannerTest {
 
     private void checkBalance(int workerCount) {
         Map<String, Long> bytesByWorker = new HashMap<>();
-        FileReferences.ofLiveFiles(snapshot)
-                .sumBytesBySetId()
+        sumBytesBySetId()
                 .forEach((setId, byteCount) -> snapshot.getReplicaSet(setId)
                         .workerNames()
                         .forEach(name -> bytesByWorker.merge(name, byteCount, Long::sum)));
@@ -201,7 +203,7 @@ class RepairPlannerTest {
         int moveCount = 0;
         for (; moveCount < 100; moveCount++) {
             Optional<Move> move = planner.planBalancing(
-                    snapshot, view, () -> FileReferences.ofLiveFiles(snapshot).sumBytesBySetId(), DELAY.toNanos());
+                    snapshot, view, () -> sumBytesBySetId(), DELAY.toNanos());
             if (move.isEmpty()) {
                 break;
             }
@@ -264,4 +266,8 @@ class RepairPlannerTest {
                         false))
                 .toList());
     }
+
+private Int2LongMap sumBytesBySetId() {
+return new SetSizes().sumBytesBySetId(new FileIndex("w0").getFiles(snapshot));
+}
 }

@@ -309,8 +309,7 @@ class ReplicaReconcilerTest {
         NyalaException error = new NyalaException(SqlState.IO_ERROR, "could not write a data file");
 
         assertThat(RetainedFiles.requestBatch(
-                                workers.getWorker("a").services().metadata(),
-                                List.of(file),
+                                workers.getWorker("a").services(), List.of(file),
                                 batch -> batch.isEmpty()
                                         ? CompletableFuture.completedFuture(true)
                                         : CompletableFuture.failedFuture(error))
