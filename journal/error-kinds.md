@@ -9,6 +9,5 @@ clients could so change retries, repair or compaction unnoticed.
 | A second code in `ErrorResponse`, `CommitResponse` and `Failure` | Peers of `6e1d1183` send none, so every caller would need the SQLSTATE as a fallback during an upgrade |
 | `ErrorKind`, one table from causes to SQLSTATEs | Chosen. Behavior is unchanged, and the table shows which codes have an internal meaning |
 
-**Limit.** Two errors with the same SQLSTATE have the same kinds. `Conflicts.isDefinitionConflict` therefore still reads the message, and
-`ReplicaCopier` uses two SQLSTATEs as codes of its own protocol. A second code on the wire would change only `NyalaException.hasKind`
-and those two, once `6e1d1183` is no longer a supported peer.
+**Limit.** Two errors with the same SQLSTATE have the same kinds. `Conflicts.isDefinitionConflict` therefore still reads the message.
+A second code on the wire would change only that and `NyalaException.hasKind`, once `6e1d1183` is no longer a supported peer.

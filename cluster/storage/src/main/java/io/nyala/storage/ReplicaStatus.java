@@ -3,6 +3,7 @@ package io.nyala.storage;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.storage.proto.DiskStatus;
+import io.nyala.storage.proto.TaskStatus;
 import java.util.List;
 
 /** The state of the replicas on all workers. Thread-safe. */
@@ -18,6 +19,11 @@ public interface ReplicaStatus {
 
     /** Blocks. Returns the disks of the workers that answer. */
     default List<DiskStatus> listDisks() {
+        return List.of();
+    }
+
+    /** Blocks. Returns the running tasks of the workers that answer. */
+    default List<TaskStatus> listMaintenanceTasks() {
         return List.of();
     }
 }

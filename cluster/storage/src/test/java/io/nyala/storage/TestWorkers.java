@@ -55,6 +55,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -141,7 +142,8 @@ public final class TestWorkers implements AutoCloseable {
                 }));
         copier.registerHandler();
         FileSearch.registerHandler(transport, replicas::containsFile);
-        new ReplicaServer(replicas, suspects::addFile).registerHandlers(transport, executor);
+        new ReplicaServer(new StorageConfig(root, root), services, replicas, suspects::addFile)
+                .registerHandlers(transport, executor);
         workersByName.put(name, new Worker(transport, services, replicas, suspects, pins, copier));
     }
 
@@ -243,6 +245,22 @@ public final class TestWorkers implements AutoCloseable {
         NewFile file = storeFile(writeId, holderNames);
         commit(List.of(new Change.AddFiles(TABLE_ID, List.of(file), WriteStatistics.EMPTY)), List.of(writeId));
         return file.fileId();
+    }
+
+    /** Commits fileCount files of sizeBytes each, which are on no disk. */
+    public void addAbsentFiles(int fileCount, long sizeBytes, String... holderNames) {
+        long writeId = beginWrite();
+        List<NewFile> files = IntStream.range(0, fileCount)
+                .mapToObj(sequence -> new NewFile(
+                        FileIds.createFileId(writeId, sequence),
+                        sizeBytes,
+                        1,
+                        0,
+                        List.of(holderNames),
+                        new ColumnMapping(Map.of(1, "id")),
+                        List.of()))
+                .toList();
+        commit(List.of(new Change.AddFiles(TABLE_ID, files, WriteStatistics.EMPTY)), List.of(writeId));
     }
 
     public void moveSet(int setId, String... workerNames) {

@@ -18,6 +18,10 @@ public enum ErrorKind {
     NO_DISK_SPACE(SqlState.DISK_FULL),
     DISK_FAILURE(SqlState.DISK_FULL, SqlState.IO_ERROR),
     CORRUPTION(SqlState.DATA_CORRUPTED),
+    /** In a repair, every source has answered, and none has an intact replica of a file. */
+    LOST_FILE(SqlState.UNDEFINED_FILE),
+    /** In a repair, the target works, and the sources could not supply a file: it is lost, or one did not answer. */
+    UNAVAILABLE_FILE(SqlState.UNDEFINED_FILE, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE),
     NO_MEMORY(SqlState.OUT_OF_MEMORY),
     STACK_OVERFLOW(SqlState.STATEMENT_TOO_COMPLEX),
     /** The same input always exceeds the limit. */

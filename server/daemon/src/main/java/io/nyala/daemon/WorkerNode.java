@@ -376,14 +376,17 @@ final class WorkerNode implements Node {
         StorageConfig defaults = new StorageConfig(
                 dataDirectory.resolve("files"),
                 settings.findValue(DaemonSetting.IMPORT_DIRECTORY).orElse(dataDirectory.resolve("import")));
+        int diskCount = settings.findValue(DaemonSetting.STORAGE_DIRECTORIES)
+                .map(List::size)
+                .orElse(1);
         return new StorageConfig(
                 defaults.dataDirectory(),
                 defaults.importDirectory(),
                 settings.getValue(DaemonSetting.FILE_CACHE_SIZE),
                 settings.getValue(DaemonSetting.DISK_RESERVE),
                 settings.getValue(DaemonSetting.REPAIR_DELAY),
-                settings.getValue(DaemonSetting.REPAIR_RATE),
-                defaults.scrubBytesPerSecond(),
+                settings.findValue(DaemonSetting.REPAIR_RATE).orElse(StorageConfig.REPAIR_RATE_PER_DISK * diskCount),
+                settings.getValue(DaemonSetting.SCRUB_PERIOD),
                 settings.getValue(DaemonSetting.SCRUB_INTERVAL),
                 settings.getValue(DaemonSetting.COMPACTION_DELAY));
     }

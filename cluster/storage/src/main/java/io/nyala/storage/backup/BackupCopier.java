@@ -33,7 +33,6 @@ import java.util.StringJoiner;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
 
 /**
  * Has the workers copy all data files of one metadata version into a backup directory, in parallel. It pins nothing in the
@@ -246,8 +245,8 @@ public final class BackupCopier {
 
     private static NyalaException createCopyError(MetadataState state, FileIdentity file, String problem) {
         String tableNames = state.getTables()
-                .filter(table -> FileReferences.ofTable(table)
-                        .streamIdentities().anyMatch(file::equals))
+                .filter(table ->
+                        FileReferences.ofTable(table).streamIdentities().anyMatch(file::equals))
                 .map(table -> state.getSchemaName(table) + "." + table.getName())
                 .collect(Collectors.joining(", "));
         return new NyalaException(

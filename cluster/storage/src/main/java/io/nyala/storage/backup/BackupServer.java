@@ -59,7 +59,8 @@ public record BackupServer(LocalReplicas replicas, SuspectReplicas suspects) {
         Disk disk = replicas.getDisk(file.fileId());
         Path replicaPath = disk.getDirectory().getPath(file.fileId());
         try {
-            return disk.runCall(() -> backup.addFile(file, replicaPath));
+            return disk.runCall(() -> backup.addFile(
+                    file, replicaPath, (position, _) -> disk.prefetchForMaintenance(replicaPath, position)));
         } catch (IOException e) {
             // The exception does not say whether the read or the write has failed.
             if (!replicas.hasIntactCopy(file, _ -> {})) {

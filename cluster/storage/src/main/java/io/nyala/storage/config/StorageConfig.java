@@ -9,8 +9,8 @@ import java.time.Duration;
  * @param cacheBytes the disk space for copies of other workers' files
  * @param reservedBytes the free disk space below which new replicas are refused, so that metadata can still be written
  * @param repairDelay how long a worker may be dead before its replicas are copied elsewhere
- * @param repairBytesPerSecond the rate at which this worker receives repaired replicas
- * @param scrubBytesPerSecond the rate at which this worker verifies its replicas
+ * @param repairBytesPerSecond the highest rate at which this worker receives repaired replicas
+ * @param scrubPeriod the time within which a pass verifies all replicas of this worker
  * @param scrubInterval the pause between two passes over all replicas
  * @param compactionDelay the pause between two rounds of compaction, and the least age of a file that a round merges
  */
@@ -21,9 +21,12 @@ public record StorageConfig(
         long reservedBytes,
         Duration repairDelay,
         long repairBytesPerSecond,
-        long scrubBytesPerSecond,
+        Duration scrubPeriod,
         Duration scrubInterval,
         Duration compactionDelay) {
+    /** The default repair rate, in bytes per second, is this times the number of disks. With 12, it is half of 10 Gbit/s. */
+    public static final long REPAIR_RATE_PER_DISK = 50L << 20;
+
     private static final Duration DEFAULT_COMPACTION_DELAY = Duration.ofMinutes(5);
 
     /** Uses the default of every other setting. */
@@ -34,8 +37,8 @@ public record StorageConfig(
                 2L << 30,
                 128L << 20,
                 Duration.ofMinutes(5),
-                50L << 20,
-                8L << 20,
+                REPAIR_RATE_PER_DISK,
+                Duration.ofDays(7),
                 Duration.ofHours(6),
                 DEFAULT_COMPACTION_DELAY);
     }

@@ -1,9 +1,5 @@
 package io.nyala.storage.deletion;
 
-import java.util.stream.Gatherers;
-import io.nyala.storage.references.IndexedFiles;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import io.nyala.storage.references.FileState;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
@@ -16,6 +12,8 @@ import io.nyala.metadata.state.MetadataState;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.references.FileReferences;
+import io.nyala.storage.references.FileState;
+import io.nyala.storage.references.IndexedFiles;
 import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
@@ -24,6 +22,7 @@ import io.nyala.storage.transfer.ReplicaPlacement;
 import io.nyala.storage.transfer.Throttle;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,8 +46,8 @@ public final class FileDeleter {
     private static final Logger LOG = LoggerFactory.getLogger(FileDeleter.class);
     static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
-/** Bounds the time between the verification of a file and its deletion, and the work that a retry repeats. */
-private static final int HANDOVER_FILE_COUNT = 256;
+    /** Bounds the time between the verification of a file and its deletion, and the work that a retry repeats. */
+    private static final int HANDOVER_FILE_COUNT = 256;
 
     public final LongAdder deletedCount = new LongAdder();
 
@@ -112,14 +112,14 @@ private static final int HANDOVER_FILE_COUNT = 256;
         LongSet unreferencedIds = replicas.copyFileIds();
         MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
         IndexedFiles files = services.fileIndex().getFiles(snapshot);
-files.findLocalFiles(unreferencedIds::contains).forEach(file -> unreferencedIds.remove(file.getFileId()));
-IntSet storedSetIds = new IntOpenHashSet();
-files.forEachReference(new LongOpenHashSet(unreferencedIds), (fileId, setId) -> {
-unreferencedIds.remove(fileId);
-if (replicas.isOwnFile(fileId)) {
-storedSetIds.add(setId);
-}
-});
+        files.findLocalFiles(unreferencedIds::contains).forEach(file -> unreferencedIds.remove(file.getFileId()));
+        IntSet storedSetIds = new IntOpenHashSet();
+        files.forEachReference(new LongOpenHashSet(unreferencedIds), (fileId, setId) -> {
+            unreferencedIds.remove(fileId);
+            if (replicas.isOwnFile(fileId)) {
+                storedSetIds.add(setId);
+            }
+        });
         storedSetIds
                 .intStream()
                 .filter(setId -> !isSetRetained(snapshot, setId))
@@ -214,19 +214,20 @@ storedSetIds.add(setId);
             return true;
         }
         IndexedFiles indexedFiles = services.fileIndex().getFiles(snapshot);
-List<FileIdentity> files = StoredFile.selectFiles(indexedFiles.findFiles(IntSet.of(setId), replicas::containsFile), FileState.LIVE);
-// After a split, an earlier version of an entry may name the same content in a set of this worker.
-LongSet surplusIds = LongOpenHashSet.toSet(files.stream().mapToLong(FileIdentity::fileId));
-indexedFiles.findLocalFiles(surplusIds::contains).forEach(file -> surplusIds.remove(file.getFileId()));
-return files.stream()
-.filter(file -> surplusIds.contains(file.fileId()))
-.gather(Gatherers.windowFixed(HANDOVER_FILE_COUNT))
-.allMatch(batch -> deleteAfterHandover(batch, setId, snapshot));
-}
+        List<FileIdentity> files = StoredFile.selectFiles(
+                indexedFiles.findFiles(IntSet.of(setId), replicas::containsFile), FileState.LIVE);
+        // After a split, an earlier version of an entry may name the same content in a set of this worker.
+        LongSet surplusIds = LongOpenHashSet.toSet(files.stream().mapToLong(FileIdentity::fileId));
+        indexedFiles.findLocalFiles(surplusIds::contains).forEach(file -> surplusIds.remove(file.getFileId()));
+        return files.stream()
+                .filter(file -> surplusIds.contains(file.fileId()))
+                .gather(Gatherers.windowFixed(HANDOVER_FILE_COUNT))
+                .allMatch(batch -> deleteAfterHandover(batch, setId, snapshot));
+    }
 
-/** Returns false if one of files, which are of setId in snapshot, has to be kept for now. */
-private boolean deleteAfterHandover(List<FileIdentity> files, int setId, MetadataSnapshot snapshot) {
-ForkHolds holds = readHolds();
+    /** Returns false if one of files, which are of setId in snapshot, has to be kept for now. */
+    private boolean deleteAfterHandover(List<FileIdentity> files, int setId, MetadataSnapshot snapshot) {
+        ForkHolds holds = readHolds();
         if (files.stream().anyMatch(file -> holds.holdsFile(file.fileId()))
                 || !handOverFiles(files, snapshot.getReplicaSet(setId))) {
             return false;
@@ -234,7 +235,9 @@ ForkHolds holds = readHolds();
         for (FileIdentity file : files) {
             MetadataSnapshot latest = services.metadata().getSnapshot();
             // A split may have given file to a new set, which this worker may join.
-if (isSetRetained(latest, setId) || latest.getReplicaSets().size() != snapshot.getReplicaSets().size()
+            if (isSetRetained(latest, setId)
+                    || latest.getReplicaSets().size()
+                            != snapshot.getReplicaSets().size()
                     || !pins.runUnlessPinned(latest.getReplicaSet(setId), () -> deleteFile(file.fileId()))) {
                 return false;
             }

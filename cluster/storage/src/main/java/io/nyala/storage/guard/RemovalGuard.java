@@ -98,7 +98,8 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
                     collectKeepers(
                             listKeepers(removal, set),
                             requiredCount,
-                            name -> RetainedFiles.requestBatches(services,
+                            name -> RetainedFiles.requestBatches(
+                                    services,
                                     setFiles.stream().map(StoredFile::identity).toList(),
                                     batch -> copier.requestVerification(name, batch, set.workerNames(), areRetired))));
         });

@@ -90,12 +90,12 @@ public record BackupDirectory(Path root) {
     }
 
     /** Adds a copy of source, whose name is durable after syncDirectories. Returns false if the copy does not match file. */
-    public boolean addFile(FileIdentity file, Path source) throws IOException {
+    public boolean addFile(FileIdentity file, Path source, ReadListener readListener) throws IOException {
         Path path = getPath(file);
         Path temporaryPath = Files.createDirectories(Objects.requireNonNull(path.getParent()))
                 .resolve(UUID.randomUUID() + TEMPORARY_SUFFIX);
         try {
-            if (ChecksumFiles.copyVerified(source, temporaryPath, file) == null) {
+            if (ChecksumFiles.copyVerified(source, temporaryPath, file, readListener) == null) {
                 return false;
             }
             DurableFiles.syncPath(temporaryPath);

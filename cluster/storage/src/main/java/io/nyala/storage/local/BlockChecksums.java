@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +22,15 @@ public record BlockChecksums(long sizeBytes, int fileChecksum, int[] blockChecks
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 16;
 
-    /** Reads all of input, and tells readListener the size of each read beforehand. */
-    public static BlockChecksums computeChecksums(ChannelInput input, LongConsumer readListener) throws IOException {
+    /** Reads all of input. */
+    public static BlockChecksums computeChecksums(ChannelInput input, ReadListener readListener) throws IOException {
         long sizeBytes = input.getSizeBytes();
         int[] blockChecksums = new int[getBlockCount(sizeBytes)];
         byte[] buffer = new byte[(int) Math.min(sizeBytes, READ_BYTES)];
         CRC32C fileChecksum = new CRC32C();
         for (long position = 0; position < sizeBytes; position += READ_BYTES) {
             int length = (int) Math.min(READ_BYTES, sizeBytes - position);
-            readListener.accept(length);
+            readListener.prepareRead(position, length);
             input.readBytes(position, buffer, length);
             fileChecksum.update(buffer, 0, length);
             computeBlockChecksums(buffer, position, length, getBlockBytes(sizeBytes), blockChecksums);

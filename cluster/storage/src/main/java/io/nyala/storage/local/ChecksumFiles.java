@@ -2,15 +2,15 @@ package io.nyala.storage.local;
 
 import io.nyala.parquet.ChannelInput;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,14 +22,15 @@ import org.slf4j.LoggerFactory;
 public final class ChecksumFiles {
     private static final Logger LOG = LoggerFactory.getLogger(ChecksumFiles.class);
     private static final long MIN_DATA_BYTES = 128 * 1024;
+    private static final int COPY_BYTES = 1 << 20;
 
     private ChecksumFiles() {}
 
     public static BlockChecksums computeChecksums(Path dataPath) throws IOException {
-        return computeChecksums(dataPath, _ -> {});
+        return computeChecksums(dataPath, ReadListener.NONE);
     }
 
-    static BlockChecksums computeChecksums(Path dataPath, LongConsumer readListener) throws IOException {
+    static BlockChecksums computeChecksums(Path dataPath, ReadListener readListener) throws IOException {
         try (ChannelInput input = new ChannelInput(dataPath)) {
             return BlockChecksums.computeChecksums(input, readListener);
         }
@@ -47,8 +48,18 @@ public final class ChecksumFiles {
     /** Copies source to the new file target, without fsync. Returns null if the copy does not match file. */
     public static @Nullable BlockChecksums copyVerified(Path source, Path target, FileIdentity file)
             throws IOException {
-        try (InputStream input = Files.newInputStream(source, LinkOption.NOFOLLOW_LINKS)) {
-            Files.copy(input, target);
+        return copyVerified(source, target, file, ReadListener.NONE);
+    }
+
+    static @Nullable BlockChecksums copyVerified(Path source, Path target, FileIdentity file, ReadListener readListener)
+            throws IOException {
+        try (FileChannel input = FileChannel.open(source, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
+                FileChannel output =
+                        FileChannel.open(target, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            for (long position = 0, length = 1; length > 0; position += length) {
+                readListener.prepareRead(position, COPY_BYTES);
+                length = input.transferTo(position, COPY_BYTES - position % COPY_BYTES, output);
+            }
         }
         BlockChecksums checksums = computeChecksums(target);
         return checksums.matchesFile(file) ? checksums : null;

@@ -1,5 +1,6 @@
 package io.nyala.storage.local;
 
+import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.storage.disk.DiskCall;
@@ -7,6 +8,7 @@ import io.nyala.storage.disk.DiskExecutor;
 import io.nyala.storage.disk.DiskHealth;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.read.DiskQueue;
+import io.nyala.storage.read.ReadAccount;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -87,6 +89,23 @@ public final class Disk {
 
     public DiskQueue getReadQueue() {
         return readQueue;
+    }
+
+    /**
+     * Blocks. Maintenance that reads filePath sequentially calls it ahead of each read. At the start of each 2 MiB, it brings those
+     * into the page cache with one read in the last lane of the queue.
+     */
+    public void prefetchForMaintenance(Path filePath, long position) {
+        int length = LinuxFiles.MAX_BLOCKING_BYTES;
+        if (position % length == 0) {
+            // The caller's own read meets any error again, and reports it.
+            Futures.awaitResult(readQueue
+                    .submitRead(
+                            ReadAccount.MAINTENANCE,
+                            length,
+                            () -> LinuxFiles.IS_AVAILABLE && LinuxFiles.prefetchRange(filePath, position, length))
+                    .exceptionally(_ -> false));
+        }
     }
 
     public DiskExecutor getExecutor() {

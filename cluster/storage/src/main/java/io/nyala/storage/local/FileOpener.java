@@ -166,7 +166,9 @@ public final class FileOpener {
             int tailBytes = Math.clamp(file.sizeBytes() / FILE_BYTES_PER_TAIL_BYTE, MIN_TAIL_BYTES, MAX_TAIL_BYTES);
             if (file.sizeBytes() > 2L * tailBytes) {
                 queue.submitRead(
-                        account, tailBytes, () -> prefetchRange(path, file.sizeBytes() - tailBytes, tailBytes));
+                        account,
+                        tailBytes,
+                        () -> LinuxFiles.prefetchRange(path, file.sizeBytes() - tailBytes, tailBytes));
             }
             return queue.submitRead(account, tailBytes, () -> {
                 try (RangeReader reader = openChannel(path, () -> {})) {
@@ -177,20 +179,6 @@ public final class FileOpener {
         });
         load.whenComplete((_, _) -> pendingLoads.remove(key, load));
         return load;
-    }
-
-    /** Brings a range into the page cache, and returns false if path cannot be opened. */
-    private static boolean prefetchRange(Path path, long position, int length) throws IOException {
-        int descriptor = LinuxFiles.openFile(path, true);
-        if (descriptor < 0) {
-            return false;
-        }
-        try {
-            LinuxFiles.readFully(descriptor, position, length, null);
-            return true;
-        } finally {
-            LinuxFiles.closeFile(descriptor);
-        }
     }
 
     /** Takes over reader. */

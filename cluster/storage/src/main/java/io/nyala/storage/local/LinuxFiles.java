@@ -98,6 +98,20 @@ final class LinuxFiles {
         }
     }
 
+    /** Brings a range, as far as the file has it, into the page cache. Returns false if path cannot be opened. */
+    static boolean prefetchRange(Path path, long position, int length) throws IOException {
+        int descriptor = openFile(path, true);
+        if (descriptor < 0) {
+            return false;
+        }
+        try {
+            readFully(descriptor, position, Math.clamp(getSizeBytes(descriptor) - position, 0, length), null);
+            return true;
+        } finally {
+            closeFile(descriptor);
+        }
+    }
+
     /** Throws unless result, which a blocking read at position has returned without any byte, asks for a retry. */
     static void checkInterrupted(int result, long position) throws IOException {
         if (result == 0) {

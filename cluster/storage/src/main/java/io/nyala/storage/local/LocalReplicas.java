@@ -163,7 +163,12 @@ public final class LocalReplicas {
     /** Reads the whole replica, if there is one. readListener receives the size of each read, and may throttle. */
     public Optional<Disk> findIntactCopy(FileIdentity file, LongConsumer readListener) {
         return streamHolders(file.fileId())
-                .filter(disk -> tryCall(disk, () -> disk.getDirectory().hasIntactCopy(file, readListener)))
+                .filter(disk -> tryCall(
+                        disk,
+                        () -> disk.getDirectory().hasIntactCopy(file, (position, length) -> {
+                            readListener.accept(length);
+                            disk.prefetchForMaintenance(disk.getDirectory().getPath(file.fileId()), position);
+                        })))
                 .findFirst();
     }
 

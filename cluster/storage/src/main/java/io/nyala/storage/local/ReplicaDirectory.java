@@ -25,7 +25,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HexFormat;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -264,8 +263,8 @@ public final class ReplicaDirectory {
         return fileIds != null && fileIds.contains(fileId);
     }
 
-    /** Reads the whole replica, if there is one. readListener receives the size of each read, and may throttle. */
-    public boolean hasIntactCopy(FileIdentity file, LongConsumer readListener) {
+    /** Reads the whole replica, if there is one. */
+    public boolean hasIntactCopy(FileIdentity file, ReadListener readListener) {
         try {
             Path path = getPath(file.fileId());
             BlockChecksums checksums =

@@ -1,19 +1,18 @@
 package io.nyala.storage.references;
 
-import java.util.stream.IntStream;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.blob.Blob;
-import java.util.IdentityHashMap;
-import java.util.function.Consumer;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.file.Manifest;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Map;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.storage.references.IndexedFiles.TableSummary;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.IdentityHashMap;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's index of the stored files. It compares each snapshot with the previous one by the identity of their immutable
@@ -46,8 +45,8 @@ public final class FileIndex {
         int[] changedSetIds = IntStream.concat(localSetIds.intStream(), previous.localSetIds.intStream())
                 .filter(setId -> localSetIds.contains(setId) != previous.localSetIds.contains(setId))
                 .toArray();
-        Map<TableMetadata, TableSummary> unchangedTables = new IdentityHashMap<>(previous.tables.size());
-        Map<Object, ManifestSummary> summariesByBlob = new IdentityHashMap<>();
+        IdentityHashMap<TableMetadata, TableSummary> unchangedTables = new IdentityHashMap<>(previous.tables.size());
+        IdentityHashMap<Object, ManifestSummary> summariesByBlob = new IdentityHashMap<>();
         Consumer<ManifestSummary> addIfCurrent = summary -> {
             if (!summary.mayContainSet(changedSetIds)) {
                 summariesByBlob.put(summary.getBlob(), summary);
@@ -55,20 +54,25 @@ public final class FileIndex {
         };
         previous.retiredManifests.forEach(addIfCurrent);
         for (TableSummary summary : previous.tables) {
-            if (changedSetIds.length == 0 && snapshot.findRelation(summary.table().getId()).orElse(null) == summary.table()) {
+            if (changedSetIds.length == 0
+                    && snapshot.findRelation(summary.table().getId()).orElse(null) == summary.table()) {
                 unchangedTables.put(summary.table(), summary);
             } else {
                 summary.manifests().forEach(addIfCurrent);
             }
         }
-        Function<Manifest, ManifestSummary> summarizer = manifest ->
-                summariesByBlob.computeIfAbsent(manifest.getIdentity(), blob -> new ManifestSummary((Blob) blob, localSetIds));
+        Function<Manifest, ManifestSummary> summarizer = manifest -> summariesByBlob.computeIfAbsent(
+                manifest.getIdentity(), blob -> new ManifestSummary((Blob) blob, localSetIds));
         return new IndexedFiles(
                 localSetIds,
                 snapshot.getTables()
                         .map(table -> Objects.requireNonNullElseGet(
                                 unchangedTables.get(table),
-                                () -> new TableSummary(table, table.getManifests().stream().map(summarizer).toList())))
+                                () -> new TableSummary(
+                                        table,
+                                        table.getManifests().stream()
+                                                .map(summarizer)
+                                                .toList())))
                         .toList(),
                 snapshot.getRetiredManifests().stream().map(summarizer).toList());
     }

@@ -1,17 +1,18 @@
 package io.nyala.storage.references;
 
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.file.ReplicaSet;
-import java.util.List;
+import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.Manifest;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.storage.local.FileIdentity;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import io.nyala.metadata.file.FileDeletion;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
 /** Enumerates all live stored files, as a backup needs. A worker's maintenance uses its FileIndex instead. Immutable. */
 public final class FileReferences {
     private final List<Manifest> manifests;

@@ -1,16 +1,17 @@
 package io.nyala.storage.references;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.function.BiConsumer;
-import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.relation.TableMetadata;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.stream.LongStream;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.function.LongPredicate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.LongStream;
+
 /**
  * The stored files of one snapshot, as a FileIndex has summarized them. A search in the local replica sets reads no manifest,
  * and any other reads only those that may have a result. Immutable.

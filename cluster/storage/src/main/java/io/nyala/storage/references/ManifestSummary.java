@@ -1,17 +1,18 @@
 package io.nyala.storage.references;
 
-import java.util.stream.IntStream;
-import java.util.LongSummaryStatistics;
-import io.nyala.storage.local.FileIdentity;
-import io.nyala.metadata.manifest.PackedManifest;
 import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.manifest.PackedManifest;
+import io.nyala.storage.local.FileIdentity;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import io.nyala.metadata.file.Manifest;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
-import java.util.function.LongPredicate;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+
 /** What a FileIndex keeps of one manifest: the files of the local replica sets, and filters for the others. Immutable. */
 final class ManifestSummary {
     private static final int WORDS_PER_FILE = 3;
@@ -91,7 +92,8 @@ final class ManifestSummary {
             int setId = (int) localWords[offset + 2];
             if (setIds.contains(setId) && fileIdFilter.test(localWords[offset])) {
                 int checksum = (int) (localWords[offset + 2] >> Integer.SIZE);
-                result.add(new StoredFile(new FileIdentity(localWords[offset], localWords[offset + 1], checksum), setId, state));
+                result.add(new StoredFile(
+                        new FileIdentity(localWords[offset], localWords[offset + 1], checksum), setId, state));
             }
         }
     }

@@ -1,10 +1,11 @@
 package io.nyala.storage.references;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import io.nyala.metadata.blob.Blob;
-import java.util.IdentityHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.HashMap;
 import java.util.Map;
+
 /** The bytes of the live files of every replica set. An update reads only the manifests that have come or gone. Not thread-safe. */
 public final class SetSizes {
     private Map<Blob, ManifestSummary> countedManifests = Map.of();
@@ -17,8 +18,9 @@ public final class SetSizes {
         // If a manifest cannot be read, the next call starts over.
         countedManifests = Map.of();
         bytesBySetId = new Int2LongOpenHashMap();
-        Map<Blob, ManifestSummary> newManifests = new IdentityHashMap<>();
-        files.tables.forEach(table -> table.manifests().forEach(summary -> newManifests.put(summary.getBlob(), summary)));
+        Map<Blob, ManifestSummary> newManifests = new HashMap<>();
+        files.tables.forEach(
+                table -> table.manifests().forEach(summary -> newManifests.put(summary.getBlob(), summary)));
         addDifference(newManifests, oldManifests, 1, sums);
         addDifference(oldManifests, newManifests, -1, sums);
         countedManifests = newManifests;
@@ -27,7 +29,10 @@ public final class SetSizes {
     }
 
     private static void addDifference(
-            Map<Blob, ManifestSummary> manifests, Map<Blob, ManifestSummary> omittedManifests, int sign, Int2LongOpenHashMap sums) {
+            Map<Blob, ManifestSummary> manifests,
+            Map<Blob, ManifestSummary> omittedManifests,
+            int sign,
+            Int2LongOpenHashMap sums) {
         manifests.forEach((blob, summary) -> {
             if (!omittedManifests.containsKey(blob)) {
                 ManifestFiles files = summary.readFiles(FileState.LIVE);

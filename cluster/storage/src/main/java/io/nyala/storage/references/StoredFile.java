@@ -19,6 +19,10 @@ public record StoredFile(FileIdentity identity, int replicaSetId, FileState stat
                 .toList();
     }
 
+    public static long sumBytes(List<StoredFile> files) {
+        return files.stream().mapToLong(file -> file.identity.sizeBytes()).sum();
+    }
+
     public static Map<Integer, List<StoredFile>> groupBySetId(List<StoredFile> files) {
         return files.stream().collect(Collectors.groupingBy(StoredFile::replicaSetId));
     }

@@ -1,6 +1,7 @@
 package io.nyala.storage.repair;
 
-import io.nyala.storage.references.SetSizes;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
@@ -8,13 +9,12 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.state.ReplicaVerifier;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.references.FileReferences;
-import io.nyala.storage.repair.RepairPlanner.Move;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.CopyMode;
 import io.nyala.storage.transfer.ReplicaCopier;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,26 +23,31 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /** The replica sets of live and retired files, which the catalog records. */
-record CommittedSets(ClusterServices services, ReplicaCopier copier, RepairPlanner planner, SetSizes sizes) implements ReplicaSetStore {
+record CommittedSets(ClusterServices services, ReplicaCopier copier, RepairPlanner planner, BalancePlanner balancer)
+        implements ReplicaSetStore {
     @Override
     public List<Move> planRepairs(
-            MetadataSnapshot snapshot, MembershipView view, IntFunction<Set<String>> failedNames, long nowNanos) {
+            MetadataSnapshot snapshot,
+            MembershipView view,
+            Set<Integer> skippedSetIds,
+            IntFunction<Set<String>> failedNames,
+            long nowNanos) {
         planner.setFailedDisks(services.membership().getView().getAvailableWorkers().stream()
                 .map(WorkerInfo::name)
                 .filter(name -> !view.isAlive(name))
                 .collect(Collectors.toSet()));
-        return planner.planRepairs(snapshot, view, failedNames, nowNanos);
+        return planner.planRepairs(snapshot, view, skippedSetIds, failedNames, nowNanos);
     }
 
     @Override
     public void excludeFromBalancing(Set<Integer> setIds, Set<String> targetNames) {
-        planner.excludeFromBalancing(setIds, targetNames);
+        balancer.excludeFailures(setIds, targetNames);
     }
 
     @Override
-    public Optional<Move> planBalancing(MetadataSnapshot snapshot, MembershipView view, long nowNanos) {
-        return planner.planBalancing(
-                snapshot, view, () -> sizes.sumBytesBySetId(services.fileIndex().getFiles(snapshot)), nowNanos);
+    public Optional<Move> planBalancing(
+            MetadataSnapshot snapshot, MembershipView view, Collection<Move> runningMoves, long nowNanos) {
+        return balancer.planMove(snapshot, view, runningMoves, nowNanos);
     }
 
     @Override
@@ -56,9 +61,15 @@ record CommittedSets(ClusterServices services, ReplicaCopier copier, RepairPlann
     @Override
     public CompletableFuture<?> requestCopies(
             String targetName, List<FileIdentity> files, ReplicaSet set, CopyMode mode) {
-        return RetainedFiles.requestBatch(services,
-                files,
-                retainedFiles -> copier.requestSetCopies(targetName, retainedFiles, set, mode));
+        if (!services.metadata()
+                .getSnapshot()
+                .getReplicaSet(set.id())
+                .workerNames()
+                .equals(set.workerNames())) {
+            throw new NyalaException(SqlState.SERIALIZATION_FAILURE, "another move has changed the members of the set");
+        }
+        return RetainedFiles.requestBatch(
+                services, files, retainedFiles -> copier.requestSetCopies(targetName, retainedFiles, set, mode));
     }
 
     @Override

@@ -1,23 +1,21 @@
 package io.nyala.storage.repair;
 
-import java.util.Collections;
-import io.nyala.storage.references.StoredFile;
-import java.util.ArrayList;
-import java.util.List;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.SuspectReplicas;
-import io.nyala.storage.read.DiskQueue;
 import io.nyala.storage.references.FileReferences;
+import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.Throttle;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 
 /** Finds the replicas that this worker should hold and does not, including those that no query reads. */
@@ -25,12 +23,12 @@ public final class ReplicaAuditor {
     /** Long enough for this worker to learn of every write that began before its start, though none was a sync commit. */
     private static final Duration SECOND_SEARCH_DELAY = Duration.ofSeconds(20);
 
-    public final LongAdder scrubbedCount = new LongAdder();
+    private static final long INVENTORY_FILES_PER_SECOND = 128;
 
     private final ClusterServices services;
     private final LocalReplicas replicas;
     private final SuspectReplicas suspects;
-    private final Throttle throttle;
+    private final Throttle throttle = new Throttle(INVENTORY_FILES_PER_SECOND * Throttle.FILE_OVERHEAD_BYTES);
 
     /** Writes that may have stored files here before this process started, and that may yet commit them. */
     private final Set<Long> earlierWriteIds = new HashSet<>();
@@ -43,13 +41,10 @@ public final class ReplicaAuditor {
     private long firstSearchNanos;
     private boolean isSecondSearchDone;
 
-    /** @param throttle limits the inventory and the scrub together */
-    public ReplicaAuditor(
-            ClusterServices services, LocalReplicas replicas, SuspectReplicas suspects, Throttle throttle) {
+    public ReplicaAuditor(ClusterServices services, LocalReplicas replicas, SuspectReplicas suspects) {
         this.services = services;
         this.replicas = replicas;
         this.suspects = suspects;
-        this.throttle = throttle;
     }
 
     /**
@@ -85,22 +80,11 @@ public final class ReplicaAuditor {
 
     /** Compares the names and sizes on disk with the current metadata, slowly. */
     public void takeInventory() {
-        findMissingFiles(services.awaitCurrentSnapshot());
-        checkAllReplicas(file -> {
+        MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
+        findMissingFiles(snapshot);
+        checkReplicas(snapshot, FileReferences.findSetIds(snapshot, services.getLocalName()), file -> {
             throttle.acquireBytes(Throttle.FILE_OVERHEAD_BYTES);
             return replicas.hasRightSize(file);
-        });
-    }
-
-    /** Verifies the checksum of every replica, slowly. */
-    public void scrubReplicas() {
-        checkAllReplicas(file -> {
-            scrubbedCount.increment();
-            DiskQueue queue = replicas.getDisk(file.fileId()).getReadQueue();
-            return replicas.hasIntactCopy(file, byteCount -> {
-                throttle.acquireBytes(byteCount);
-                queue.awaitMaintenanceSlot();
-            });
         });
     }
 
@@ -123,20 +107,19 @@ public final class ReplicaAuditor {
         knownSetCount = snapshot.getReplicaSets().size();
     }
 
-    private void findMissingFiles(MetadataSnapshot snapshot) { services.fileIndex().getFiles(snapshot).findLocalFiles( fileId -> !replicas.containsFile(fileId))
+    private void findMissingFiles(MetadataSnapshot snapshot) {
+        services.fileIndex()
+                .getFiles(snapshot)
+                .findLocalFiles(fileId -> !replicas.containsFile(fileId))
                 .forEach(file -> suspects.addFile(file.getFileId()));
     }
 
-    private void checkAllReplicas(Predicate<FileIdentity> isIntact) {
-        MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
-        checkReplicas(snapshot, FileReferences.findSetIds(snapshot, services.getLocalName()), isIntact);
-    }
-
     private void checkReplicas(MetadataSnapshot snapshot, IntSet setIds, Predicate<FileIdentity> isIntact) {
-        List<StoredFile> files = new ArrayList<>(services.fileIndex().getFiles(snapshot).findFiles(setIds, _ -> true));
-// Passes that a restart interrupts then still reach every file.
-Collections.shuffle(files);
-files.stream()
+        List<StoredFile> files =
+                new ArrayList<>(services.fileIndex().getFiles(snapshot).findFiles(setIds, _ -> true));
+        // Passes that a restart interrupts then still reach every file.
+        Collections.shuffle(files);
+        files.stream()
                 .filter(file -> !isIntact.test(file.identity()))
                 .forEach(file -> suspects.addFile(file.getFileId()));
     }

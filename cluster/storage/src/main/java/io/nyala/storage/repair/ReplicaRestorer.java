@@ -2,6 +2,7 @@ package io.nyala.storage.repair;
 
 import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
+import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
@@ -9,7 +10,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.SuspectReplicas;
-import io.nyala.storage.references.FileReferences;
+import io.nyala.storage.proto.TaskStatus;
 import io.nyala.storage.references.FileState;
 import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.transfer.ClusterServices;
@@ -19,11 +20,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,9 +36,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaRestorer {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaRestorer.class);
-    private static final int CONCURRENT_BATCH_COUNT = 4;
+    private static final int CONCURRENT_BATCH_COUNT = 8;
     private static final int BATCH_FILE_COUNT = 64;
     private static final long MAX_RETRY_SECONDS = 8;
+
+    /** A round takes about this long at the repair rate. The next one sees new reports and the current metadata. */
+    private static final long ROUND_SECONDS = 120;
     /** How many workers outside its replica set are asked for a file at each retry. */
     private static final int SEARCHED_WORKER_COUNT = 4;
 
@@ -48,6 +54,8 @@ public final class ReplicaRestorer {
     private final SuspectReplicas suspects;
     private long retrySeconds = 1;
     private volatile boolean lacksSpace;
+    private volatile @Nullable TaskProgress progress;
+    private boolean hasPostponedFiles;
 
     public ReplicaRestorer(ClusterServices services, ReplicaCopier copier, SuspectReplicas suspects) {
         this.suspects = suspects;
@@ -60,19 +68,32 @@ public final class ReplicaRestorer {
         return lacksSpace;
     }
 
-    /** Waits for a report or for the time to retry earlier failures, and handles all pending files. */
+    /** Thread-safe. */
+    public Stream<TaskStatus> streamTasks() {
+        return Stream.ofNullable(progress).map(TaskProgress::getStatus);
+    }
+
+    /** Waits for a report or for the time to retry earlier failures, and handles the pending files for about ROUND_SECONDS. */
     public void restoreReplicas() throws InterruptedException {
-        boolean hasReport = suspects.awaitAddition(suspects.getFileCount() == 0 ? Long.MAX_VALUE : retrySeconds);
+        boolean hasReport = hasPostponedFiles
+                || suspects.awaitAddition(suspects.getFileCount() == 0 ? Long.MAX_VALUE : retrySeconds);
         retrySeconds = hasReport ? 1 : Math.min(2 * retrySeconds, MAX_RETRY_SECONDS);
         Set<Long> fileIds = suspects.copyFileIds();
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        Map<Boolean, List<StoredFile>> filesByIsLive = services.fileIndex().getFiles(snapshot).findLocalFiles(fileIds::contains)
-                .stream()
+        List<StoredFile> suspectFiles = services.fileIndex().getFiles(snapshot).findLocalFiles(fileIds::contains);
+        TaskProgress task = Objects.requireNonNullElseGet(
+                progress, () -> new TaskProgress("restoration", "", MonotonicClock.SYSTEM));
+        task.setRemainingBytes(StoredFile.sumBytes(suspectFiles));
+        progress = task;
+        Map<Boolean, List<StoredFile>> filesByIsLive = selectRoundFiles(suspectFiles, fileIds).stream()
                 .collect(Collectors.partitioningBy(file -> file.state() == FileState.LIVE));
         List<StoredFile> files = filesByIsLive.getOrDefault(true, List.of());
         files.forEach(file -> fileIds.remove(file.getFileId()));
         List<Failure> errors = restoreInBatches(files, snapshot);
+        task.setError(
+                errors.isEmpty() ? "" : String.valueOf(errors.getFirst().error.getMessage()));
         lacksSpace = errors.stream().anyMatch(failure -> failure.error.hasKind(ErrorKind.NO_DISK_SPACE));
+        hasPostponedFiles &= errors.size() < files.size();
         if (!errors.isEmpty()) {
             LOG.error(
                     "Could not restore {} of {} replicas; will retry. First error: {}",
@@ -86,6 +107,20 @@ public final class ReplicaRestorer {
                     ReplicaDirectory.getFileName(files.getFirst().getFileId()));
         }
         restoreRetiredFiles(filesByIsLive.getOrDefault(false, List.of()), fileIds, snapshot);
+        if (suspects.getFileCount() == 0) {
+            progress = null;
+        }
+    }
+
+    /** Returns random files for one round, so that all replica sets supply some, and removes the others from fileIds. */
+    private List<StoredFile> selectRoundFiles(List<StoredFile> files, Set<Long> fileIds) {
+        List<StoredFile> shuffledFiles = new ArrayList<>(files);
+        Collections.shuffle(shuffledFiles);
+        List<StoredFile> roundFiles = FileBatches.selectPrefix(
+                shuffledFiles, ReplicaCopier::getRepairCostBytes, copier.getRepairBytesPerSecond(), ROUND_SECONDS);
+        shuffledFiles.subList(roundFiles.size(), files.size()).forEach(file -> fileIds.remove(file.getFileId()));
+        hasPostponedFiles = roundFiles.size() < files.size();
+        return roundFiles;
     }
 
     /**
@@ -100,7 +135,7 @@ public final class ReplicaRestorer {
                         .allMatch(view::isAlive))
                 .forEach(file -> fileIds.remove(file.getFileId()));
         errors.stream()
-                .filter(failure -> !ReplicaCopier.isLostFileError(failure.error))
+                .filter(failure -> !failure.error.hasKind(ErrorKind.LOST_FILE))
                 .forEach(failure -> fileIds.remove(failure.fileId));
         fileIds.forEach(suspects::removeFile);
         if (!errors.isEmpty()) {
@@ -113,7 +148,8 @@ public final class ReplicaRestorer {
 
     private List<Failure> restoreInBatches(List<StoredFile> files, MetadataSnapshot snapshot) {
         return files.stream().collect(Collectors.groupingBy(StoredFile::replicaSetId)).values().stream()
-                .flatMap(setFiles -> setFiles.stream().gather(Gatherers.windowFixed(BATCH_FILE_COUNT)))
+                .flatMap(setFiles ->
+                        FileBatches.divideFiles(setFiles, BATCH_FILE_COUNT, copier.getRepairBytesPerSecond()).stream())
                 .gather(Gatherers.mapConcurrent(CONCURRENT_BATCH_COUNT, batch -> restoreFiles(batch, snapshot)))
                 .flatMap(List::stream)
                 .toList();
@@ -169,6 +205,7 @@ public final class ReplicaRestorer {
                     CopyMode.REPAIR));
             files.forEach(file -> suspects.removeFile(file.getFileId()));
             restoredCount.add(files.size());
+            Objects.requireNonNull(progress).addDoneBytes(StoredFile.sumBytes(files));
             return List.of();
         } catch (NyalaException e) {
             return files.stream().map(file -> new Failure(file.getFileId(), e)).toList();

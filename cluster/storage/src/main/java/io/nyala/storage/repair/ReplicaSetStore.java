@@ -5,27 +5,32 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.references.StoredFile;
-import io.nyala.storage.repair.RepairPlanner.Move;
 import io.nyala.storage.transfer.CopyMode;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
-/** Records the members of replica sets, for a ReplicaReconciler. One thread plans, and never while a move runs. */
+/** Records the members of replica sets, for a ReplicaReconciler. One thread plans, while others run moves. */
 interface ReplicaSetStore {
     record SetContent(ReplicaSet set, List<StoredFile> files) {}
 
     /** As RepairPlanner.planRepairs. */
     List<Move> planRepairs(
-            MetadataSnapshot snapshot, MembershipView view, IntFunction<Set<String>> failedNames, long nowNanos);
+            MetadataSnapshot snapshot,
+            MembershipView view,
+            Set<Integer> skippedSetIds,
+            IntFunction<Set<String>> failedNames,
+            long nowNanos);
 
-    /** As RepairPlanner.excludeFromBalancing. */
+    /** As BalancePlanner.excludeFailures. */
     default void excludeFromBalancing(Set<Integer> setIds, Set<String> targetNames) {}
 
-    /** As RepairPlanner.planBalancing. */
-    default Optional<Move> planBalancing(MetadataSnapshot snapshot, MembershipView view, long nowNanos) {
+    /** As BalancePlanner.planMove. */
+    default Optional<Move> planBalancing(
+            MetadataSnapshot snapshot, MembershipView view, Collection<Move> runningMoves, long nowNanos) {
         return Optional.empty();
     }
 

@@ -1,10 +1,7 @@
 package io.nyala.storage.repair;
 
-import io.nyala.storage.transfer.ClusterServices;
-import io.nyala.metadata.MetadataService;
-import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.storage.local.FileIdentity;
-import io.nyala.storage.references.FileReferences;
+import io.nyala.storage.transfer.ClusterServices;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +45,8 @@ public final class RetainedFiles {
     }
 
     private static List<FileIdentity> selectRetainedFiles(ClusterServices services, List<FileIdentity> files) {
-        LongSet expiredIds = services.fileIndex().getFiles(services.metadata().getSnapshot())
+        LongSet expiredIds = services.fileIndex()
+                .getFiles(services.metadata().getSnapshot())
                 .findUnreferencedIds(files.stream().mapToLong(FileIdentity::fileId));
         return files.stream()
                 .filter(file -> !expiredIds.contains(file.fileId()))

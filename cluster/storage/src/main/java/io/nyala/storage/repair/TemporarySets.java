@@ -12,7 +12,6 @@ import io.nyala.storage.references.AnnouncedFiles;
 import io.nyala.storage.references.FileState;
 import io.nyala.storage.references.HolderGroup;
 import io.nyala.storage.references.StoredFile;
-import io.nyala.storage.repair.RepairPlanner.Move;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.CopyMode;
 import io.nyala.storage.transfer.ReplicaCopier;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -35,7 +35,7 @@ final class TemporarySets implements ReplicaSetStore {
     private final AnnouncedFiles announcedFiles;
     private final AbsenceTracker absences;
     private final Map<HolderGroup, Integer> setIdsByGroup = new HashMap<>();
-    private final Map<Integer, SetContent> plannedSetsById = new HashMap<>();
+    private final Map<Integer, SetContent> plannedSetsById = new ConcurrentHashMap<>();
     private int nextSetId;
 
     TemporarySets(ClusterServices services, ReplicaCopier copier, AnnouncedFiles announcedFiles, Duration repairDelay) {
@@ -46,12 +46,16 @@ final class TemporarySets implements ReplicaSetStore {
     }
 
     @Override
-    public List<Move> planRepairs(
-            MetadataSnapshot snapshot, MembershipView view, IntFunction<Set<String>> failedNames, long nowNanos) {
+    public synchronized List<Move> planRepairs(
+            MetadataSnapshot snapshot,
+            MembershipView view,
+            Set<Integer> skippedSetIds,
+            IntFunction<Set<String>> failedNames,
+            long nowNanos) {
         Map<HolderGroup, List<FileIdentity>> filesByGroup =
                 HolderGroup.groupFiles(announcedFiles.streamRetainedFiles().toList());
         setIdsByGroup.keySet().retainAll(filesByGroup.keySet());
-        plannedSetsById.clear();
+        plannedSetsById.keySet().retainAll(skippedSetIds);
         absences.forgetPresentWorkers(view);
         List<Move> moves = new ArrayList<>();
         filesByGroup.forEach((group, files) -> {
@@ -69,7 +73,8 @@ final class TemporarySets implements ReplicaSetStore {
                             set,
                             keptNames,
                             failedNames.apply(set.id())));
-            if (!Set.copyOf(move.workerNames()).equals(Set.copyOf(group.names()))
+            if (!skippedSetIds.contains(set.id())
+                    && !Set.copyOf(move.workerNames()).equals(Set.copyOf(group.names()))
                     && !move.listTargetNames(view).isEmpty()) {
                 moves.add(move);
                 plannedSetsById.put(
@@ -96,8 +101,9 @@ final class TemporarySets implements ReplicaSetStore {
         return copier.requestCopies(targetName, files, listSources(set.workerNames(), files), mode);
     }
 
+    /** Synchronized, so that no plan sees a part of the group with its new holders. */
     @Override
-    public void replaceMembers(ReplicaSet set, List<String> memberNames, List<String> verifiedNames) {
+    public synchronized void replaceMembers(ReplicaSet set, List<String> memberNames, List<String> verifiedNames) {
         readSet(set.id()).files().forEach(file -> announcedFiles.setHolders(file.getFileId(), memberNames));
     }
 

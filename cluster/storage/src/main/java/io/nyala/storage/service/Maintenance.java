@@ -12,24 +12,28 @@ import io.nyala.storage.guard.GuardedMetadataService;
 import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.proto.TaskStatus;
 import io.nyala.storage.repair.LinkedReplicaCopier;
 import io.nyala.storage.repair.OpenWriteHandover;
 import io.nyala.storage.repair.ReplicaAuditor;
 import io.nyala.storage.repair.ReplicaReconciler;
 import io.nyala.storage.repair.ReplicaRestorer;
+import io.nyala.storage.repair.ReplicaScrubber;
 import io.nyala.storage.repair.TemporaryFileReporter;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import io.nyala.storage.transfer.ReplicaPins;
 import io.nyala.storage.transfer.ReplicaReports;
-import io.nyala.storage.transfer.Throttle;
 import io.nyala.storage.write.SortingWriter;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,11 +41,12 @@ import org.slf4j.LoggerFactory;
 public final class Maintenance {
     private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
 
-    /** Lets reports accumulate, because each restoration round passes over all manifests. */
+    /** Lets reports accumulate. */
     private static final Duration RESTORE_PAUSE = Duration.ofMillis(100);
 
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
+    private static final Duration INDEX_INTERVAL = Duration.ofMinutes(1);
     private static final Duration INVENTORY_INTERVAL = Duration.ofMinutes(15);
     private static final Duration MAX_FIRST_SCRUB_DELAY = Duration.ofMinutes(10);
 
@@ -59,6 +64,7 @@ public final class Maintenance {
     private final ReplicaReports reports;
     private final ReplicaRestorer restorer;
     private final ReplicaAuditor auditor;
+    private final ReplicaScrubber scrubber;
     private final ReplicaReconciler reconciler;
 
     private final FileDeleter deleter;
@@ -85,7 +91,8 @@ public final class Maintenance {
         linkCopier = new LinkedReplicaCopier(
                 services, replicas, copier, config.dataDirectory().resolve("links-copied"));
         restorer = new ReplicaRestorer(services, copier, suspects);
-        auditor = new ReplicaAuditor(services, replicas, suspects, new Throttle(config.scrubBytesPerSecond()));
+        auditor = new ReplicaAuditor(services, replicas, suspects);
+        scrubber = new ReplicaScrubber(config, services, replicas, suspects, Clock.systemUTC());
         reconciler = ReplicaReconciler.forCommittedFiles(
                 services, copier, reports::getRepairView, config.repairDelay(), MonotonicClock.SYSTEM);
 
@@ -112,7 +119,13 @@ public final class Maintenance {
         startLoop("copying of linked replicas", Duration.ZERO, INVENTORY_INTERVAL, linkCopier::copyLinkedReplicas);
         startPolling("recording of copied links", linkCopier::recordCompletion);
         startLoop("reclamation", Duration.ZERO, INVENTORY_INTERVAL, deleter::reclaimFiles);
-        startLoop("scrub", firstScrubDelay, config.scrubInterval(), auditor::scrubReplicas);
+        startLoop("scrub", firstScrubDelay, POLL_INTERVAL, scrubber::scrubIfDue);
+        // The index keeps the manifests of its last snapshot from being collected.
+        startLoop(
+                "update of the file index",
+                INDEX_INTERVAL,
+                INDEX_INTERVAL,
+                () -> services.fileIndex().getFiles(services.metadata().getSnapshot()));
         DiskSet disks = replicas.getDisks();
         // If the other disks cannot take the replicas of an offline one, whole sets move away until they can.
         startPolling(
@@ -149,7 +162,7 @@ public final class Maintenance {
                 config.compactionDelay(),
                 new BoundsMaintainer(services, footers)::runRound);
         Compactor compactor = new Compactor(
-                new ClusterServices(services.transport(), services.membership(), committer),
+                new ClusterServices(services.transport(), services.membership(), committer, services.fileIndex()),
                 store,
                 sortingWriter,
                 mergedFileCount);
@@ -162,6 +175,12 @@ public final class Maintenance {
         startLoop(name, POLL_INTERVAL, POLL_INTERVAL, task::run);
     }
 
+    /** Does not block. */
+    public Stream<TaskStatus> streamTasks() {
+        return Stream.of(reconciler.streamTasks(), restorer.streamTasks(), scrubber.streamTasks())
+                .flatMap(Function.identity());
+    }
+
     public StorageStatistics getStatistics() {
         return new StorageStatistics(
                 replicas.getFileCount(),
@@ -169,7 +188,7 @@ public final class Maintenance {
                 suspects.getFileCount(),
                 deleter.getUnknownCount(),
                 restorer.restoredCount.sum(),
-                auditor.scrubbedCount.sum(),
+                scrubber.scrubbedCount.sum(),
                 reconciler.movedSetCount.sum(),
                 mergedFileCount.sum(),
                 deleter.deletedCount.sum());

@@ -36,6 +36,7 @@ import io.nyala.storage.local.OpenFile;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.proto.DiskStatus;
+import io.nyala.storage.proto.TaskStatus;
 import io.nyala.storage.read.ReadAccount;
 import io.nyala.storage.repair.HandoverEstimator;
 import io.nyala.storage.transfer.ClusterServices;
@@ -88,6 +89,7 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     private final RemoteFileCache cache;
     private final Maintenance maintenance;
+    private final DiskReporter reporter;
     private final MovedSources movedSources;
     private final ImportServer importServer;
 
@@ -108,6 +110,7 @@ public final class StorageService implements FileStore, AutoCloseable {
         reports.setDiskChangeListener(guardedMetadata::recordDiskChange);
         replicator = new FileReplicator(services, replicas, copier);
         maintenance = new Maintenance(config, services, replicas, copier, suspects, reports, pins, blockingExecutor);
+        reporter = new DiskReporter(services, disks, maintenance::streamTasks);
         cache = new RemoteFileCache(
                 new FileDownloader(services, replicas),
                 opener,
@@ -141,8 +144,8 @@ public final class StorageService implements FileStore, AutoCloseable {
                 new ClusterServices(transport, membership, metadata),
                 new RestoreSource(transport, catalogAddresses));
         service.copier.registerHandler();
-        new DiskReporter(service.services, service.disks).registerHandler();
-        new ReplicaServer(service.replicas, service.suspects::addFile)
+        service.reporter.registerHandler();
+        new ReplicaServer(config, service.services, service.replicas, service.suspects::addFile)
                 .registerHandlers(transport, service.blockingExecutor);
         new BackupServer(service.replicas, service.suspects).registerHandler(transport);
         service.registrations.addAll(service.reports.start());
@@ -285,7 +288,12 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     @Override
     public List<DiskStatus> listDisks() {
-        return new DiskReporter(services, disks).listDisks();
+        return reporter.collectReports().getDisksList();
+    }
+
+    @Override
+    public List<TaskStatus> listMaintenanceTasks() {
+        return reporter.collectReports().getTasksList();
     }
 
     @Override

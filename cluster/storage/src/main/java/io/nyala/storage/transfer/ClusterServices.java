@@ -1,6 +1,5 @@
 package io.nyala.storage.transfer;
 
-import io.nyala.storage.references.FileIndex;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.nyala.common.Futures;
@@ -14,12 +13,14 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.references.FileIndex;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The cluster as the parts of the store see it. */
-public record ClusterServices(RpcTransport transport, MembershipService membership, MetadataService metadata, FileIndex fileIndex) {
+public record ClusterServices(
+        RpcTransport transport, MembershipService membership, MetadataService metadata, FileIndex fileIndex) {
     public static final int READ_MESSAGE = 70;
     public static final int COPY_MESSAGE = 71;
     public static final int LIST_IMPORT_MESSAGE = 72;
@@ -44,10 +45,14 @@ public record ClusterServices(RpcTransport transport, MembershipService membersh
     public static final int DISKS_MESSAGE = 91;
 
     public ClusterServices(RpcTransport transport, MembershipService membership, MetadataService metadata) {
-this(transport, membership, metadata, new FileIndex(transport.getLocalIdentity().name()));
-}
+        this(
+                transport,
+                membership,
+                metadata,
+                new FileIndex(transport.getLocalIdentity().name()));
+    }
 
-public String getLocalName() {
+    public String getLocalName() {
         return transport.getLocalIdentity().name();
     }
 

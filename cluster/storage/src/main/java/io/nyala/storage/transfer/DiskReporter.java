@@ -6,14 +6,16 @@ import io.nyala.health.WorkerState;
 import io.nyala.rpc.Lane;
 import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.proto.Acknowledgement;
-import io.nyala.storage.proto.DiskStatus;
 import io.nyala.storage.proto.DisksResponse;
+import io.nyala.storage.proto.TaskStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Collects the state of the disks of all workers. */
-public record DiskReporter(ClusterServices services, DiskSet disks) {
+/** Collects the state of the disks, and the maintenance tasks, of all workers. */
+public record DiskReporter(ClusterServices services, DiskSet disks, Supplier<Stream<TaskStatus>> localTasks) {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
     public void registerHandler() {
@@ -22,14 +24,14 @@ public record DiskReporter(ClusterServices services, DiskSet disks) {
     }
 
     /** Blocks. Omits the workers that do not answer within REQUEST_TIMEOUT. */
-    public List<DiskStatus> listDisks() {
+    public DisksResponse collectReports() {
         List<CompletableFuture<DisksResponse>> responses = services.membership().getView().getWorkers().stream()
                 .filter(worker -> worker.state() != WorkerState.DEAD)
                 .map(this::requestDisks)
                 .toList();
-        return responses.stream()
-                .flatMap(response -> Futures.awaitResult(response).getDisksList().stream())
-                .toList();
+        DisksResponse.Builder merged = DisksResponse.newBuilder();
+        responses.forEach(response -> merged.mergeFrom(Futures.awaitResult(response)));
+        return merged.build();
     }
 
     private CompletableFuture<DisksResponse> requestDisks(WorkerInfo worker) {
@@ -47,6 +49,12 @@ public record DiskReporter(ClusterServices services, DiskSet disks) {
     private DisksResponse describeLocalDisks() {
         return DisksResponse.newBuilder()
                 .addAllDisks(disks.describeDisks(services.getLocalName()))
+                .addAllTasks(localTasks
+                        .get()
+                        .map(task -> task.toBuilder()
+                                .setWorkerName(services.getLocalName())
+                                .build())
+                        .toList())
                 .build();
     }
 }

@@ -71,6 +71,7 @@ public final class FileDownloader {
         this.replicas = replicas;
     }
 
+    /** @param throttle unless it is Throttle.UNLIMITED, the sources serve queries first */
     public Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle) {
         return downloadFile(file, sourceNames, throttle, System.nanoTime());
     }
@@ -228,12 +229,13 @@ public final class FileDownloader {
             Throttle throttle,
             Predicate<Duration> shouldPostpone)
             throws IOException {
-        CompletableFuture<byte[]> nextChunk = requestChunk(source, file, 0);
+        boolean isRepair = throttle != Throttle.UNLIMITED;
+        CompletableFuture<byte[]> nextChunk = requestChunk(source, file, 0, isRepair);
         for (long position = 0; position < file.sizeBytes(); position += CHUNK_BYTES) {
             byte[] chunk = awaitChunk(nextChunk, shouldPostpone);
             throttle.acquireBytes(chunk.length);
             if (position + CHUNK_BYTES < file.sizeBytes()) {
-                nextChunk = requestChunk(source, file, position + CHUNK_BYTES);
+                nextChunk = requestChunk(source, file, position + CHUNK_BYTES, isRepair);
             }
             output.write(chunk);
         }
@@ -254,10 +256,13 @@ public final class FileDownloader {
         return chunk.resultNow();
     }
 
-    private static CompletableFuture<byte[]> requestChunk(Connection source, FileIdentity file, long position) {
+    private static CompletableFuture<byte[]> requestChunk(
+            Connection source, FileIdentity file, long position, boolean isRepair) {
         return source.request(
                 ClusterServices.READ_MESSAGE,
-                Payloads.encode(createRequest(file, position)),
+                Payloads.encode(createRequest(file, position).toBuilder()
+                        .setIsRepair(isRepair)
+                        .build()),
                 ByteBufUtil::getBytes,
                 CHUNK_TIMEOUT);
     }

@@ -21,7 +21,6 @@ import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.CopyRequest;
-import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.transfer.FileDownloader.Download;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -47,9 +46,6 @@ public final class ReplicaCopier {
     /** A small file takes a round trip and an fsync, and concurrent fsyncs share one commit of the file system's journal. */
     private static final int MAX_CONCURRENT_REPAIRS = 32;
 
-    /** What a file costs the repair rate at least: one block of the file system. */
-    private static final long MIN_REPAIR_COST_BYTES = 4096;
-
     private static final Duration BASE_COPY_TIMEOUT = Duration.ofMinutes(2);
 
     /** A repair shares the receiver's rate with all others. The connection's own watch detects a worker that has stopped. */
@@ -57,8 +53,6 @@ public final class ReplicaCopier {
 
     private static final int CONFIRMATION_FILE_COUNT = 1024;
     private static final long MIN_BYTES_PER_SECOND = 512 * 1024;
-    private static final SqlState LOST_FILE_STATE = SqlState.UNDEFINED_FILE;
-    private static final SqlState UNREACHABLE_SOURCE_STATE = SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
 
     private final ClusterServices services;
     private final LocalReplicas replicas;
@@ -94,7 +88,7 @@ public final class ReplicaCopier {
         downloader = new FileDownloader(services, replicas);
 
         repairBytesPerSecond = config.repairBytesPerSecond();
-        repairThrottle = new Throttle(repairBytesPerSecond, MIN_REPAIR_COST_BYTES);
+        repairThrottle = new RepairRate(services, repairBytesPerSecond).createThrottle();
     }
 
     public RestoreSource getRestoreSource() {
@@ -106,7 +100,7 @@ public final class ReplicaCopier {
     }
 
     public static long getRepairCostBytes(FileIdentity file) {
-        return Math.max(file.sizeBytes(), MIN_REPAIR_COST_BYTES);
+        return Math.max(file.sizeBytes(), RepairRate.MIN_COST_BYTES);
     }
 
     public void registerHandler() {
@@ -148,19 +142,10 @@ public final class ReplicaCopier {
         return requestInBatches(
                 files,
                 batch -> requestCopies(targetName, batch, sourceNames, CopyMode.REPAIR)
-                        .exceptionallyCompose(error -> skipsLostFiles && isLostFileError(NyalaException.from(error))
-                                ? CompletableFuture.completedFuture(Acknowledgement.getDefaultInstance())
-                                : CompletableFuture.failedFuture(error)));
-    }
-
-    /** Whether error of a repair means that its target works, and that the sources could not supply a file. */
-    public static boolean isSourceError(NyalaException error) {
-        return isLostFileError(error) || error.getSqlState() == UNREACHABLE_SOURCE_STATE;
-    }
-
-    /** Whether error of a repair means that every source has answered, and that none has an intact replica. */
-    public static boolean isLostFileError(NyalaException error) {
-        return error.getSqlState() == LOST_FILE_STATE;
+                        .exceptionallyCompose(error ->
+                                skipsLostFiles && NyalaException.from(error).hasKind(ErrorKind.LOST_FILE)
+                                        ? CompletableFuture.completedFuture(Acknowledgement.getDefaultInstance())
+                                        : CompletableFuture.failedFuture(error)));
     }
 
     private static CompletableFuture<?> requestInBatches(
@@ -220,7 +205,9 @@ public final class ReplicaCopier {
         }
     }
 
-    private boolean isCommitted(MetadataSnapshot snapshot, long fileId) { return services.fileIndex().getFiles(snapshot)
+    private boolean isCommitted(MetadataSnapshot snapshot, long fileId) {
+        return services.fileIndex()
+                .getFiles(snapshot)
                 .findUnreferencedIds(LongStream.of(fileId))
                 .isEmpty();
     }
@@ -274,7 +261,7 @@ public final class ReplicaCopier {
 
     /**
      * A file that no source can supply does not keep the others from being copied. It then fails the request with
-     * an error for which isSourceError holds.
+     * an UNAVAILABLE_FILE error.
      */
     private void repairFiles(List<FileIdentity> files, CopyRequest request) throws IOException {
         pinJoinedSet(request);
@@ -293,11 +280,11 @@ public final class ReplicaCopier {
         replicas.syncDirectories(copiedIds.longStream());
         for (NyalaException error : errors) {
             if (!error.hasKind(ErrorKind.CORRUPTION)) {
-                throw new NyalaException(UNREACHABLE_SOURCE_STATE, error.getMessage(), error);
+                throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, error.getMessage(), error);
             }
         }
         if (!errors.isEmpty()) {
-            throw new NyalaException(LOST_FILE_STATE, errors.getFirst().getMessage(), errors.getFirst());
+            throw new NyalaException(SqlState.UNDEFINED_FILE, errors.getFirst().getMessage(), errors.getFirst());
         }
     }
 

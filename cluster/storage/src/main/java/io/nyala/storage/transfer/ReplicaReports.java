@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,9 @@ public final class ReplicaReports {
     /** The workers whose last report named a failed disk, so that repair need not examine all workers each second. */
     private final Set<String> failedDiskNames = ConcurrentHashMap.newKeySet();
 
+    /** Whether a subscription may have ended without a change of the membership view. */
+    private final AtomicBoolean needsSubscriptions = new AtomicBoolean(true);
+
     private final ReportPublisher publisher;
     private volatile Consumer<String> diskChangeListener = _ -> {};
     private volatile long diskChangeCount;
@@ -91,7 +95,9 @@ public final class ReplicaReports {
         return List.of(
                 services.membership().addListener(this::subscribeToWorkers),
                 transport.getControlLoop().scheduleRepeating(UPDATE_INTERVAL, () -> {
-                    subscribeToWorkers(services.membership().getView());
+                    if (needsSubscriptions.getAndSet(false)) {
+                        subscribeToWorkers(services.membership().getView());
+                    }
                     publishReport();
                 }));
     }
@@ -203,6 +209,9 @@ public final class ReplicaReports {
                 .whenComplete((_, error) -> {
                     if (error != null) {
                         subscriptionsByName.remove(worker.name(), subscription);
+                        needsSubscriptions.set(true);
+                    } else {
+                        connection.addCloseListener(_ -> needsSubscriptions.set(true));
                     }
                 });
     }

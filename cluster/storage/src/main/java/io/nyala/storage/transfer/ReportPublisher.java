@@ -5,9 +5,9 @@ import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.proto.ReplicaReport;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 
 /**
@@ -25,7 +25,10 @@ final class ReportPublisher {
     private static final int MAX_WHOLE_LIST_COUNT = 1024;
 
     private final SuspectReplicas suspects;
-    private final Map<Connection, Boolean> acceptsDeltasBySubscriber = new HashMap<>();
+
+    /** A send may close its connection, which then leaves this map during the iteration. */
+    private final Map<Connection, Boolean> acceptsDeltasBySubscriber = new ConcurrentHashMap<>();
+
     private final LongSet publishedIds = new LongOpenHashSet();
     private ReplicaReport publishedHeader = ReplicaReport.getDefaultInstance();
 
@@ -34,7 +37,9 @@ final class ReportPublisher {
     }
 
     void addSubscriber(Connection subscriber, boolean acceptsDeltas) {
-        acceptsDeltasBySubscriber.put(subscriber, acceptsDeltas);
+        if (acceptsDeltasBySubscriber.put(subscriber, acceptsDeltas) == null) {
+            subscriber.addCloseListener(_ -> acceptsDeltasBySubscriber.remove(subscriber));
+        }
         if (!acceptsDeltas || publishedIds.isEmpty()) {
             subscriber.send(ClusterServices.REPORT_MESSAGE, createWholeReport());
             return;
@@ -63,7 +68,7 @@ final class ReportPublisher {
                 .setIsComplete(
                         state.getIsComplete() && !hasTooManySuspects && changedIds.size() < MAX_MESSAGE_FILE_COUNT)
                 .build();
-        acceptsDeltasBySubscriber.keySet().removeIf(connection -> !connection.isOpen());
+
         if (changedIds.isEmpty() && header.equals(publishedHeader)) {
             return;
         }

@@ -11,6 +11,7 @@ import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.local.ReadListener;
 import io.nyala.storage.proto.BackupRequest;
 import io.nyala.storage.proto.BackupResponse;
 import io.nyala.storage.references.FileReferences;
@@ -140,7 +141,7 @@ class BackupCopierTest {
         long fileId = workers.addFile("a");
         FileIdentity file = getFirstFile();
         BackupDirectory source = BackupDirectory.createDirectory(catalogDirectory.resolve("source"));
-        source.addFile(file, workers.getWorker("a").replicas().getPath(fileId));
+        source.addFile(file, workers.getWorker("a").replicas().getPath(fileId), ReadListener.NONE);
         workers.corruptFile(fileId, "a");
         startRestore();
         assertThatThrownBy(() -> copier.copyFiles(workers::getState, (_, _) -> {}))

@@ -12,7 +12,6 @@ import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.transfer.CopyMode;
 import io.nyala.storage.transfer.ReplicaPins;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,10 +111,10 @@ class FileDeleterTest {
         workers.moveSet(0, "a", "b");
         FileDeleter deleter = createDeleter();
         workers.purgeRetired().forEach(deleter::submitDeletion);
-        List<FileIdentity> files =
-                FileReferences.ofLiveFiles(workers.getState()).streamFiles()
-                        .map(StoredFile::identity)
-                        .toList();
+        List<FileIdentity> files = FileReferences.ofLiveFiles(workers.getState())
+                .streamFiles()
+                .map(StoredFile::identity)
+                .toList();
         Futures.awaitResult(workers.getWorker("a")
                 .copier()
                 .requestSetCopies("c", files, workers.getState().getReplicaSet(0), CopyMode.CONFIRMATION));

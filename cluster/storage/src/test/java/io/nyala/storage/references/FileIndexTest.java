@@ -1,36 +1,37 @@
 package io.nyala.storage.references;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.stream.IntStream;
-import java.util.Random;
-import io.nyala.metadata.file.FileIds;
-import org.junit.jupiter.api.io.TempDir;
-import io.nyala.metadata.Change;
-import io.nyala.vector.type.DataType;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import io.nyala.storage.TestWorkers;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Map;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Collectors;
-import io.nyala.metadata.column.Column;
-import java.util.List;
-import io.nyala.storage.local.FileIdentity;
-import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.statistics.WriteStatistics;
-import io.nyala.metadata.access.Role;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.nyala.metadata.column.ColumnMapping;
-import java.util.stream.LongStream;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.nio.file.Path;
-import io.nyala.metadata.file.NewFile;
-import java.util.HashMap;
-import io.nyala.metadata.relation.Schema;
-import java.util.ArrayList;
 import static io.nyala.storage.TestWorkers.TABLE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.statistics.WriteStatistics;
+import io.nyala.storage.TestWorkers;
+import io.nyala.storage.local.FileIdentity;
+import io.nyala.vector.type.DataType;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the index of worker w0 with a pass over all manifests, along random histories. */
 class FileIndexTest {
@@ -42,7 +43,12 @@ class FileIndexTest {
     FileIndexTest(@TempDir Path root) {
         workers = new TestWorkers(root);
         workers.commit(new Change.CreateTable(
-                TABLE_ID + 1, Schema.PUBLIC_ID, "u", Role.ADMINISTRATOR_ID, List.of(new Column(1, "id", DataType.INTEGER, false)), List.of()));
+                TABLE_ID + 1,
+                Schema.PUBLIC_ID,
+                "u",
+                Role.ADMINISTRATOR_ID,
+                List.of(new Column(1, "id", DataType.INTEGER, false)),
+                List.of()));
     }
 
     @AfterEach
@@ -61,7 +67,8 @@ class FileIndexTest {
         for (int step = 0; step < 150; step++) {
             commitRandomChange(random);
             history.add(workers.getState());
-            MetadataSnapshot snapshot = random.nextInt(5) == 0 ? history.get(random.nextInt(history.size())) : history.getLast();
+            MetadataSnapshot snapshot =
+                    random.nextInt(5) == 0 ? history.get(random.nextInt(history.size())) : history.getLast();
             if (random.nextBoolean()) {
                 checkIndex(snapshot, index.getFiles(snapshot), sizes, random);
             }
@@ -72,7 +79,12 @@ class FileIndexTest {
     void aCommitCostsOnlyTheSummariesOfItsOwnManifests() {
         Random random = new Random(1);
         FileIndex index = new FileIndex("w0");
-        while (workers.getState().findTable(TABLE_ID).orElseThrow().getManifests().size() < 4) {
+        while (workers.getState()
+                        .findTable(TABLE_ID)
+                        .orElseThrow()
+                        .getManifests()
+                        .size()
+                < 4) {
             addFiles(TABLE_ID, random);
         }
         IndexedFiles before = index.getFiles(workers.getState());
@@ -80,32 +92,45 @@ class FileIndexTest {
         addFiles(TABLE_ID, random);
 
         IndexedFiles after = index.getFiles(workers.getState());
-        assertThat(after.tables.getFirst().manifests().getFirst()).isSameAs(before.tables.getFirst().manifests().getFirst());
+        assertThat(after.tables.getFirst().manifests().getFirst())
+                .isSameAs(before.tables.getFirst().manifests().getFirst());
         assertThat(after.tables.getLast()).isSameAs(before.tables.getLast());
     }
 
     private void checkIndex(MetadataSnapshot snapshot, IndexedFiles files, SetSizes sizes, Random random) {
-        List<StoredFile> expectedFiles = new ArrayList<>(FileReferences.ofLiveFiles(snapshot).streamFiles().toList());
+        List<StoredFile> expectedFiles = new ArrayList<>(
+                FileReferences.ofLiveFiles(snapshot).streamFiles().toList());
         Map<Integer, Long> expectedBytes = expectedFiles.stream()
-                .collect(Collectors.groupingBy(StoredFile::replicaSetId, Collectors.summingLong(file -> file.identity().sizeBytes())));
+                .collect(Collectors.groupingBy(
+                        StoredFile::replicaSetId,
+                        Collectors.summingLong(file -> file.identity().sizeBytes())));
         snapshot.getRetiredManifests().stream()
                 .flatMap(manifest -> manifest.getFiles().stream())
-                .forEach(file -> expectedFiles.add(new StoredFile(FileIdentity.of(file), file.replicaSetId(), FileState.RETIRED)));
+                .forEach(file -> expectedFiles.add(
+                        new StoredFile(FileIdentity.of(file), file.replicaSetId(), FileState.RETIRED)));
 
         IntSet localSetIds = FileReferences.findSetIds(snapshot, "w0");
         assertThat(files.findLocalFiles(fileId -> fileId % 3 != 0))
                 .isEqualTo(expectedFiles.stream()
                         .filter(file -> localSetIds.contains(file.replicaSetId()) && file.getFileId() % 3 != 0)
                         .toList());
-        for (IntSet setIds : List.of(FileReferences.findSetIds(snapshot, "w1"), IntSet.of(random.nextInt(snapshot.getReplicaSets().size())))) {
+        for (IntSet setIds : List.of(
+                FileReferences.findSetIds(snapshot, "w1"),
+                IntSet.of(random.nextInt(snapshot.getReplicaSets().size())))) {
             assertThat(files.findFiles(setIds, _ -> true))
-                    .isEqualTo(expectedFiles.stream().filter(file -> setIds.contains(file.replicaSetId())).toList());
+                    .isEqualTo(expectedFiles.stream()
+                            .filter(file -> setIds.contains(file.replicaSetId()))
+                            .toList());
         }
         LongSet unreferencedIds = new LongOpenHashSet(createdIds);
         expectedFiles.forEach(file -> unreferencedIds.remove(file.getFileId()));
         assertThat(files.findUnreferencedIds(createdIds.longStream())).isEqualTo(unreferencedIds);
-        createdIds.longStream().filter(_ -> random.nextInt(20) == 0).forEach(fileId ->
-                assertThat(files.findUnreferencedIds(LongStream.of(fileId)).contains(fileId)).isEqualTo(unreferencedIds.contains(fileId)));
+        createdIds
+                .longStream()
+                .filter(_ -> random.nextInt(20) == 0)
+                .forEach(fileId -> assertThat(
+                                files.findUnreferencedIds(LongStream.of(fileId)).contains(fileId))
+                        .isEqualTo(unreferencedIds.contains(fileId)));
         Map<Integer, Long> bytesBySetId = new HashMap<>(sizes.sumBytesBySetId(files));
         bytesBySetId.values().removeIf(byteCount -> byteCount == 0);
         assertThat(bytesBySetId).isEqualTo(expectedBytes);
@@ -151,6 +176,10 @@ class FileIndexTest {
     }
 
     private static List<String> chooseWorkers(Random random) {
-        return random.ints(0, WORKER_COUNT).distinct().limit(3).mapToObj(number -> "w" + number).toList();
+        return random.ints(0, WORKER_COUNT)
+                .distinct()
+                .limit(3)
+                .mapToObj(number -> "w" + number)
+                .toList();
     }
 }

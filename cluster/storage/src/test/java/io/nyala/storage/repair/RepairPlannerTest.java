@@ -1,8 +1,5 @@
 package io.nyala.storage.repair;
 
-import io.nyala.storage.references.SetSizes;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import io.nyala.storage.references.FileIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.health.MembershipView;
@@ -19,10 +16,11 @@ import io.nyala.metadata.state.RestoredState;
 import io.nyala.metadata.state.Snapshots;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.rpc.NodeAddress;
-import io.nyala.storage.references.FileReferences;
-import io.nyala.storage.repair.RepairPlanner.Move;
+import io.nyala.storage.references.FileIndex;
+import io.nyala.storage.references.SetSizes;
 import io.nyala.storage.transfer.ReplicaPlacement;
 import io.nyala.vector.type.DataType;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,7 +60,7 @@ class RepairPlannerTest {
         List<Move> moves = planAllRepairs(createView(250, 7), DELAY);
         assertThat(moves).hasSize(24);
         assertThat(moves.stream().flatMap(move -> move.getAddedNames().stream()).distinct())
-                .hasSizeGreaterThan(20);
+                .hasSize(24);
         assertThat(moves.stream()
                         .flatMap(move -> move.set().workerNames().stream())
                         .distinct())
@@ -128,6 +126,25 @@ class RepairPlannerTest {
 
         assertThat(balanceWorkers(createView(workerCount))).isLessThan(100);
         checkBalance(workerCount);
+    }
+
+    @Test
+    void balancingFillsAllNewWorkersAtOnceWhileOthersAreDown() {
+        placeFiles(createView(250), 2000);
+        MembershipView view = createView(275, 0, 7);
+        BalancePlanner planner = new BalancePlanner("w1", new FileIndex("w1"), DELAY, 0);
+
+        List<Move> moves = new ArrayList<>();
+        for (int count = 0; count < 100; count++) {
+            planner.planMove(snapshot, view, moves, DELAY.toNanos()).ifPresent(moves::add);
+        }
+
+        assertThat(moves)
+                .hasSize(25)
+                .extracting(Move::set)
+                .doesNotHaveDuplicates()
+                .allSatisfy(set -> assertThat(set.workerNames()).doesNotContain("w0", "w7"));
+        assertThat(moves).flatExtracting(Move::getAddedNames).doesNotHaveDuplicates();
     }
 
     @Test
@@ -199,11 +216,11 @@ class RepairPlannerTest {
 
     /** Returns the number of moves, of at most 100. */
     private int balanceWorkers(MembershipView view) {
-        RepairPlanner planner = new RepairPlanner("w0", DELAY, 0);
+        BalancePlanner planner =
+                new BalancePlanner(view.getAvailableWorkers().getFirst().name(), new FileIndex("w0"), DELAY, 0);
         int moveCount = 0;
         for (; moveCount < 100; moveCount++) {
-            Optional<Move> move = planner.planBalancing(
-                    snapshot, view, () -> sumBytesBySetId(), DELAY.toNanos());
+            Optional<Move> move = planner.planMove(snapshot, view, List.of(), DELAY.toNanos());
             if (move.isEmpty()) {
                 break;
             }
@@ -221,9 +238,9 @@ class RepairPlannerTest {
     private List<Move> planAllRepairs(MembershipView view, Duration elapsed) {
         List<Move> moves = new ArrayList<>();
         for (WorkerInfo worker : view.getAvailableWorkers()) {
-            RepairPlanner planner = new RepairPlanner(worker.name(), DELAY, 0);
-            planner.planRepairs(snapshot, view, _ -> Set.of(), 0);
-            moves.addAll(planner.planRepairs(snapshot, view, _ -> Set.of(), elapsed.toNanos()));
+            RepairPlanner planner = new RepairPlanner(worker.name(), DELAY);
+            planner.planRepairs(snapshot, view, Set.of(), _ -> Set.of(), 0);
+            moves.addAll(planner.planRepairs(snapshot, view, Set.of(), _ -> Set.of(), elapsed.toNanos()));
         }
         return moves;
     }
@@ -267,7 +284,7 @@ class RepairPlannerTest {
                 .toList());
     }
 
-private Int2LongMap sumBytesBySetId() {
-return new SetSizes().sumBytesBySetId(new FileIndex("w0").getFiles(snapshot));
-}
+    private Int2LongMap sumBytesBySetId() {
+        return new SetSizes().sumBytesBySetId(new FileIndex("w0").getFiles(snapshot));
+    }
 }

@@ -16,8 +16,10 @@ import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
+import io.nyala.storage.proto.TaskStatus;
 import io.nyala.storage.transfer.ReplicaPlacement;
 import io.nyala.storage.transfer.RestoreSource;
+import io.nyala.storage.transfer.Throttle;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -309,7 +311,8 @@ class ReplicaReconcilerTest {
         NyalaException error = new NyalaException(SqlState.IO_ERROR, "could not write a data file");
 
         assertThat(RetainedFiles.requestBatch(
-                                workers.getWorker("a").services(), List.of(file),
+                                workers.getWorker("a").services(),
+                                List.of(file),
                                 batch -> batch.isEmpty()
                                         ? CompletableFuture.completedFuture(true)
                                         : CompletableFuture.failedFuture(error))
@@ -391,6 +394,48 @@ class ReplicaReconcilerTest {
                     .as("whether the set keeps the backup")
                     .isEqualTo(!isDirectoryKnown);
         }
+    }
+
+    @Test
+    void aLargeSetIsRepairedInUnitsByDifferentWorkers() {
+        List.of("e", "f", "g").forEach(workers::startWorker);
+        // Each unit takes ten minutes at 50 MiB/s.
+        workers.addAbsentFiles(400, 300L << 20, "a", "b", "c");
+        workers.killWorker("c");
+        ReplicaReconciler mover = createMover(Duration.ZERO);
+
+        mover.moveReplicaSets();
+
+        assertThat(mover.streamTasks())
+                .hasSize(4)
+                .allSatisfy(task -> {
+                    assertThat(task.getKind()).isEqualTo("repair");
+                    assertThat(task.getTotalBytes()).isEqualTo(30_000L << 20);
+                    assertThat(task.getError()).contains("worker c is not running");
+                })
+                .extracting(TaskStatus::getDetail)
+                .doesNotHaveDuplicates();
+        assertThat(workers.getState().getReplicaSets())
+                .allSatisfy(set -> assertThat(set.workerNames()).containsExactly("a", "b", "c"));
+    }
+
+    @Test
+    @Timeout(120)
+    void aRunningMoveDoesNotDelayTheRepairOfAnotherSet() {
+        List.of("e", "f").forEach(workers::startWorker);
+        workers.addFile("a", "b", "c");
+        workers.commit(new Change.SetWorkerLifecycle("f", WorkerLifecycle.DRAINING));
+        workers.killWorker("c");
+        workers.addCopyHook(() -> {
+            workers.addFile("a", "b", "f");
+            while (workers.getState().getReplicaSet(1).workerNames().contains("f")) {
+                Throttle.sleepFor(Duration.ofMillis(10));
+            }
+        });
+
+        createMover(Duration.ZERO).moveReplicaSets();
+
+        assertThat(getMembers()).doesNotContain("c");
     }
 
     private void runBalancingRounds() {

@@ -21,6 +21,7 @@ import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.ReplicaFailureException;
+import io.nyala.storage.references.FileIndex;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
@@ -38,7 +39,10 @@ class FileDownloaderTest {
     @Test
     void aSourceThatIsNotRunningIsAConnectionFailure(@TempDir Path root) throws IOException {
         ClusterServices services = new ClusterServices(
-                createFake(RpcTransport.class), createFake(MembershipService.class), createFake(MetadataService.class));
+                createFake(RpcTransport.class),
+                createFake(MembershipService.class),
+                createFake(MetadataService.class),
+                new FileIndex("local"));
         FileDownloader downloader =
                 new FileDownloader(services, new LocalReplicas(DiskSet.openDisks("local", List.of(root), 0)));
 

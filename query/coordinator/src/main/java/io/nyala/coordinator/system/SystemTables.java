@@ -70,7 +70,7 @@ final class SystemTables {
         addEntries(entries, SystemSchema.PG_CATALOG, Comments.defineTables());
         addEntries(entries, SystemSchema.PG_CATALOG, PgDependencyTables.defineTables());
         addEntries(entries, SystemSchema.PG_CATALOG, List.of(AccessLists.defineDefaultsTable()));
-        addEntries(entries, SystemSchema.SYSTEM, List.of(ClusterTables.defineDisks()));
+        addEntries(entries, SystemSchema.SYSTEM, List.of(ClusterTables.defineDisks(), MaintenanceTable.defineTable()));
         addEntries(entries, SystemSchema.SYSTEM, List.of(SystemLog.QUERY_HISTORY.defineUnloadedTable()));
         addEntries(entries, SystemSchema.SYSTEM, List.of(ResourceGroupTable.defineTable()));
         addEntries(entries, SystemSchema.SYSTEM, List.of(SystemLog.AUDIT_LOG.defineUnloadedTable()));

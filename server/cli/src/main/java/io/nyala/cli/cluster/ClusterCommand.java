@@ -6,6 +6,7 @@ import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.config.ValueParsers;
 import io.nyala.metadata.state.RestoredState;
+import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.transfer.ReplicaPlacement;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -176,8 +177,9 @@ public final class ClusterCommand {
     private static ClusterSpec restoreCluster(ClusterDirectory directory, ClusterOptions options, BackupReader backup)
             throws IOException, InterruptedException, SQLException {
         backup.checkHasDataFiles();
-        long repairRate =
-                Settings.load(NodeRole.WORKER, null, options.settings()).getValue(DaemonSetting.REPAIR_RATE);
+        long repairRate = Settings.load(NodeRole.WORKER, null, options.settings())
+                .findValue(DaemonSetting.REPAIR_RATE)
+                .orElse(StorageConfig.REPAIR_RATE_PER_DISK);
         ClusterLauncher launcher = new ClusterLauncher(directory);
         launcher.seedCluster(options, backup);
         ClusterSpec spec = launcher.startCluster(options);

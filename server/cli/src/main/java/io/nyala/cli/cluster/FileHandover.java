@@ -2,9 +2,7 @@ package io.nyala.cli.cluster;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.daemon.config.DaemonSetting;
-import io.nyala.daemon.config.NodeRole;
-import io.nyala.daemon.config.Settings;
+import io.nyala.storage.config.StorageConfig;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -12,7 +10,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -30,8 +27,7 @@ public record FileHandover(Connection connection, String memberName, long repair
     private static final long MAX_SLOWDOWN = 10;
 
     /** A higher setting may exceed what the disks deliver, and so does not shorten the timeout. */
-    private static final long DEFAULT_REPAIR_RATE =
-            Settings.load(NodeRole.WORKER, null, Map.of()).getValue(DaemonSetting.REPAIR_RATE);
+    private static final long DEFAULT_REPAIR_RATE = StorageConfig.REPAIR_RATE_PER_DISK;
 
     /** For a caller that does not know the settings of the workers. */
     public FileHandover(Connection connection, String memberName) {

@@ -249,9 +249,16 @@ public record DaemonSetting<T>(
             "repair-rate",
             "SIZE",
             ValueParsers::parseSize,
-            "50m",
+            null,
             EnumSet.of(WORKER),
-            "The bytes per second that this worker receives for repair.");
+            "The most bytes per second that this worker receives for repair. Default: 50m for each storage directory.");
+    public static final DaemonSetting<Duration> SCRUB_PERIOD = define(
+            "scrub-period",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "168h",
+            EnumSet.of(WORKER),
+            "The time within which a pass verifies the checksums of all files of this worker.");
     public static final DaemonSetting<Duration> SCRUB_INTERVAL = define(
             "scrub-interval",
             "DURATION",

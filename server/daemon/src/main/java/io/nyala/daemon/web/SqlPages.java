@@ -31,6 +31,10 @@ record SqlPages(LocalSession session) {
             sum(size_bytes)::bigint AS size_bytes, count(*) OVER () AS total_count
             FROM system.files WHERE live_replica_count < 3 AND table_name IS NOT NULL
             GROUP BY 1, 2 ORDER BY 3, 4 DESC, 1, 2 LIMIT 100""";
+    private static final String SUM_MAINTENANCE = """
+            SELECT task, count(*) AS task_count, sum(done_bytes)::bigint AS done_bytes, sum(total_bytes)::bigint AS total_bytes,
+                   sum(bytes_per_second)::bigint AS bytes_per_second, max(seconds_left) AS seconds_left, min(error) AS error
+            FROM system.maintenance GROUP BY 1 ORDER BY 1""";
     private static final String TABLE_FILTER = " WHERE schema_name = $1 AND table_name = $2";
     private static final String LIST_PARTITIONS = "SELECT *, count(*) OVER () AS total_count FROM system.partitions"
             + TABLE_FILTER + " ORDER BY size_bytes DESC, partition LIMIT 100";
@@ -49,7 +53,13 @@ record SqlPages(LocalSession session) {
         List<Map<String, Object>> groups = session.queryRows(COUNT_REPLICAS.formatted("WHERE table_name IS NOT NULL"));
         boolean isAtRisk = groups.stream()
                 .anyMatch(group -> group.get("live_replica_count") instanceof Number count && count.intValue() < 3);
-        return Map.of("groups", groups, "tables", isAtRisk ? session.queryRows(LIST_TABLES_AT_RISK) : List.of());
+        return Map.of(
+                "groups",
+                groups,
+                "tables",
+                isAtRisk ? session.queryRows(LIST_TABLES_AT_RISK) : List.of(),
+                "maintenance",
+                session.queryRows(SUM_MAINTENANCE));
     }
 
     private Map<String, Object> describeTable(String schemaName, String tableName) {

@@ -101,7 +101,30 @@ export function renderTable({ table, columns, partitions, groups }) {
   ];
 }
 
-export function renderReplication({ groups, tables }) {
+function formatTimeLeft({ seconds_left: seconds }) {
+  if (seconds === null || seconds === undefined) {
+    return "unknown";
+  }
+  const [unitSeconds, unit] = seconds < 120 ? [1, "s"] : seconds < 7200 ? [60, "min"] : [3600, "h"];
+  return `${dom.formatCount(Math.round(seconds / unitSeconds))} ${unit}`;
+}
+
+function createMaintenanceCard(tasks) {
+  const columns = [
+    ["Work", (row) => row.task],
+    ["Tasks", (row) => dom.formatCount(row.task_count), "number optional"],
+    ["Done", (row) => `${dom.formatBytes(row.done_bytes)} of ${dom.formatBytes(row.total_bytes)}`, "number"],
+    ["Rate", (row) => `${dom.formatBytes(row.bytes_per_second)}/s`, "number optional"],
+    ["Time left", formatTimeLeft, "number"],
+    ["Error", (row) => row.error ?? "", "name optional"],
+  ];
+  return dom.createCard(
+    "Maintenance",
+    dom.createTable(columns, tasks, "No repair, balancing or scrub is running.", (row) => row.task),
+  );
+}
+
+export function renderReplication({ groups, tables, maintenance = [] }) {
   const groupColumns = [
     ["Live replicas", createReplicaCount],
     FILES_COLUMN,
@@ -114,6 +137,7 @@ export function renderReplication({ groups, tables }) {
       "Files of the tables that you may read",
       dom.createTable(groupColumns, groups, "There are no files yet."),
     ),
+    createMaintenanceCard(maintenance),
     tables.length > 0 &&
       dom.createCard(
         formatListTitle("Tables at risk", tables, "worst", "tables at risk"),
