@@ -39,7 +39,9 @@ public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String
         /** All fields of the CatalogObject objectId. */
         OBJECT(13),
         /** Each CatalogObject in the parent objectId whose kind has the tag secondaryId. */
-        CHILD_OBJECTS(14);
+        CHILD_OBJECTS(14),
+        /** The RoleAttributes of the role objectId. Needs Feature.ROLE_ATTRIBUTES. */
+        ROLE_ATTRIBUTES(40);
 
         private final int tag;
 

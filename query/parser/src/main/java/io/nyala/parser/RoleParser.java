@@ -53,6 +53,8 @@ final class RoleParser {
         @Nullable String password = defaults.password();
         @Nullable Integer connectionLimit = defaults.connectionLimit();
         @Nullable Boolean bypassesRowSecurity = defaults.bypassesRowSecurity();
+        @Nullable Boolean canCreateRoles = defaults.canCreateRoles();
+        @Nullable String validUntil = defaults.validUntil();
         tokens.acceptToken("with");
         while (!tokens.isAtStatementEnd() && !tokens.isAt("in")) {
             String keyword = tokens.peekSyntax();
@@ -68,13 +70,20 @@ final class RoleParser {
                 case "connection" -> connectionLimit = parseConnectionLimit(tokens);
                 case "bypassrls", "nobypassrls" ->
                     bypassesRowSecurity = tokens.readLabel().equals("bypassrls");
-                case "inherit", "nocreatedb", "nocreaterole", "noreplication" -> tokens.readToken();
-                case "noinherit", "createdb", "createrole", "replication", "valid" ->
+                case "createrole", "nocreaterole" ->
+                    canCreateRoles = tokens.readLabel().equals("createrole");
+                case "valid" -> {
+                    tokens.expectTokens("valid", "until");
+                    validUntil = tokens.readText(Kind.STRING);
+                }
+                case "inherit", "nocreatedb", "noreplication" -> tokens.readToken();
+                case "noinherit", "createdb", "replication" ->
                     throw tokens.createUnsupportedError("role option " + keyword.toUpperCase(Locale.ROOT));
                 default -> throw tokens.createSyntaxError();
             }
         }
-        return new RoleOptions(canLogin, isSuperuser, password, connectionLimit, bypassesRowSecurity, null, null);
+        return new RoleOptions(
+                canLogin, isSuperuser, password, connectionLimit, bypassesRowSecurity, canCreateRoles, validUntil);
     }
 
     private static int parseConnectionLimit(TokenStream tokens) {
@@ -88,10 +97,18 @@ final class RoleParser {
 
     static Statement parseGrantOrRevoke(TokenStream tokens) {
         boolean isRevoke = tokens.readToken().text().equals("revoke");
+        if (isRevoke && tokens.acceptSequence("admin", "option", "for")) {
+            return new Statement.GrantRoles(
+                    true, tokens.parseList(TokenStream::readIdentifier), parseGrantees(tokens, true), true);
+        }
         List<Statement.ColumnPrivilege> columnPrivileges = new ArrayList<>();
         List<String> names = parseGrantedNames(tokens, columnPrivileges::add);
         if (!names.isEmpty() && columnPrivileges.isEmpty() && !tokens.isAt("on")) {
-            return new Statement.GrantRoles(isRevoke, names, parseGrantees(tokens, isRevoke));
+            return new Statement.GrantRoles(
+                    isRevoke,
+                    names,
+                    parseGrantees(tokens, isRevoke),
+                    !isRevoke && tokens.acceptSequence("with", "admin", "option"));
         }
         tokens.expectTokens("on");
         GrantTarget target = parseTarget(tokens);
@@ -130,7 +147,7 @@ final class RoleParser {
     private static List<String> parseGrantedNames(
             TokenStream tokens, Consumer<Statement.ColumnPrivilege> columnPrivilegeSink) {
         if (tokens.peekToken(1).getSyntax().equals("option")) {
-            throw tokens.createUnsupportedError("a grant or admin option");
+            throw tokens.createUnsupportedError("a grant option");
         }
         boolean isAll = tokens.acceptSequence("all", "privileges") || tokens.acceptToken("all");
         List<String> names = new ArrayList<>();
@@ -176,7 +193,9 @@ final class RoleParser {
     private static List<String> parseGrantees(TokenStream tokens, boolean isRevoke) {
         tokens.expectTokens(isRevoke ? "from" : "to");
         List<String> grantees = tokens.parseList(TokenStream::readIdentifier);
-        tokens.rejectFeature("a grant or admin option", "with");
+        if (!tokens.isAtSequence("with", "admin")) {
+            tokens.rejectFeature("a grant option", "with");
+        }
         if (isRevoke) {
             DefinitionParser.parseCascade(tokens);
         }

@@ -11,6 +11,7 @@ import io.nyala.coordinator.security.HiddenRows;
 import io.nyala.coordinator.system.SystemLog;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.Settings;
+import io.nyala.daemon.identity.IdentityProviders;
 import io.nyala.daemon.proto.NodeStatus;
 import io.nyala.daemon.warmup.CompilerPriority;
 import io.nyala.daemon.warmup.HeapGrowthLimiter;
@@ -162,8 +163,10 @@ final class WorkerNode implements Node {
         authenticator = new Authenticator(
                 metadata,
                 context.network.transport().secret(),
-                coordinator.getServices().auditLog());
-        new WebBackend(transport, membership, coordinator, overview, authenticator).registerHandlers();
+                coordinator.getServices().auditLog(),
+                IdentityProviders.createProviders(settings));
+        new WebBackend(transport, membership, coordinator, overview, authenticator, context.network.transport())
+                .registerHandlers();
     }
 
     @Override

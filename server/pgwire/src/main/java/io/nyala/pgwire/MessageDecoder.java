@@ -13,6 +13,9 @@ final class MessageDecoder {
     static final int MAX_STARTUP_MESSAGE_BYTES = 10_000;
     static final int MAX_MESSAGE_BYTES = 64 << 20;
 
+    /** A token that lists hundreds of groups takes tens of kilobytes. */
+    private static final int MAX_PASSWORD_MESSAGE_BYTES = 64 << 10;
+
     /** CopyData may be split at any byte, so a long message is delivered in parts and has no size limit. */
     private static final int MAX_COPY_PART_BYTES = 64 << 10;
 
@@ -30,11 +33,21 @@ final class MessageDecoder {
 
     /** Reads no body of any other message. */
     FrontendMessage readSaslResponse() throws IOException {
+        return readAuthenticationResponse("SASL", MAX_STARTUP_MESSAGE_BYTES);
+    }
+
+    String readPassword() throws IOException {
+        return readAuthenticationResponse("password", MAX_PASSWORD_MESSAGE_BYTES)
+                .readString();
+    }
+
+    private FrontendMessage readAuthenticationResponse(String description, int maxByteCount) throws IOException {
         int type = input.readUnsignedByte();
         if (type != 'p') {
-            throw new NyalaException(SqlState.PROTOCOL_VIOLATION, "expected SASL response, got message type " + type);
+            throw new NyalaException(
+                    SqlState.PROTOCOL_VIOLATION, "expected " + description + " response, got message type " + type);
         }
-        return new FrontendMessage('p', readBody(readBodyLength(MAX_STARTUP_MESSAGE_BYTES)));
+        return new FrontendMessage('p', readBody(readBodyLength(maxByteCount)));
     }
 
     /** @param lengthListener called before a body other than CopyData is read. Its error becomes that of the message */

@@ -10,6 +10,8 @@ import io.nyala.coordinator.security.Authenticator;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.metadata.access.Role;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
@@ -37,6 +39,7 @@ final class StartupHandler {
     private static final int GSS_ENCRYPTION_REQUEST = 80877104;
     private static final String PROTOCOL_OPTION_PREFIX = "_pq_.";
     private static final int AUTHENTICATION_OK = 0;
+    private static final int AUTHENTICATION_CLEARTEXT_PASSWORD = 3;
     private static final int AUTHENTICATION_SASL = 10;
     private static final int AUTHENTICATION_SASL_CONTINUE = 11;
     private static final int AUTHENTICATION_SASL_FINAL = 12;
@@ -95,7 +98,11 @@ final class StartupHandler {
                     .withHint("Connect with sslmode=verify-full.");
         }
         // The parsed parameters take 30 times the memory of the message, so a pending login keeps only the message.
-        Role role = runScramExchange(negotiateProtocol(request, writer), request.socket(), writer);
+        String userName = negotiateProtocol(request, writer);
+        Role role = authenticator.isExternalUser(userName)
+                ? runCleartextExchange(userName, request.socket(), writer)
+                : runScramExchange(userName, request.socket(), writer);
+        writer.writeAuthentication(AUTHENTICATION_OK, "");
         Map<String, String> parameters = readParameters(message);
         parameters
                 .keySet()
@@ -160,16 +167,44 @@ final class StartupHandler {
         String clientFinal = sendChallenge(exchange.getServerFirstMessage(), decoder, writer);
         Optional<String> serverFinal = exchange.verifyClientFinalMessage(clientFinal);
         String clientHost = socket.getInetAddress().getHostAddress();
-        Optional<Role> role = authenticator.finishLogin(userName, clientHost, verifier, serverFinal.isPresent());
-        if (role.isEmpty()) {
-            // The name is not logged: users sometimes type their password as the name.
-            LOG.info("Password authentication failed for a client at {}", socket.getRemoteSocketAddress());
-            throw new NyalaException(
-                    SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + userName + "\"");
-        }
+        Role role = authenticator
+                .finishLogin(userName, clientHost, verifier, serverFinal.isPresent())
+                .orElseThrow(() -> reportFailure(userName, socket));
         writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinal.orElseThrow());
-        writer.writeAuthentication(AUTHENTICATION_OK, "");
-        return role.get();
+        return role;
+    }
+
+    /** An identity provider needs the password or token itself. */
+    private Role runCleartextExchange(String userName, Socket socket, MessageWriter writer) throws IOException {
+        InetAddress address = socket.getInetAddress();
+        try {
+            return authenticator
+                    .finishExternalLogin(
+                            userName,
+                            address.getHostAddress(),
+                            socket instanceof SSLSocket || address.isLoopbackAddress(),
+                            () -> requestPassword(socket, writer))
+                    .orElseThrow(() -> reportFailure(userName, socket));
+        } catch (UncheckedIOException e) {
+            throw new IOException(e);
+        }
+    }
+
+    private static String requestPassword(Socket socket, MessageWriter writer) {
+        try {
+            writer.writeAuthentication(AUTHENTICATION_CLEARTEXT_PASSWORD, "");
+            writer.flush();
+            return new MessageDecoder(socket.getInputStream()).readPassword();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static NyalaException reportFailure(String userName, Socket socket) {
+        // The name is not logged: users sometimes type their password as the name.
+        LOG.info("Password authentication failed for a client at {}", socket.getRemoteSocketAddress());
+        return new NyalaException(
+                SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + userName + "\"");
     }
 
     /** Returns the tls-server-end-point data (RFC 5929), or null without TLS or if the certificate's signature names no hash. */

@@ -37,6 +37,10 @@ public record Role(
         this(id, name, superuser, canLogin, scramVerifier, memberOfIds, Extensions.EMPTY);
     }
 
+    public static boolean isReservedName(String name) {
+        return name.equals("public") || name.equals("none") || name.startsWith("pg_");
+    }
+
     public Role withExtensions(Extensions newExtensions) {
         return new Role(id, name, superuser, canLogin, scramVerifier, memberOfIds, newExtensions);
     }

@@ -6,6 +6,7 @@ import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.format.Extension;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,15 @@ public record RoleAttributes(
         BinaryReader reader = new BinaryReader(bytes);
         return new RoleAttributes(
                 reader.readBoolean(), reader.readBoolean(), (Long) reader.readValue(), reader.readInts());
+    }
+
+    public RoleAttributes withAdministrator(int roleId, boolean hasAdminOption) {
+        List<Integer> roleIds = Stream.concat(administratorIds.stream(), Stream.of(roleId))
+                .filter(id -> hasAdminOption || id != roleId)
+                .distinct()
+                .sorted()
+                .toList();
+        return new RoleAttributes(bypassesRowSecurity, canCreateRoles, validUntilMicros, roleIds);
     }
 
     public Role applyTo(Role role) {

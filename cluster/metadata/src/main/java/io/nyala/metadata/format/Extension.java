@@ -17,6 +17,7 @@ public enum Extension implements Tagged {
     RELATION_COLUMN_GRANTS(91),
     ROLE_ATTRIBUTES(92),
     CLUSTER_AUDIT_LOG_WATERMARKS(93),
+    ROLE_EXTERNAL_IDENTITY(94),
     CLUSTER_STANDBYS(30),
     /** See EmptyDiskRecoveries. */
     CLUSTER_EMPTY_DISK_RECOVERIES(31),

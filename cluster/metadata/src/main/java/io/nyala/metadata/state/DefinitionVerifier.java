@@ -80,6 +80,9 @@ final class DefinitionVerifier {
                 Optional.of(hashFields(snapshot.getObjects().listChildren(objectId).stream()
                         .filter(object -> object.kind() == getKind(key))
                         .toList()));
+            case ROLE_ATTRIBUTES ->
+                snapshot.findRole(objectId)
+                        .map(role -> hashFields(role.extensions().getValue(Extension.ROLE_ATTRIBUTES)));
             case MEMBERSHIP -> Optional.of(snapshot.hasRole(objectId, key.secondaryId()) ? 1 : 0);
             case DEFAULT_PRIVILEGES ->
                 snapshot.findRole(objectId)
@@ -145,7 +148,7 @@ final class DefinitionVerifier {
             case RELATION_DEFINITION, OBJECT -> "the definition of " + object;
             case COMMENTS -> "the comments on " + object;
             case RIGHTS -> "the owner or the privileges of " + object;
-            case ROLE, MEMBERSHIP -> "the attributes or the memberships of " + object;
+            case ROLE, ROLE_ATTRIBUTES, MEMBERSHIP -> "the attributes or the memberships of " + object;
             case DEFAULT_PRIVILEGES -> "the default privileges of " + object;
             case LAST_DROP -> "the dropped table \"" + key.name() + "\"";
         };

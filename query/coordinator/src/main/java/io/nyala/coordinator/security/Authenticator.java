@@ -7,29 +7,44 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.ExternalIdentity;
+import io.nyala.metadata.authorization.RoleAttributes;
 import io.nyala.rpc.config.ClusterSecret;
+import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.proto.AuditRecord;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides the logins of SQL clients and of the web page. An unknown user is treated like a wrong password. Thread-safe. */
 public final class Authenticator {
+    private static final Logger LOG = LoggerFactory.getLogger(Authenticator.class);
+
     private final MetadataService metadata;
+    private final List<IdentityProvider> providers;
     private final ClusterSecret secret;
     private final AuditLog auditLog;
     private final LoginThrottle throttle = new LoginThrottle();
 
-    public Authenticator(MetadataService metadata, ClusterSecret secret, AuditLog auditLog) {
+    /** @param providers the first one that accepts a credential verifies it */
+    public Authenticator(
+            MetadataService metadata, ClusterSecret secret, AuditLog auditLog, List<IdentityProvider> providers) {
+        this.providers = providers;
         this.auditLog = auditLog;
         this.metadata = metadata;
         this.secret = secret;
     }
 
     /**
-     * Returns the verifier of userName. If that role is absent, has no password or cannot log in, returns one that no
+     * Returns the verifier of userName. If that role is absent, has no valid password or cannot log in, returns one that no
      * password matches, and that is the same on every worker and after every restart.
      */
     public ScramVerifier getVerifier(String userName) {
@@ -43,7 +58,7 @@ public final class Authenticator {
         String text = unmatchable.toString();
         return ScramVerifier.parseText(Futures.awaitResult(metadata.getFencedSnapshot(0, allowStale))
                         .findRole(userName)
-                        .filter(Role::canLogin)
+                        .filter(Authenticator::canUsePassword)
                         .map(Role::scramVerifier)
                         .orElse(text))
                 .orElse(unmatchable);
@@ -60,6 +75,81 @@ public final class Authenticator {
                 userName, clientHost, "password", () -> decideLogin(userName, clientHost, verifier, isPasswordValid));
     }
 
+    /** Whether an identity provider decides the login of userName. None can log in as a local role. */
+    public boolean isExternalUser(String userName) {
+        return !providers.isEmpty()
+                && !userName.isEmpty()
+                && Futures.awaitResult(metadata.getFencedSnapshot(0, true))
+                        .findRole(userName)
+                        .map(role -> ExternalIdentity.readFrom(role).isExternalUser())
+                        .orElse(true);
+    }
+
+    /**
+     * Like finishLogin, for a user for whom isExternalUser is true.
+     *
+     * @param isConnectionPrivate whether the credential travels only through TLS or on loopback
+     * @param credentialReader asks the client for its password or token
+     */
+    public Optional<Role> finishExternalLogin(
+            String userName, String clientHost, boolean isConnectionPrivate, Supplier<String> credentialReader) {
+        if (!isConnectionPrivate) {
+            return auditLogin(userName, clientHost, "external", () -> {
+                throw new NyalaException(
+                        SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                        "a login through LDAP or OIDC needs TLS beyond loopback");
+            });
+        }
+        String credential = credentialReader.get();
+        IdentityProvider provider = providers.stream()
+                .filter(candidate -> candidate.acceptsCredential(credential))
+                .findFirst()
+                .orElse(providers.getLast());
+        try {
+            return auditLogin(
+                    userName,
+                    clientHost,
+                    provider.getMethodName(),
+                    () -> Optional.of(new ExternalUsers(metadata, auditLog)
+                            .synchronizeRole(
+                                    userName,
+                                    clientHost,
+                                    verifyCredential(provider, userName, clientHost, credential))));
+        } catch (NyalaException e) {
+            // Only the audit log tells an unknown user from a wrong password.
+            if (e.getSqlState() == SqlState.INVALID_PASSWORD) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    /** Returns the role named userName if it is an external user that can log in. Throws if StaleAccess refuses it. */
+    public Optional<Role> findExternalRole(String userName) {
+        return findCurrentRole(userName)
+                .filter(role ->
+                        role.canLogin() && ExternalIdentity.readFrom(role).isExternalUser());
+    }
+
+    private Predicate<String> verifyCredential(
+            IdentityProvider provider, String userName, String clientHost, String credential) {
+        try {
+            Predicate<String> isInGroup = provider.verifyCredential(userName, credential);
+            delayReply(userName, clientHost, true);
+            return isInGroup;
+        } catch (NyalaException e) {
+            if (e.getSqlState() == SqlState.INVALID_PASSWORD) {
+                delayReply(userName, clientHost, false);
+            } else if (e.getCause() != null) {
+                LOG.warn(
+                        "A login failed because {}: {}",
+                        e.getMessage(),
+                        e.getCause().toString());
+            }
+            throw e;
+        }
+    }
+
     /** Records the outcome of decision. A name that no role has is left out, since users sometimes type their password there. */
     private Optional<Role> auditLogin(
             String userName, String clientHost, String methodName, Supplier<Optional<Role>> decision) {
@@ -70,7 +160,7 @@ public final class Authenticator {
             role = decision.get();
             return role;
         } catch (NyalaException e) {
-            record.setDetail(methodName + ": " + e.getMessage());
+            record.setDetail(QueryHistory.truncateText(methodName + ": " + e.getMessage()));
             throw e;
         } finally {
             metadata.getSnapshot()
@@ -82,11 +172,7 @@ public final class Authenticator {
 
     private Optional<Role> decideLogin(
             String userName, String clientHost, ScramVerifier verifier, boolean isPasswordValid) {
-        Duration delay = throttle.recordAttempt(userName, clientHost, isPasswordValid, System.nanoTime());
-        if (delay.isPositive()) {
-            Futures.awaitResult(
-                    new CompletableFuture<Boolean>().completeOnTimeout(true, delay.toNanos(), TimeUnit.NANOSECONDS));
-        }
+        delayReply(userName, clientHost, isPasswordValid);
         if (isPasswordValid) {
             return findRole(userName, verifier);
         }
@@ -99,11 +185,29 @@ public final class Authenticator {
 
     /** Returns the role named userName if it can log in and its password has verifier. Throws if StaleAccess refuses it. */
     public Optional<Role> findRole(String userName, ScramVerifier verifier) {
-        return Futures.awaitResult(StaleAccess.requestSnapshot(metadata, 0, snapshot -> snapshot.findRole(userName)))
-                .findRole(userName)
-                .filter(Role::canLogin)
+        return findCurrentRole(userName)
+                .filter(Authenticator::canUsePassword)
                 .filter(role -> Optional.ofNullable(role.scramVerifier())
                         .flatMap(ScramVerifier::parseText)
                         .equals(Optional.of(verifier)));
+    }
+
+    private void delayReply(String userName, String clientHost, boolean isPasswordValid) {
+        Duration delay = throttle.recordAttempt(userName, clientHost, isPasswordValid, System.nanoTime());
+        if (delay.isPositive()) {
+            Futures.awaitResult(
+                    new CompletableFuture<Boolean>().completeOnTimeout(true, delay.toNanos(), TimeUnit.NANOSECONDS));
+        }
+    }
+
+    private Optional<Role> findCurrentRole(String userName) {
+        return Futures.awaitResult(StaleAccess.requestSnapshot(metadata, 0, snapshot -> snapshot.findRole(userName)))
+                .findRole(userName);
+    }
+
+    private static boolean canUsePassword(Role role) {
+        Long expiryMicros = RoleAttributes.readFrom(role).validUntilMicros();
+        return role.canLogin()
+                && (expiryMicros == null || ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) < expiryMicros);
     }
 }

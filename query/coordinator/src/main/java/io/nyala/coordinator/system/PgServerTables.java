@@ -69,7 +69,11 @@ final class PgServerTables {
         return SystemTable.ofSmall("pg_roles", catalog -> catalog.getSnapshot().getRoles().stream())
                 .addColumns("oid oid", Role::id)
                 .addColumns("rolname name", Role::name)
-                .addColumns("rolsuper rolcreaterole bool", Role::superuser)
+                .addColumns("rolsuper bool", Role::superuser)
+                .addColumns(
+                        "rolcreaterole bool",
+                        role -> role.superuser()
+                                || RoleAttributes.readFrom(role).canCreateRoles())
                 .addColumns("rolcanlogin bool", Role::canLogin)
                 .addConstants("rolinherit bool", true)
                 .addConstants("rolcreatedb rolreplication bool", false)
@@ -82,7 +86,9 @@ final class PgServerTables {
                                 ? -1
                                 : (int) RoleLimit.CONNECTIONS.getValue(role))
                 .addConstants("rolpassword text", "********")
-                .addNulls("rolvaliduntil timestamptz")
+                .addColumns(
+                        "rolvaliduntil timestamptz",
+                        role -> RoleAttributes.readFrom(role).validUntilMicros())
                 .addColumns("rolconfig text[]", RoleSettings::formatEntries);
     }
 
@@ -108,7 +114,9 @@ final class PgServerTables {
                         "usebypassrls bool",
                         role -> RoleAttributes.readFrom(role).bypassesRowSecurity())
                 .addConstants("passwd text", "********")
-                .addNulls("valuntil timestamptz")
+                .addColumns(
+                        "valuntil timestamptz",
+                        role -> RoleAttributes.readFrom(role).validUntilMicros())
                 .addColumns("useconfig text[]", RoleSettings::formatEntries);
     }
 
@@ -121,7 +129,13 @@ final class PgServerTables {
                 .addColumns("roleid oid", Membership::groupId)
                 .addColumns("member oid", Membership::memberId)
                 .addConstants("grantor oid", Role.ADMINISTRATOR_ID)
-                .addConstants("admin_option bool", false);
+                .addLookups(
+                        "admin_option bool",
+                        (catalog, membership) -> RoleAttributes.readFrom(catalog.getSnapshot()
+                                        .findRole(membership.groupId())
+                                        .orElseThrow())
+                                .administratorIds()
+                                .contains(membership.memberId()));
     }
 
     private static SystemTable<Setting> defineSettings() {

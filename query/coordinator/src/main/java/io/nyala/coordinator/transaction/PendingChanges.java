@@ -142,6 +142,11 @@ public final class PendingChanges {
         }
     }
 
+    /** Makes the commit fail unless keys still have the values that they have in committedSnapshot. */
+    public void verifyKeys(MetadataSnapshot committedSnapshot, List<DefinitionKey> keys) {
+        readSet.addKeys(committedSnapshot, keys);
+    }
+
     /** Makes the commit store record, unless the change at changeIndex is rolled back. */
     public void addAuditRecord(int changeIndex, AuditRecord.Builder record) {
         auditRecords.put(changeIndex, record);

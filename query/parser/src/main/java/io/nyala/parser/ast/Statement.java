@@ -268,7 +268,13 @@ public sealed interface Statement {
      */
     record AlterDefaultPrivileges(List<String> ownerNames, GrantPrivileges grant) implements Statement {}
 
-    record GrantRoles(boolean isRevoke, List<String> roles, List<String> members) implements Statement {}
+    /** @param namesAdminOption true for WITH ADMIN OPTION, and for REVOKE ADMIN OPTION FOR */
+    record GrantRoles(boolean isRevoke, List<String> roles, List<String> members, boolean namesAdminOption)
+            implements Statement {
+        public GrantRoles(boolean isRevoke, List<String> roles, List<String> members) {
+            this(isRevoke, roles, members, false);
+        }
+    }
 
     /**
      * SET. TIME ZONE is "timezone", SCHEMA is "search_path", NAMES is "client_encoding", ROLE is "role", and SESSION

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.ExternalIdentity;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.format.Extension;
@@ -61,8 +62,10 @@ public final class RoleSettings {
     public static @Nullable List<String> formatEntries(Role role) {
         List<String> entries = Stream.concat(
                         getValues(role).entrySet().stream().map(entry -> entry.getKey() + "=" + entry.getValue()),
-                        Stream.of(RoleLimit.CONCURRENT_QUERIES, RoleLimit.QUERY_MEMORY)
-                                .flatMap(limit -> limit.formatEntry(role).stream()))
+                        Stream.concat(
+                                Stream.of(RoleLimit.CONCURRENT_QUERIES, RoleLimit.QUERY_MEMORY)
+                                        .flatMap(limit -> limit.formatEntry(role).stream()),
+                                ExternalIdentity.readFrom(role).formatEntries().stream()))
                 .sorted()
                 .toList();
         return entries.isEmpty() ? null : entries;

@@ -5,6 +5,7 @@ import static io.nyala.daemon.config.NodeRole.HEALTH;
 import static io.nyala.daemon.config.NodeRole.WORKER;
 
 import io.nyala.rpc.NodeAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -175,6 +176,78 @@ public record DaemonSetting<T>(
             null,
             ALL,
             "The certificates, in PEM format, that sign those of all nodes. Required with TLS.");
+    public static final DaemonSetting<List<URI>> LDAP_URLS = define(
+            "ldap-urls",
+            "URL,...",
+            ValueParsers::parseUrls,
+            null,
+            EnumSet.of(WORKER),
+            "The directory servers that verify external users, in the order of preference. Default: none.");
+    public static final DaemonSetting<String> LDAP_BASE_DN = define(
+            "ldap-base-dn",
+            "DN",
+            Function.identity(),
+            null,
+            EnumSet.of(WORKER),
+            "The entry below which users and groups are searched. Required with ldap-urls.");
+    public static final DaemonSetting<String> LDAP_BIND_DN = define(
+            "ldap-bind-dn",
+            "DN",
+            Function.identity(),
+            null,
+            EnumSet.of(WORKER),
+            "The account that searches the directory. Default: anonymous.");
+    public static final DaemonSetting<Path> LDAP_BIND_PASSWORD_FILE = define(
+            "ldap-bind-password-file", "FILE", Path::of, null, EnumSet.of(WORKER), "The password of ldap-bind-dn.");
+    public static final DaemonSetting<String> LDAP_USER_ATTRIBUTE = define(
+            "ldap-user-attribute",
+            "NAME",
+            Function.identity(),
+            "uid",
+            EnumSet.of(WORKER),
+            "The attribute whose value, in lower case, is the user name.");
+    public static final DaemonSetting<String> LDAP_GROUP_FILTER = define(
+            "ldap-group-filter",
+            "FILTER",
+            Function.identity(),
+            "(member={dn})",
+            EnumSet.of(WORKER),
+            "Selects a user's groups. {dn} stands for the user's entry, and {user} for the name.");
+    public static final DaemonSetting<URI> OIDC_ISSUER = define(
+            "oidc-issuer",
+            "URL",
+            URI::create,
+            null,
+            EnumSet.of(WORKER),
+            "The OpenID Connect issuer whose tokens external users may send as their password. Default: none.");
+    public static final DaemonSetting<String> OIDC_AUDIENCE = define(
+            "oidc-audience",
+            "TEXT",
+            Function.identity(),
+            null,
+            EnumSet.of(WORKER),
+            "The audience that a token must name. Required with oidc-issuer.");
+    public static final DaemonSetting<String> OIDC_USER_CLAIM = define(
+            "oidc-user-claim",
+            "NAME",
+            Function.identity(),
+            "sub",
+            EnumSet.of(WORKER),
+            "The claim that holds the user name. Users must be unable to choose its value.");
+    public static final DaemonSetting<String> OIDC_GROUPS_CLAIM = define(
+            "oidc-groups-claim",
+            "NAME",
+            Function.identity(),
+            "groups",
+            EnumSet.of(WORKER),
+            "The claim that lists the user's groups.");
+    public static final DaemonSetting<Path> IDENTITY_AUTHORITY_FILE = define(
+            "identity-authority-file",
+            "FILE",
+            Path::of,
+            null,
+            EnumSet.of(WORKER),
+            "The certificates, in PEM format, that sign those of the directory and the issuer. Default: the JDK's.");
     public static final DaemonSetting<Integer> MAX_CONNECTIONS = define(
             "max-connections",
             "COUNT",

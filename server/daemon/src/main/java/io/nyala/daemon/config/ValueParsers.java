@@ -1,6 +1,7 @@
 package io.nyala.daemon.config;
 
 import io.nyala.rpc.NodeAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Parsers of setting values. Each throws IllegalArgumentException with the form that it expects. */
 public final class ValueParsers {
@@ -78,6 +80,13 @@ public final class ValueParsers {
         Matcher matcher = requireMatch(SIZE, text, "a size such as 512m or 4g");
         int unitIndex = "kmgt".indexOf(matcher.group(2).toLowerCase(Locale.ROOT));
         return Long.parseLong(matcher.group(1)) << (10 * (unitIndex + 1));
+    }
+
+    static List<URI> parseUrls(String text) {
+        return Stream.of(text.split(",", -1))
+                .map(String::strip)
+                .map(URI::create)
+                .toList();
     }
 
     static List<NodeAddress> parseAddresses(String text) {

@@ -10,6 +10,7 @@ import io.nyala.coordinator.security.Authenticator;
 import io.nyala.coordinator.security.VisibleQueries;
 import io.nyala.daemon.http.HostPermits;
 import io.nyala.daemon.http.Json;
+import io.nyala.daemon.identity.IdentityProviders;
 import io.nyala.daemon.proto.LoginRequest;
 import io.nyala.daemon.proto.PageContent;
 import io.nyala.daemon.proto.PageRequest;
@@ -21,6 +22,7 @@ import io.nyala.health.WorkerState;
 import io.nyala.metadata.access.Role;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.rpc.config.TransportConfig;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -48,12 +50,17 @@ public final class WebBackend {
             MembershipService membership,
             Coordinator coordinator,
             ClusterOverview overview,
-            Authenticator authenticator) {
+            Authenticator authenticator,
+            TransportConfig network) {
         this.transport = transport;
         this.membership = membership;
         this.coordinator = coordinator;
         this.overview = overview;
-        this.logins = new WebLogins(authenticator, transport::getLocalIdentity);
+        boolean isOnLoopback = IdentityProviders.isLoopback(network.bindHost());
+        this.logins = new WebLogins(
+                authenticator,
+                transport::getLocalIdentity,
+                clientHost -> network.tls() != null || (isOnLoopback && IdentityProviders.isLoopback(clientHost)));
     }
 
     public void registerHandlers() {

@@ -17,7 +17,9 @@ import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The web logins that this worker has issued. They exist only in its memory, so a logout needs no other node, and a
@@ -29,10 +31,12 @@ final class WebLogins {
     private static final int MAX_LOGIN_COUNT = 10_000;
     private static final int TOKEN_BYTES = 32;
 
-    private record Login(int roleId, ScramVerifier verifier, Instant expiry) {}
+    /** @param verifier null for an external user */
+    private record Login(int roleId, @Nullable ScramVerifier verifier, Instant expiry) {}
 
     private final Authenticator authenticator;
     private final Supplier<NodeIdentity> localIdentity;
+    private final Predicate<String> isPathPrivate;
     private final SecureRandom random = new SecureRandom();
     /** Bounds the processor time that clients without a login can take. */
     private final Semaphore hashPermits = new Semaphore(2);
@@ -42,20 +46,24 @@ final class WebLogins {
     @GuardedBy("this")
     private final SequencedMap<WebUser, Login> logins = new LinkedHashMap<>();
 
-    WebLogins(Authenticator authenticator, Supplier<NodeIdentity> localIdentity) {
+    /** @param isPathPrivate whether a password from a client host reaches this worker only through TLS or on loopback */
+    WebLogins(Authenticator authenticator, Supplier<NodeIdentity> localIdentity, Predicate<String> isPathPrivate) {
+        this.isPathPrivate = isPathPrivate;
         this.authenticator = authenticator;
         this.localIdentity = localIdentity;
     }
 
     WebUser logIn(LoginRequest request) {
-        ScramVerifier verifier = authenticator.getVerifier(request.getUserName());
-        Role role = authenticator
-                .finishLogin(
-                        request.getUserName(),
-                        request.getClientHost(),
-                        verifier,
-                        matchesPassword(verifier, request.getPassword()))
-                .orElseThrow(() -> new NyalaException(SqlState.INVALID_PASSWORD, "wrong user name or password"));
+        String userName = request.getUserName();
+        String clientHost = request.getClientHost();
+        ScramVerifier verifier = authenticator.isExternalUser(userName) ? null : authenticator.getVerifier(userName);
+        Optional<Role> outcome = verifier == null
+                ? authenticator.finishExternalLogin(
+                        userName, clientHost, isPathPrivate.test(clientHost), request::getPassword)
+                : authenticator.finishLogin(
+                        userName, clientHost, verifier, matchesPassword(verifier, request.getPassword()));
+        Role role =
+                outcome.orElseThrow(() -> new NyalaException(SqlState.INVALID_PASSWORD, "wrong user name or password"));
         byte[] token = new byte[TOKEN_BYTES];
         random.nextBytes(token);
         NodeIdentity identity = localIdentity.get();
@@ -84,8 +92,9 @@ final class WebLogins {
         return findLogin(user)
                 .filter(login -> login.expiry().isAfter(Instant.now())
                         && user.getWorkerIncarnation() == localIdentity.get().incarnation())
-                .flatMap(login -> authenticator
-                        .findRole(user.getUserName(), login.verifier())
+                .flatMap(login -> (login.verifier() == null
+                                ? authenticator.findExternalRole(user.getUserName())
+                                : authenticator.findRole(user.getUserName(), login.verifier()))
                         .filter(role -> role.id() == login.roleId()))
                 .orElseThrow(
                         () -> new NyalaException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the login has ended"));

@@ -6,15 +6,19 @@ import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.control.SettingStatements;
+import io.nyala.coordinator.statement.definition.RoleAuthority;
 import io.nyala.coordinator.system.CatalogView;
+import io.nyala.function.text.TextFormat;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.ExternalIdentity;
 import io.nyala.metadata.authorization.RoleAttributes;
 import io.nyala.metadata.format.Feature;
 import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.setting.RoleLimit;
 import io.nyala.runtime.setting.RoleSettings;
 import io.nyala.runtime.setting.Setting;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,17 +31,18 @@ public final class RoleStatements {
     public static CommandResult createRole(Statement.CreateRole create, StatementContext context) {
         context.checkWritable("CREATE ROLE");
         CatalogView catalog = context.getScope().catalog();
-        catalog.checkSuperuser("create roles");
-        if (create.name().equals("public")
-                || create.name().equals("none")
-                || create.name().startsWith("pg_")) {
+        new RoleAuthority(context).checkCreateRoles("create roles");
+        checkSuperuserOptions(create.options(), catalog);
+        if (Role.isReservedName(create.name())) {
             throw new NyalaException(SqlState.RESERVED_NAME, "role name \"" + create.name() + "\" is reserved");
         }
         Role role = applyOptions(
                 new Role(context.allocateObjectId(), create.name(), false, false, null, List.of()),
                 create.options(),
                 context);
-        context.addChange(new Change.CreateRole(role));
+        context.addChange(new Change.CreateRole(RoleAttributes.readFrom(role)
+                .withAdministrator(catalog.getRole().id(), !catalog.getRole().superuser())
+                .applyTo(role)));
         create.memberOf()
                 .forEach(groupName -> context.addChange(
                         new Change.SetMembership(resolveGroupId(groupName, context), role.id(), true)));
@@ -50,11 +55,19 @@ public final class RoleStatements {
         Role role = catalog.getRole(alter.name());
         Statement.RoleOptions options = alter.options();
         if (role.id() != catalog.getRole().id()
-                || options.canLogin() != null
-                || options.isSuperuser() != null
-                || options.connectionLimit() != null
-                || options.bypassesRowSecurity() != null) {
-            catalog.checkSuperuser("change anything but one's own password");
+                || !options.equals(new Statement.RoleOptions(null, null, options.password()))) {
+            new RoleAuthority(context).checkManageable(role, "alter");
+            checkSuperuserOptions(options, catalog);
+        }
+        if (options.password() != null
+                && !options.password().isEmpty()
+                && ExternalIdentity.readFrom(role).isExternalUser()) {
+            throw new NyalaException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "role \"" + role.name() + "\" logs in through an identity provider, and cannot have a password");
+        }
+        if (options.validUntil() != null && parseExpiry(options.validUntil(), context) != null) {
+            checkNotAdministrator(role);
         }
         context.addChange(new Change.AlterRole(applyOptions(role, options, context), role));
         return CommandResult.ofTag("ALTER ROLE");
@@ -67,14 +80,25 @@ public final class RoleStatements {
         Role role = catalog.getRole(alter.roleName());
         String name = alter.settingName();
         Optional<RoleLimit> limit = Optional.ofNullable(name).flatMap(RoleLimit::findByName);
-        if (role.id() != catalog.getRole().id() || limit.isPresent()) {
-            catalog.checkSuperuser("change limits, or the settings of another role");
+        if (limit.isPresent()) {
+            catalog.checkSuperuser("change limits");
+        } else if (role.id() != catalog.getRole().id()) {
+            new RoleAuthority(context).checkManageable(role, "alter");
         }
         if (Setting.ALLOW_STALE_READS.getSqlName().equalsIgnoreCase(name)) {
             catalog.checkSuperuser("store allow_stale_reads for a role");
         }
         Role newRole;
-        if (name != null) {
+        if (name != null && ExternalIdentity.isSettingName(name)) {
+            catalog.checkSuperuser("change " + name);
+            catalog.getSnapshot().checkFeature(Feature.ROLE_ATTRIBUTES, name);
+            ExternalIdentity identity = ExternalIdentity.readFrom(role)
+                    .withSetting(name, SettingStatements.joinValues(name, alter.values()));
+            if (identity.isExternalUser()) {
+                checkNotAdministrator(role);
+            }
+            newRole = identity.applyTo(role);
+        } else if (name != null) {
             String text = SettingStatements.joinValues(name, alter.values());
             newRole =
                     limit.isPresent() ? limit.get().applyValue(role, text) : RoleSettings.applyValue(role, name, text);
@@ -92,33 +116,67 @@ public final class RoleStatements {
         String tag = grant.isRevoke() ? "REVOKE ROLE" : "GRANT ROLE";
         context.checkWritable(tag);
         CatalogView catalog = context.getScope().catalog();
-        catalog.checkSuperuser("grant or revoke roles");
+
         for (String groupName : grant.roles()) {
             for (String memberName : grant.members()) {
-                context.addChange(new Change.SetMembership(
-                        resolveGroupId(groupName, context),
-                        catalog.getRole(memberName).id(),
-                        !grant.isRevoke()));
+                int groupId = resolveGroupId(groupName, context);
+                int memberId = catalog.getRole(memberName).id();
+                if (!grant.isRevoke() || !grant.namesAdminOption()) {
+                    context.addChange(new Change.SetMembership(groupId, memberId, !grant.isRevoke()));
+                }
+                if (grant.isRevoke() || grant.namesAdminOption()) {
+                    setAdminOption(groupName, memberId, !grant.isRevoke(), context);
+                }
             }
         }
         return CommandResult.ofTag(tag);
     }
 
-    /** Creates Role.MONITOR at its first use. */
+    private static void setAdminOption(
+            String groupName, int memberId, boolean hasAdminOption, StatementContext context) {
+        Role group = context.getScope().catalog().getRole(groupName);
+        Role newGroup = RoleAttributes.readFrom(group)
+                .withAdministrator(memberId, hasAdminOption)
+                .applyTo(group);
+        if (!newGroup.equals(group)) {
+            context.getScope().getSnapshot().checkFeature(Feature.ROLE_ATTRIBUTES, "WITH ADMIN OPTION");
+            context.addChange(new Change.AlterRole(newGroup, group));
+        }
+    }
+
+    private static void checkSuperuserOptions(Statement.RoleOptions options, CatalogView catalog) {
+        if (Objects.equals(options.isSuperuser(), true) || Objects.equals(options.bypassesRowSecurity(), true)) {
+            catalog.checkSuperuser("give a role SUPERUSER or BYPASSRLS");
+        }
+    }
+
+    private static void checkNotAdministrator(Role role) {
+        if (role.id() == Role.ADMINISTRATOR_ID) {
+            throw new NyalaException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "role \"" + role.name() + "\" must keep a password that does not expire");
+        }
+    }
+
+    /** Checks that the current role may grant and revoke the group. Creates Role.MONITOR at its first use. */
     private static int resolveGroupId(String groupName, StatementContext context) {
         if (groupName.equals(Role.MONITOR.name())
                 && context.getScope().getSnapshot().findRole(groupName).isEmpty()) {
             context.addChange(new Change.CreateRole(Role.MONITOR));
         }
-        return context.getScope().catalog().getRole(groupName).id();
+        Role group = context.getScope().catalog().getRole(groupName);
+        new RoleAuthority(context).checkAdminOption(group, "grant or revoke");
+        return group.id();
     }
 
     private static Role applyOptions(Role role, Statement.RoleOptions options, StatementContext context) {
         RoleAttributes oldAttributes = RoleAttributes.readFrom(role);
         RoleAttributes attributes = new RoleAttributes(
                 Objects.requireNonNullElse(options.bypassesRowSecurity(), oldAttributes.bypassesRowSecurity()),
-                oldAttributes.canCreateRoles(),
-                oldAttributes.validUntilMicros(),
+                Objects.requireNonNullElse(options.canCreateRoles(), oldAttributes.canCreateRoles()),
+                options.validUntil() == null
+                        ? oldAttributes.validUntilMicros()
+                        : parseExpiry(options.validUntil(), context),
                 oldAttributes.administratorIds());
         if (!attributes.equals(oldAttributes)) {
             context.getScope().getSnapshot().checkFeature(Feature.ROLE_ATTRIBUTES, "this role option");
@@ -135,6 +193,13 @@ public final class RoleStatements {
         return limit == null
                 ? newRole
                 : RoleLimit.CONNECTIONS.applyValue(newRole, limit == -1 ? null : limit.toString());
+    }
+
+    private static @Nullable Long parseExpiry(String text, StatementContext context) {
+        return text.equalsIgnoreCase("infinity")
+                ? null
+                : (Long) TextFormat.parseValue(
+                        DataType.TIMESTAMPTZ, text, context.getScope().evaluationContext());
     }
 
     /** Returns null for an oversized verifier of an earlier release, which permits no login. */

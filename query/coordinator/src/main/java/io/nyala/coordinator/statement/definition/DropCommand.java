@@ -90,7 +90,8 @@ public record DropCommand(Statement.Drop drop) implements Command {
 
     private void dropRole(StatementContext context, QualifiedName name) {
         CatalogView catalog = context.getScope().catalog();
-        catalog.checkSuperuser("drop roles");
+        RoleAuthority authority = new RoleAuthority(context);
+        authority.checkCreateRoles("drop roles");
         Role role = catalog.getSnapshot().findRole(name.toString()).orElse(null);
         if (role == null) {
             skipAbsent(context, name, SqlState.UNDEFINED_OBJECT, List.of(DefinitionKey.ofRoleName(name.toString())));
@@ -102,6 +103,7 @@ public record DropCommand(Statement.Drop drop) implements Command {
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                     "role \"" + role.name() + "\" cannot be dropped because default privileges depend on it");
         } else {
+            authority.checkManageable(role, "drop");
             AccessDependencies.checkRoleIsUnused(catalog.getSnapshot(), role);
             context.addChange(new Change.DropRole(role.id()));
             removeComment(context, role.id());

@@ -1,0 +1,123 @@
+package io.nyala.coordinator.security;
+
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.text.SqlQuoting;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.ExternalIdentity;
+import io.nyala.metadata.authorization.RoleAttributes;
+import io.nyala.metadata.format.Feature;
+import io.nyala.parser.ParserLimits;
+import io.nyala.runtime.proto.AuditRecord;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
+
+/** Keeps the role of an external user, and its memberships in mapped roles, equal to what its provider reports. Thread-safe. */
+record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
+    /** A connection pool opens many sessions at once, of which only one can create the role. */
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    /** Returns the role of an authenticated user, which the first login creates. Throws if the user may not log in. */
+    Role synchronizeRole(String userName, String clientHost, Predicate<String> isInGroup) {
+        long minVersion = 0;
+        for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
+            MetadataSnapshot snapshot = Futures.awaitResult(
+                    StaleAccess.requestSnapshot(metadata, minVersion, candidate -> candidate.findRole(userName)));
+            snapshot.checkFeature(Feature.ROLE_ATTRIBUTES, "a login through an identity provider");
+            SequencedMap<Change, AuditRecord.Builder> changes = listChanges(snapshot, userName, isInGroup);
+            if (changes.isEmpty()) {
+                return snapshot.findRole(userName).orElseThrow();
+            }
+            changes.values()
+                    .forEach(record -> record.setUserName(userName)
+                            .setClientAddress(clientHost)
+                            .addObjectNames(userName));
+            List<Change> request = new ArrayList<>(changes.keySet());
+            auditLog.createChange(snapshot, List.copyOf(changes.values()), metadata::allocateObjectId)
+                    .ifPresent(request::add);
+            try {
+                minVersion = metadata.commitChanges(request, List.of(), true).version();
+            } catch (NyalaException e) {
+                if (e.getSqlState() != SqlState.DUPLICATE_OBJECT) {
+                    throw e;
+                }
+                // The other login's commit may not be visible yet. This one follows it.
+                minVersion = metadata.commitChanges(List.of(), List.of(), true).version();
+            }
+        }
+        throw new NyalaException(
+                SqlState.CANNOT_CONNECT_NOW, "the user's role keeps being changed concurrently; retry the login");
+    }
+
+    private SequencedMap<Change, AuditRecord.Builder> listChanges(
+            MetadataSnapshot snapshot, String userName, Predicate<String> isInGroup) {
+        Map<Role, Boolean> expectedMemberships = new LinkedHashMap<>();
+        for (Role group : snapshot.getRoles()) {
+            List<String> groupNames = ExternalIdentity.readFrom(group).groupNames();
+            if (!groupNames.isEmpty()) {
+                expectedMemberships.put(group, groupNames.stream().anyMatch(isInGroup));
+            }
+        }
+        SequencedMap<Change, AuditRecord.Builder> changes = new LinkedHashMap<>();
+        String quotedName = SqlQuoting.quoteIdentifier(userName);
+        Role user = snapshot.findRole(userName)
+                .orElseGet(() -> createUser(userName, expectedMemberships.containsValue(true)));
+        if (!user.canLogin() || !ExternalIdentity.readFrom(user).isExternalUser()) {
+            throw new NyalaException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "role \"" + userName + "\" is not permitted to log in");
+        } else if (snapshot.findRole(user.id()).isEmpty()) {
+            changes.put(new Change.CreateRole(user), createRecord("CREATE ROLE", "CREATE USER " + quotedName));
+        }
+        expectedMemberships.forEach((group, isMember) -> {
+            if (user.memberOfIds().contains(group.id()) != isMember) {
+                String groupName = SqlQuoting.quoteIdentifier(group.name());
+                changes.put(
+                        new Change.SetMembership(group.id(), user.id(), isMember),
+                        isMember
+                                ? createRecord("GRANT ROLE", "GRANT " + groupName + " TO " + quotedName)
+                                : createRecord("REVOKE ROLE", "REVOKE " + groupName + " FROM " + quotedName));
+                Role newGroup = RoleAttributes.readFrom(group)
+                        .withAdministrator(user.id(), false)
+                        .applyTo(group);
+                if (!isMember && !newGroup.equals(group)) {
+                    changes.put(
+                            new Change.AlterRole(newGroup, group),
+                            createRecord(
+                                    "REVOKE ROLE", "REVOKE ADMIN OPTION FOR " + groupName + " FROM " + quotedName));
+                }
+            }
+        });
+        return changes;
+    }
+
+    private Role createUser(String userName, boolean hasMappedGroup) {
+        if (!hasMappedGroup) {
+            throw new NyalaException(
+                            SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                            "user \"" + userName + "\" is in no group that is mapped to a role")
+                    .withHint("A superuser maps one with ALTER ROLE ... SET external_groups.");
+        } else if (Role.isReservedName(userName)
+                || userName.getBytes(StandardCharsets.UTF_8).length > ParserLimits.MAX_IDENTIFIER_BYTES) {
+            throw new NyalaException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "role name \"%s\" is reserved or longer than %d bytes"
+                            .formatted(userName, ParserLimits.MAX_IDENTIFIER_BYTES));
+        }
+        return new ExternalIdentity(true, List.of())
+                .applyTo(new Role(metadata.allocateObjectId(), userName, false, true, null, List.of()));
+    }
+
+    private static AuditRecord.Builder createRecord(String commandName, String text) {
+        return AuditRecord.newBuilder().setDetail(commandName + " at login").setText(text);
+    }
+}

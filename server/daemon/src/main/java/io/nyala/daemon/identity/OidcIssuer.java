@@ -1,0 +1,144 @@
+package io.nyala.daemon.identity;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.jwk.source.JWKSource;
+import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.JSONObjectUtils;
+import com.nimbusds.jose.util.ResourceRetriever;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import com.nimbusds.jwt.proc.JWTProcessor;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.security.IdentityProvider;
+import io.nyala.daemon.config.DaemonSetting;
+import io.nyala.daemon.config.Settings;
+import java.io.IOException;
+import java.net.URI;
+import java.text.ParseException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies the signed tokens of one OpenID Connect issuer against its published keys, which are cached. Thread-safe. */
+final class OidcIssuer implements IdentityProvider {
+    /** Three parts in base64url, of which the first is a JSON object. */
+    private static final Pattern TOKEN = Pattern.compile("e[wy][\\w-]{14,}\\.[\\w-]+\\.[\\w-]*");
+
+    private static final int MAX_DOCUMENT_BYTES = 1 << 20;
+
+    /** For so long, the last known keys verify tokens while the issuer is down. */
+    private static final Duration OUTAGE_TOLERANCE = Duration.ofHours(8);
+
+    private final URI issuer;
+    private final String audience;
+    private final String userClaim;
+    private final String groupsClaim;
+    private final ResourceRetriever retriever;
+
+    /** Null until a login has read the issuer's configuration. */
+    private volatile @Nullable JWTProcessor<SecurityContext> processor;
+
+    OidcIssuer(Settings settings) {
+        issuer = IdentityProviders.requirePrivateUrl(
+                settings.getValue(DaemonSetting.OIDC_ISSUER), "http", "oidc-issuer");
+        audience = settings.getValue(DaemonSetting.OIDC_AUDIENCE);
+        userClaim = settings.getValue(DaemonSetting.OIDC_USER_CLAIM);
+        groupsClaim = settings.getValue(DaemonSetting.OIDC_GROUPS_CLAIM);
+        retriever = new DefaultResourceRetriever(
+                IdentityProviders.TIMEOUT_MILLIS,
+                IdentityProviders.TIMEOUT_MILLIS,
+                MAX_DOCUMENT_BYTES,
+                true,
+                IdentityProviders.createTlsSocketFactory(settings));
+    }
+
+    @Override
+    public String getMethodName() {
+        return "oidc";
+    }
+
+    @Override
+    public boolean acceptsCredential(String credential) {
+        return TOKEN.matcher(credential.strip()).matches();
+    }
+
+    @Override
+    public Predicate<String> verifyCredential(String userName, String credential) {
+        JWTClaimsSet claims = verifyToken(credential.strip());
+        if (!userName.equals(claims.getClaim(userClaim))) {
+            throw new NyalaException(
+                    SqlState.INVALID_PASSWORD, "the token's claim " + userClaim + " is not the user name");
+        } else if (userClaim.equals("email") && "false".equals(String.valueOf(claims.getClaim("email_verified")))) {
+            throw new NyalaException(SqlState.INVALID_PASSWORD, "the token's email address is not verified");
+        }
+        Object groups = claims.getClaim(groupsClaim);
+        return groupName -> groups instanceof List<?> names ? names.contains(groupName) : groupName.equals(groups);
+    }
+
+    private JWTClaimsSet verifyToken(String token) {
+        try {
+            return getProcessor().process(token, null);
+        } catch (KeySourceException e) {
+            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "the keys of the OIDC issuer cannot be read", e);
+        } catch (ParseException e) {
+            throw new NyalaException(SqlState.INVALID_PASSWORD, "the password is not a token", e);
+        } catch (BadJOSEException | JOSEException e) {
+            throw new NyalaException(SqlState.INVALID_PASSWORD, "invalid token: " + e.getMessage(), e);
+        }
+    }
+
+    private JWTProcessor<SecurityContext> getProcessor() {
+        JWTProcessor<SecurityContext> existing = processor;
+        if (existing != null) {
+            return existing;
+        }
+        Set<JWSAlgorithm> algorithms = new HashSet<>(JWSAlgorithm.Family.RSA);
+        algorithms.addAll(JWSAlgorithm.Family.EC);
+        DefaultJWTProcessor<SecurityContext> created = new DefaultJWTProcessor<>();
+        created.setJWSKeySelector(new JWSVerificationKeySelector<>(algorithms, discoverKeys()));
+        created.setJWSTypeVerifier(
+                new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+        created.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
+                audience, new JWTClaimsSet.Builder().issuer(issuer.toString()).build(), Set.of("exp")));
+        processor = created;
+        return created;
+    }
+
+    private JWKSource<SecurityContext> discoverKeys() {
+        try {
+            URI configurationUrl =
+                    URI.create(issuer.toString().replaceFirst("/?$", "/.well-known/openid-configuration"));
+            URI keysUrl = JSONObjectUtils.getURI(
+                    JSONObjectUtils.parse(
+                            retriever.retrieveResource(configurationUrl.toURL()).getContent()),
+                    "jwks_uri");
+            if (keysUrl == null) {
+                throw new IOException(configurationUrl + " has no jwks_uri");
+            }
+            return JWKSourceBuilder.<SecurityContext>create(
+                            IdentityProviders.requirePrivateUrl(keysUrl, "http", "the issuer's jwks_uri")
+                                    .toURL(),
+                            retriever)
+                    .refreshAheadCache(false)
+                    .outageTolerant(OUTAGE_TOLERANCE.toMillis())
+                    .build();
+        } catch (IOException | ParseException e) {
+            throw new NyalaException(
+                    SqlState.CANNOT_CONNECT_NOW, "the configuration of the OIDC issuer cannot be read", e);
+        }
+    }
+}

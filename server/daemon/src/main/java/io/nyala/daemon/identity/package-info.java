@@ -1,0 +1,4 @@
+@NullMarked
+package io.nyala.daemon.identity;
+
+import org.jspecify.annotations.NullMarked;

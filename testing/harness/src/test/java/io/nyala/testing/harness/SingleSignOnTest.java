@@ -1,0 +1,295 @@
+package io.nyala.testing.harness;
+
+import static io.nyala.testing.harness.LocalCluster.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jwt.PlainJWT;
+import com.unboundid.ldap.listener.InMemoryDirectoryServer;
+import com.unboundid.ldap.listener.InMemoryDirectoryServerConfig;
+import com.unboundid.ldap.listener.InMemoryListenerConfig;
+import io.nyala.cli.certificate.CertificateAuthority;
+import io.nyala.coordinator.security.IdentityProvider;
+import io.nyala.daemon.config.NodeRole;
+import io.nyala.daemon.config.Settings;
+import io.nyala.daemon.identity.IdentityProviders;
+import io.nyala.rpc.config.TlsConfig;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Logins through a directory server and a token issuer, which run in this process on loopback, with TLS. */
+@Timeout(240)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class SingleSignOnTest {
+    private static final String BASE_DN = "dc=freight";
+    private static final String ANALYSTS_DN = "cn=analysts," + BASE_DN;
+
+    private static InMemoryDirectoryServer directory;
+    private static TokenIssuer issuer;
+    private static Map<String, String> settings;
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startServers(@TempDir Path root) throws Exception {
+        TlsConfig tls = new CertificateAuthority(Files.createDirectory(root.resolve("tls")))
+                .issueCertificate("provider", List.of("127.0.0.1"), Duration.ofDays(1));
+        InMemoryDirectoryServerConfig config = new InMemoryDirectoryServerConfig(BASE_DN);
+        config.setSchema(null);
+        config.addAdditionalBindCredentials("cn=search", "search-password");
+        config.setListenerConfigs(InMemoryListenerConfig.createLDAPSConfig(
+                "ldaps",
+                InetAddress.getLoopbackAddress(),
+                0,
+                tls.createJdkServerContext().getServerSocketFactory(),
+                null));
+        directory = new InMemoryDirectoryServer(config);
+        directory.add("dn: " + BASE_DN, "objectClass: domain");
+        directory.add("dn: " + ANALYSTS_DN, "objectClass: groupOfNames");
+        directory.startListening();
+        issuer = new TokenIssuer(tls.createJdkServerContext());
+        settings = Map.of(
+                "ldap-urls",
+                "ldaps://127.0.0.1:" + directory.getListenPort(),
+                "ldap-base-dn",
+                BASE_DN,
+                "ldap-bind-dn",
+                "cn=search",
+                "ldap-bind-password-file",
+                Files.writeString(root.resolve("password"), "search-password\n").toString(),
+                "oidc-issuer",
+                issuer.getUrl(),
+                "oidc-audience",
+                TokenIssuer.AUDIENCE,
+                "identity-authority-file",
+                tls.authorityFile().toString(),
+                "audit-log-days",
+                "1",
+                "query-history-interval",
+                "300ms");
+        cluster = LocalCluster.start(root.resolve("cluster"), 2, 1, 512 << 20, settings)
+                .awaitFeatureLevel();
+        cluster.executeSql(0, """
+                CREATE ROLE analysts; ALTER ROLE analysts SET external_groups = 'CN=Analysts, DC=freight; analysts';
+                CREATE TABLE shipments AS SELECT 1 AS id; GRANT SELECT ON shipments TO analysts""");
+    }
+
+    @AfterAll
+    static void stopServers() {
+        cluster.close();
+        directory.close();
+        issuer.close();
+    }
+
+    @Test
+    void directoryGroupsDecideTheMappedMemberships() throws Exception {
+        addUser("kim");
+        assertRefused("kim", "password-of-kim", "28000");
+        changeGroup("add", "kim");
+        try (Connection kim = logIn("kim", "password-of-kim")) {
+            assertThat(executeSql(kim, "SELECT current_user FROM shipments")).containsExactly(List.of("kim"));
+            assertThatThrownBy(() -> executeSql(kim, "ALTER ROLE kim PASSWORD 'local'"))
+                    .hasMessageContaining("cannot have a password");
+            assertThatThrownBy(() -> executeSql(kim, "ALTER ROLE kim RESET authentication"))
+                    .hasMessageContaining("must be superuser");
+            executeSql(kim, "ALTER ROLE kim RESET ALL");
+        }
+
+        cluster.executeSql(0, "CREATE ROLE unmapped; GRANT unmapped TO kim; GRANT analysts TO kim WITH ADMIN OPTION");
+        changeGroup("delete", "kim");
+        try (Connection kim = logIn("kim", "password-of-kim")) {
+            assertThat(executeSql(kim, "SELECT pg_has_role('analysts', 'member'), pg_has_role('unmapped', 'member')"))
+                    .containsExactly(List.of("f", "t"));
+            assertThatThrownBy(() -> executeSql(kim, "GRANT analysts TO kim")).hasMessageContaining("ADMIN option");
+        }
+        assertThat(cluster.executeSql(
+                        0, "SELECT text FROM system.audit_log WHERE user_name = 'kim' AND detail ~ 'at login'"))
+                .containsExactlyInAnyOrder(
+                        List.of("CREATE USER kim"),
+                        List.of("GRANT analysts TO kim"),
+                        List.of("REVOKE analysts FROM kim"),
+                        List.of("REVOKE ADMIN OPTION FOR analysts FROM kim"));
+    }
+
+    @Test
+    void wrongPasswordsAndOtherSpellingsAreRefused() throws Exception {
+        addUser("lee");
+        changeGroup("add", "lee");
+        assertRefused("lee", "wrong", "28P01");
+        for (String userName : List.of("LEE", "lee ", "le*", "absent")) {
+            assertRefused(userName, "password-of-lee", "28P01");
+        }
+        assertThat(new WebClient(cluster)
+                        .post("login", "user=lee&password=", "other=1")
+                        .statusCode())
+                .isEqualTo(401);
+        Await.waitUntil(
+                "the audit log has the cause",
+                () -> !cluster.executeSql(
+                                0,
+                                "SELECT 1 FROM system.audit_log WHERE detail ~ '^ldap: invalid credentials for uid=lee'")
+                        .isEmpty());
+    }
+
+    @Test
+    void localRoleNeedsItsPasswordUntilItBecomesExternal() throws Exception {
+        addUser("admin");
+        addUser("ann");
+        cluster.executeSql(0, "CREATE USER ann PASSWORD 'local'");
+        assertRefused("admin", "password-of-admin", "28P01");
+        assertRefused("ann", issuer.signToken(issuer.createClaims("ann", "analysts")), "28P01");
+        logIn("ann", "local").close();
+
+        cluster.executeSql(0, "ALTER ROLE ann SET authentication = external");
+        assertRefused("ann", "local", "28P01");
+        logIn("ann", "password-of-ann").close();
+        assertThatThrownBy(() -> cluster.executeSql(0, "ALTER ROLE admin SET authentication = external"))
+                .hasMessageContaining("must keep a password");
+    }
+
+    @Test
+    void onlyAValidTokenOfTheUserLogsIn() throws Exception {
+        assertRefused(
+                "t1", issuer.signToken(issuer.createClaims("t1", "analysts").claim("exp", 1000)), "28P01");
+        assertRefused(
+                "t2", issuer.signToken(issuer.createClaims("t2", "analysts").claim("exp", null)), "28P01");
+        assertRefused(
+                "t3", issuer.signToken(issuer.createClaims("t3", "analysts").audience("other")), "28P01");
+        assertRefused(
+                "t4", issuer.signToken(issuer.createClaims("t4", "analysts").issuer("other")), "28P01");
+        assertRefused(
+                "t5", TokenIssuer.signToken(issuer.createClaims("t5", "analysts"), TokenIssuer.generateKey()), "28P01");
+        assertRefused("t6", new PlainJWT(issuer.createClaims("t6", "analysts").build()).serialize(), "28P01");
+        String token = issuer.signToken(issuer.createClaims("t7@freight", "long".repeat(5000), "analysts"));
+        assertRefused("t8", token, "28P01");
+        try (Connection connection = logIn("t7@freight", token)) {
+            assertThat(executeSql(connection, "SELECT current_user FROM shipments"))
+                    .containsExactly(List.of("t7@freight"));
+        }
+    }
+
+    @Test
+    void concurrentFirstLoginsAllSucceed() throws Exception {
+        String token = issuer.signToken(issuer.createClaims("pool", "analysts"));
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<Integer>> rowCounts = IntStream.range(0, 12)
+                    .mapToObj(index -> executor.submit(() -> {
+                        try (Connection connection =
+                                DriverManager.getConnection(cluster.getJdbcUrl(index % 2), "pool", token)) {
+                            return executeSql(connection, "TABLE shipments").size();
+                        }
+                    }))
+                    .toList();
+            for (Future<Integer> rowCount : rowCounts) {
+                assertThat(rowCount.get()).isOne();
+            }
+        }
+    }
+
+    @Test
+    void webPageTakesAPasswordOrATokenUntilTheRoleLosesLogin() throws Exception {
+        addUser("web");
+        WebClient web = new WebClient(cluster);
+        List<String> cookies = List.of(
+                web.logIn("web", issuer.signToken(issuer.createClaims("web", "analysts"))),
+                web.logIn("web", "password-of-web"));
+        for (String cookie : cookies) {
+            assertThat(web.post("page", "page=queries", cookie).statusCode()).isEqualTo(200);
+        }
+        cluster.executeSql(0, "ALTER ROLE web NOLOGIN");
+        assertThat(web.post("page", "page=queries", cookies.getFirst()).statusCode())
+                .isEqualTo(401);
+        assertRefused("web", "password-of-web", "28000");
+    }
+
+    @Test
+    void credentialsTravelOnlyOverVerifiedTls() throws Exception {
+        Map<String, String> flags = new HashMap<>(settings);
+        flags.remove("identity-authority-file");
+        List<IdentityProvider> providers =
+                IdentityProviders.createProviders(Settings.load(NodeRole.WORKER, null, flags));
+        String token = issuer.signToken(issuer.createClaims("kim"));
+        assertThat(providers)
+                .hasSize(2)
+                .allSatisfy(provider -> assertThatThrownBy(() -> provider.verifyCredential("kim", token))
+                        .hasStackTraceContaining("SSLHandshakeException"));
+
+        // The constructors only parse these URLs.
+        for (Map.Entry<String, String> url : Map.of(
+                        "ldap-urls", "ldap://provider.invalid", "oidc-issuer", "http://provider.invalid")
+                .entrySet()) {
+            Map<String, String> plainFlags = new HashMap<>(settings);
+            plainFlags.put(url.getKey(), url.getValue());
+            assertThatThrownBy(
+                            () -> IdentityProviders.createProviders(Settings.load(NodeRole.WORKER, null, plainFlags)))
+                    .hasMessageContaining(url.getKey())
+                    .hasMessageContaining("loopback");
+        }
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void outageEndsNoSessionAndLocksOutNoLocalRole() throws Exception {
+        addUser("late");
+        changeGroup("add", "late");
+        String token = issuer.signToken(issuer.createClaims("late", "analysts"));
+        logIn("late", token).close();
+        try (Connection session = logIn("late", "password-of-late")) {
+            directory.shutDown(true);
+            issuer.close();
+            assertThat(executeSql(session, "TABLE shipments")).hasSize(1);
+        }
+        assertRefused("late", "password-of-late", "57P03");
+        logIn("late", token).close();
+
+        cluster.killNodes("worker-2");
+        cluster.startNodes("worker-2");
+        assertRefused("late", token, "57P03");
+        assertThat(cluster.executeSql(1, "TABLE shipments")).hasSize(1);
+    }
+
+    private static void addUser(String userName) throws Exception {
+        directory.add(
+                "dn: uid=" + userName + "," + BASE_DN,
+                "objectClass: person",
+                "uid: " + userName,
+                "userPassword: password-of-" + userName);
+    }
+
+    private static void changeGroup(String operation, String userName) throws Exception {
+        directory.modify(
+                "dn: " + ANALYSTS_DN,
+                "changetype: modify",
+                operation + ": member",
+                "member: uid=" + userName + "," + BASE_DN);
+    }
+
+    private static Connection logIn(String userName, String credential) throws SQLException {
+        return DriverManager.getConnection(cluster.getJdbcUrl(1), userName, credential);
+    }
+
+    private static void assertRefused(String userName, String credential, String expectedSqlState) {
+        assertThatThrownBy(() -> logIn(userName, credential).close())
+                .as(userName)
+                .hasFieldOrPropertyWithValue("SQLState", expectedSqlState);
+    }
+}
