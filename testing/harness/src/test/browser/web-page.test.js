@@ -70,6 +70,8 @@ test("a user sees neither the statements nor the tables of others", async (conte
   await awaitText(page, "No statement matches");
   await page.getByRole("link", { name: "Tables" }).click();
   await awaitText(page, "No table that you may read matches");
+  await page.getByRole("link", { name: "History" }).click();
+  await awaitText(page, "No statement matches");
 });
 
 test("an administrator sees tables, replicas and plans, with names as text", async (context) => {
@@ -117,6 +119,52 @@ test("a statement that did not wait for a node says that figures are missing", a
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
+test("the history is searched and sorted, and keeps a profile", async (context) => {
+  const page = await openPage(context, `${WORKER_URL}#history`, "admin", ADMIN_PASSWORD);
+  page.setDefaultTimeout(90000);
+  await awaitText(page, "finished, cached", "history");
+  await page.getByRole("link", { name: "Last week" }).click();
+  await page.getByRole("link", { name: "Last hour" }).waitFor();
+  await page.getByRole("link", { name: "Start ↓" }).click();
+  await awaitText(page, "Start ↑");
+  assert.match(await page.locator("td.statement").first().textContent(), /CREATE ROLE analyst/);
+  await page.getByLabel("Filter").fill('</b>" group by');
+  await page.locator("td.statement").nth(2).waitFor({ state: "detached" });
+  assert.match((await page.locator("td.statement").allTextContents()).join(), /BY part,.*BY id % 7$/);
+  assert.match(page.url(), /period=week&sort=start_time$/);
+  await page.getByRole("link", { name: "GROUP BY part" }).click();
+  await awaitText(page, /Scan.*rows=/, "record");
+});
+
+test("the usage page shows load, and use by group and role", async (context) => {
+  const page = await openPage(context, `${WORKER_URL}#usage`, "admin", ADMIN_PASSWORD);
+  await awaitText(page, "1 of 50", "usage");
+  assert.match(await page.locator(".card", { hasText: "Use by group" }).textContent(), /<i>etl<\/i>/);
+  assert.match(await page.locator(".card", { hasText: "Use by role" }).textContent(), /admin/);
+  assert.match(await page.locator(".card", { hasText: "Latency" }).locator("path").first().getAttribute("d"), /^M\d/);
+});
+
+test("silent workers, refused writes and a dropped profile have a notice", async (context) => {
+  const page = await openPage(context, `${WORKER_URL}#replication`, "admin", ADMIN_PASSWORD);
+  await awaitText(page, "Every file has three live replicas");
+  // The periodic refresh is then never due.
+  await page.clock.setFixedTime(0);
+  await page.route("**/api/page", async (route) => {
+    const answer = await (await route.fetch()).json();
+    Object.assign(answer.content, { write_problem: "they need witnesses", plan: undefined });
+    await route.fulfill({ json: { ...answer, silent_workers: ["worker-9 (dead)"] } });
+  });
+  await awaitText(page, "The replicas on worker-9 (dead) cannot be read");
+  assert.equal(await page.locator(".banner.good").count(), 0);
+  await page.getByRole("link", { name: "Queries" }).click();
+  await awaitText(page, "The statements of worker-9 (dead) are missing", "queries-silent");
+  await page.getByRole("link", { name: "GROUP BY part" }).click();
+  await awaitText(page, "no longer has the profile");
+  await page.getByRole("link", { name: "Cluster" }).click();
+  await awaitText(page, "Writes and schema changes are refused: they need witnesses");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("a table shows its columns, replication and partitions", async (context) => {
   const page = await openPage(context, `${WORKER_URL}#tables`, "admin", ADMIN_PASSWORD);
   await page.getByRole("link", { name: "public.<b>cargo</b>" }).click();
@@ -144,7 +192,7 @@ test("a refresh keeps the focus, the selection and the scroll position", async (
 test("no list is wider than a narrow window", async (context) => {
   const page = await openPage(context, WORKER_URL, "admin", ADMIN_PASSWORD);
   await page.setViewportSize({ width: 390, height: 800 });
-  for (const name of ["Cluster", "Queries", "Tables", "Replication"]) {
+  for (const name of ["Cluster", "Queries", "History", "Usage", "Tables", "Replication"]) {
     await page.getByRole("link", { name, exact: true }).click();
     await page.locator("a[aria-current]", { hasText: name }).waitFor();
     await page.locator("tbody").first().waitFor();
@@ -160,7 +208,14 @@ test("an expired or malformed link leads on", async (context) => {
   const page = await openPage(context, `${WORKER_URL}#query/worker-2:old`, "admin", ADMIN_PASSWORD);
   await page.getByRole("link", { name: "Go to the queries" }).click();
   await awaitText(page, "Running and recent statements");
-  for (const hash of ["#query/%E0%A4", "#other", "#table/missing/public", "#table"]) {
+  for (const hash of [
+    "#query/%E0%A4",
+    "#other",
+    "#history?sort=text",
+    "#record/absent",
+    "#table/missing/public",
+    "#table",
+  ]) {
     await page.goto(WORKER_URL + hash);
     await page.getByRole("link", { name: "Go to the" }).click();
     await page.locator("tbody").first().waitFor();

@@ -1,5 +1,7 @@
 package io.nyala.daemon;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.http.HttpRequest;
@@ -8,6 +10,7 @@ import io.nyala.daemon.http.Json;
 import io.nyala.daemon.proto.NodeStatus;
 import io.nyala.daemon.web.ClusterOverview;
 import io.nyala.daemon.web.WebFrontend;
+import io.nyala.health.MembershipView;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.rpc.config.TlsConfig;
 import io.nyala.rpc.config.TransportConfig;
@@ -35,6 +38,7 @@ public final class Daemon implements AutoCloseable {
         context.httpServer.addRoute("GET", "/health", _ -> getHealthResponse());
         context.httpServer.addRoute("GET", "/metrics", this::getMetricsResponse);
         TransportConfig transportConfig = context.network.transport();
+        new WebFrontend(context.transport, transportConfig, this::getView).addRoutes(context.httpServer);
         TlsConfig tls = transportConfig.tls();
         context.httpServer.start(
                 context.transport.getDataGroup(),
@@ -52,8 +56,7 @@ public final class Daemon implements AutoCloseable {
             case CATALOG -> new CatalogNode(context);
         };
         node = createdNode;
-        new WebFrontend(context.transport, context.network.transport(), createdNode::getView)
-                .addRoutes(context.httpServer);
+
         ClusterOverview.serveStatus(context.transport, () -> {
             NodeStatus.Builder status = NodeStatus.newBuilder()
                     .setName(context.transport.getLocalIdentity().name());
@@ -101,6 +104,14 @@ public final class Daemon implements AutoCloseable {
     private void haltNode(String reason) {
         LOG.error("Halted: {}", reason);
         context.stopModules();
+    }
+
+    private MembershipView getView() {
+        Node startedNode = node;
+        if (startedNode == null) {
+            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "This node is starting.");
+        }
+        return startedNode.getView();
     }
 
     private @Nullable String findHaltReason() {

@@ -11,12 +11,14 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.metadata.worker.WorkerMetadataService;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.RpcTransport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -68,9 +70,7 @@ public final class ClusterOverview {
         CompletableFuture<String> readProblem = metadata.getFencedSnapshot(0, false)
                 .orTimeout(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .handle((_, error) -> error == null ? "" : describeReadProblem());
-        List<WorkerInfo> workers = membership.getView().getWorkers().stream()
-                .filter(worker -> snapshot.getWorkerLifecycle(worker.name()) != WorkerLifecycle.REMOVED)
-                .toList();
+        List<WorkerInfo> workers = listWorkers();
         Map<NodeAddress, CompletableFuture<Optional<NodeStatus>>> responses = new HashMap<>();
         List<NodeAddress> serviceAddresses = Stream.concat(Stream.of(healthAddress), catalogAddresses.stream())
                 .toList();
@@ -120,8 +120,43 @@ public final class ClusterOverview {
                 workerRows,
                 "latency",
                 latencyHistory.summarizeSlots(slots),
+                "write_problem",
+                describeWriteProblem(snapshot.getWitnessNames(), statuses.values()),
                 "read_problem",
                 readProblem.join());
+    }
+
+    /** Blocks, and returns the name and the state of each worker that is not alive or does not answer. */
+    List<String> describeSilentWorkers() {
+        List<CompletableFuture<String>> descriptions = listWorkers().stream()
+                .map(worker -> worker.state() == WorkerState.ALIVE
+                        ? requestStatus(worker.address())
+                                .thenApply(status -> status.isPresent() ? "" : worker.name() + " (no answer)")
+                        : CompletableFuture.completedFuture("%s (%s)"
+                                .formatted(worker.name(), worker.state().name().toLowerCase(Locale.ROOT))))
+                .toList();
+        return descriptions.stream()
+                .map(CompletableFuture::join)
+                .filter(description -> !description.isEmpty())
+                .toList();
+    }
+
+    private List<WorkerInfo> listWorkers() {
+        MetadataSnapshot snapshot = metadata.getSnapshot();
+        return membership.getView().getWorkers().stream()
+                .filter(worker -> snapshot.getWorkerLifecycle(worker.name()) != WorkerLifecycle.REMOVED)
+                .toList();
+    }
+
+    /** Returns an empty string if a majority of the witnesses is among statuses. */
+    private static String describeWriteProblem(List<String> witnessNames, Collection<NodeStatus> statuses) {
+        long answerCount = statuses.stream()
+                .filter(status -> witnessNames.contains(status.getName()))
+                .count();
+        return witnessNames.isEmpty() || answerCount >= WitnessSet.getMajority(witnessNames)
+                ? ""
+                : "they need %d of the witnesses %s, and only %d can be reached"
+                        .formatted(WitnessSet.getMajority(witnessNames), String.join(", ", witnessNames), answerCount);
     }
 
     private String describeReadProblem() {

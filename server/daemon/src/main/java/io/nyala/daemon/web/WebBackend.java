@@ -24,6 +24,8 @@ import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.config.TransportConfig;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -31,6 +33,7 @@ import java.util.function.Function;
 /** The worker's side of the web page: it computes the content of pages with the user's privileges. */
 public final class WebBackend {
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
+    private static final Set<String> PAGES_WITH_SILENT_WORKERS = Set.of("workers", "queries", "table", "replication");
     private static final int MAX_CONCURRENT_REQUESTS = 8;
     private static final int MAX_CONCURRENT_LOGINS = 128;
 
@@ -130,11 +133,18 @@ public final class WebBackend {
         VisibleQueries queries = new VisibleQueries(coordinator.getQueryHistory(), visibleRoleId, userName);
         Object content = switch (request.getPage()) {
             case "overview" -> overview.collectOverview(visibleRoleId == VisibleQueries.ALL_ROLES);
+            case "workers" -> List.of();
             case "query" -> QueryPage.describeQuery(queries, argument);
             case "cancel" -> queries.cancelQuery(argument);
             default -> computeSqlPage(request);
         };
-        return PageContent.newBuilder().setJson(Json.format(content)).build();
+        return PageContent.newBuilder()
+                .setJson(Json.format(content))
+                .addAllSilentWorkers(
+                        PAGES_WITH_SILENT_WORKERS.contains(request.getPage())
+                                ? overview.describeSilentWorkers()
+                                : List.of())
+                .build();
     }
 
     private static int getVisibleRoleId(Role role) {
@@ -144,7 +154,9 @@ public final class WebBackend {
     private Object computeSqlPage(PageRequest request) {
         try (LocalSession session =
                 new LocalSession(coordinator, request.getUser().getUserName())) {
-            return new SqlPages(session).computePage(request);
+            return HistoryPages.NAMES.contains(request.getPage())
+                    ? new HistoryPages(session).computePage(request)
+                    : new SqlPages(session).computePage(request);
         }
     }
 }

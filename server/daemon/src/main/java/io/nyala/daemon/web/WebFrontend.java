@@ -58,6 +58,7 @@ public final class WebFrontend {
             "charts.js",
             "overview.js",
             "queries.js",
+            "history.js",
             "tables.js");
 
     private final RpcTransport transport;
@@ -137,11 +138,12 @@ public final class WebFrontend {
                 .setArgument(request.parameters().getOrDefault("argument", ""))
                 .setSchemaName(request.parameters().getOrDefault("schema", ""))
                 .setKeptQueryIds(request.parameters().getOrDefault("kept", ""))
+                .setPeriod(request.parameters().getOrDefault("period", "hour"))
+                .setSortOrder(request.parameters().getOrDefault("sort", "-start_time"))
                 .build();
-        String content;
+        PageContent content;
         try {
-            content = requestFromWorker(worker, WebMessageTypes.PAGE, page, PageContent.parser())
-                    .getJson();
+            content = requestFromWorker(worker, WebMessageTypes.PAGE, page, PageContent.parser());
         } catch (ConnectionClosedException e) {
             // While the health service is down, no view shows that the issuer has ended.
             throw e.getReason() == ConnectionClosedException.Reason.PEER_GONE ? createLoginError() : e;
@@ -149,8 +151,12 @@ public final class WebFrontend {
         return HttpResponse.create(
                 200,
                 "application/json",
-                "{\"user\":%s,\"node\":%s,\"content\":%s}"
-                        .formatted(Json.format(user.getUserName()), Json.format(config.name()), content));
+                "{\"user\":%s,\"node\":%s,\"silent_workers\":%s,\"content\":%s}"
+                        .formatted(
+                                Json.format(user.getUserName()),
+                                Json.format(config.name()),
+                                Json.format(content.getSilentWorkersList()),
+                                content.getJson()));
     }
 
     private static Optional<WebUser> readCookie(HttpRequest request) {

@@ -1,6 +1,16 @@
-import { compareNames, createElement, createLabel, formatMillis, formatTime } from "./dom.js";
+import {
+  compareNames,
+  createCard,
+  createElement,
+  createLabel,
+  formatDateTime,
+  formatMillis,
+  formatTime,
+  roundFigure,
+} from "./dom.js";
 
 const COLOR_COUNT = 6;
+const SECONDS_PER_DAY = 86400;
 
 /** Returns the smallest of 1, 2, 4, 6 and 8 times a power of ten that is at least value. */
 function roundUpAxis(value) {
@@ -26,6 +36,7 @@ export function createLineChart(points, series, formatValue) {
     createElement("line", { class: "grid", x1: left, x2: width, y1: getY(value), y2: getY(value) }),
     createElement("text", { x: left - 8, y: getY(value) + 4, "text-anchor": "end" }, formatValue(value)),
   ]);
+  const formatInstant = points.at(-1).seconds - points[0].seconds >= SECONDS_PER_DAY ? formatDateTime : formatTime;
   const times = [
     [0, "start"],
     [points.length >> 1, "middle"],
@@ -34,7 +45,7 @@ export function createLineChart(points, series, formatValue) {
     createElement(
       "text",
       { x: getX(index), y: height - 4, "text-anchor": anchor },
-      formatTime(points[index].seconds * 1000),
+      formatInstant(points[index].seconds * 1000),
     ),
   );
   const lines = series.toReversed().flatMap(([key, , className]) => {
@@ -50,6 +61,21 @@ export function createLineChart(points, series, formatValue) {
   return [
     createLegend(series.map(([, label, className]) => [className, label])),
     createElement("svg", { viewBox: `0 0 ${width} ${height}`, role: "img" }, grid, times, lines),
+  ];
+}
+
+export function createTrafficCards(points) {
+  const latencySeries = [
+    ["p50", "p50", "color-0"],
+    ["p99", "p99", "color-1"],
+  ];
+  const rateSeries = [
+    ["rate", "all", "color-0"],
+    ["failure_rate", "failed", "bad"],
+  ];
+  return [
+    createCard("Latency", createLineChart(points, latencySeries, formatMillis)),
+    createCard("Statements per second", createLineChart(points, rateSeries, roundFigure)),
   ];
 }
 

@@ -88,6 +88,10 @@ export function formatTime(epochMillis) {
   return new Date(epochMillis).toLocaleTimeString("en-GB");
 }
 
+export function formatDateTime(epochMillis) {
+  return new Date(epochMillis).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+}
+
 export function compareNames(left, right) {
   return left.localeCompare(right, "en", { numeric: true });
 }

@@ -1,16 +1,25 @@
-import { createCard, createElement, createLink } from "./dom.js";
+import { createBanner, createCard, createElement, createLink } from "./dom.js";
+import { readOptions, renderHistory, renderRecord, renderUsage } from "./history.js";
 import { renderOverview } from "./overview.js";
 import { patchChildren } from "./patch.js";
 import { isActive, keepRowOrder, renderQueries, renderQuery } from "./queries.js";
 import { renderReplication, renderTable, renderTables } from "./tables.js";
 
+const MAX_NAMED_WORKER_COUNT = 10;
+const WORKER_POLL_MILLIS = 2000;
 const PAGES = new Map([
   ["overview", { render: renderOverview, refreshSeconds: 3 }],
   ["queries", { render: renderQueries, refreshSeconds: 5, filter: "Filter by text, user, state or query id" }],
   ["query", { render: renderQuery, refreshSeconds: 2, section: "queries" }],
+  [
+    "history",
+    { render: renderHistory, refreshSeconds: 30, filter: "Search text, user, group, table, client or state" },
+  ],
+  ["record", { render: renderRecord, refreshSeconds: 30, section: "history" }],
+  ["usage", { render: renderUsage, refreshSeconds: 30 }],
   ["tables", { render: renderTables, refreshSeconds: 30, filter: "Filter by name" }],
-  ["table", { render: renderTable, refreshSeconds: 30, section: "tables" }],
-  ["replication", { render: renderReplication, refreshSeconds: 30 }],
+  ["table", { render: renderTable, refreshSeconds: 30, section: "tables", showsReplicas: true }],
+  ["replication", { render: renderReplication, refreshSeconds: 30, showsReplicas: true }],
 ]);
 const LATE_ANSWER_MILLIS = 4000;
 const REQUEST_TIMEOUT_MILLIS = 35000;
@@ -32,12 +41,12 @@ let filterTimer;
 let refreshCount = 0;
 let shownQueries = [];
 
-async function callApi(path, parameters) {
+async function callApi(path, parameters, timeoutMillis = REQUEST_TIMEOUT_MILLIS) {
   const response = await fetch(`api/${path}`, {
     method: "POST",
     headers: { "X-Nyala-Page": "1" },
     body: new URLSearchParams(parameters),
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+    signal: AbortSignal.timeout(timeoutMillis),
   }).catch(() => {
     throw new Error("This node does not answer. The page shows its last answer.");
   });
@@ -86,7 +95,7 @@ function updateContent(nodes) {
 /** Returns [page name, argument, schema name] from the location. The argument of a list is its filter. */
 function parseLocation() {
   try {
-    return (location.hash.slice(1) || "overview").split("/").map(decodeURIComponent);
+    return (location.hash.slice(1).split("?")[0] || "overview").split("/").map(decodeURIComponent);
   } catch {
     return [""];
   }
@@ -108,7 +117,44 @@ function showPage(name, answer) {
     // No row moves under the pointer.
     shownQueries = content.matches(":hover") ? keepRowOrder(shownQueries, answer.content) : answer.content;
   }
-  updateContent(PAGES.get(name).render(name === "queries" ? shownQueries : answer.content));
+  const nodes = PAGES.get(name)
+    .render(name === "queries" ? shownQueries : answer.content)
+    .filter(Boolean);
+  updateContent(answer.silent_workers?.length > 0 ? addSilenceBanner(name, nodes, answer.silent_workers) : nodes);
+}
+
+function addSilenceBanner(name, nodes, workers) {
+  const names = workers.length > MAX_NAMED_WORKER_COUNT ? `${workers.length} silent workers` : workers.join(", ");
+  if (name === "queries") {
+    // A banner in the flow would move the Cancel buttons.
+    return [
+      ...nodes,
+      createBanner("warning floating", [
+        `The statements of ${names} are missing. `,
+        createLink("#history", "Search the finished ones."),
+      ]),
+    ];
+  }
+  return [
+    createBanner("warning", `The replicas on ${names} cannot be read.`),
+    ...nodes.filter((node) => !node.matches(".banner.good")),
+  ];
+}
+
+/** Counting replicas is expensive, so that page is refreshed before deadlineMillis only if silentWorkers has changed. */
+function watchWorkers(silentWorkers, deadlineMillis) {
+  const refreshIndex = refreshCount;
+  refreshTimer = setTimeout(async () => {
+    const result = await callApi("page", { page: "workers" }, LATE_ANSWER_MILLIS).catch((error) => error);
+    if (refreshIndex !== refreshCount) {
+      return;
+    }
+    if (Date.now() < deadlineMillis && String(result.silent_workers) === String(silentWorkers)) {
+      watchWorkers(silentWorkers, deadlineMillis);
+    } else {
+      refreshPage();
+    }
+  }, WORKER_POLL_MILLIS);
 }
 
 function showMissingPage(name, message) {
@@ -117,6 +163,8 @@ function showMissingPage(name, message) {
   showNavigation(name);
   updateContent([
     createCard("Not found", createElement("p", {}, message), createLink(`#${section}`, `Go to the ${section}`)),
+    name === "query" &&
+      createLink(`#record/${encodeURIComponent(parseLocation()[1] ?? "")}`, "Search the finished statements."),
   ]);
 }
 
@@ -133,7 +181,9 @@ async function refreshPage() {
   // A row that stays under the pointer needs its final state, also if the filter no longer matches it.
   const keptQueries = content.matches(":hover") ? shownQueries.filter((query) => isActive(query)) : [];
   const kept = keptQueries.map((query) => query.query_id).join(" ");
-  const result = await callApi("page", { page: name, argument, schema: schemaName, kept }).catch((error) => error);
+  const result = await callApi("page", { page: name, argument, schema: schemaName, kept, ...readOptions() }).catch(
+    (error) => error,
+  );
   if (refreshIndex !== refreshCount) {
     return;
   }
@@ -152,9 +202,15 @@ async function refreshPage() {
   if (!hasFailed) {
     showPage(name, result);
   }
-  const isFinal = !hasFailed && name === "query" && !isActive(result.content);
-  if (!isFinal && !document.hidden) {
-    refreshTimer = setTimeout(refreshPage, PAGES.get(name).refreshSeconds * 1000);
+  const isFinal = !hasFailed && (name === "query" || name === "record") && !isActive(result.content);
+  if (isFinal || document.hidden) {
+    return;
+  }
+  const { refreshSeconds, showsReplicas } = PAGES.get(name);
+  if (showsReplicas) {
+    watchWorkers(result.silent_workers, Date.now() + refreshSeconds * 1000);
+  } else {
+    refreshTimer = setTimeout(refreshPage, refreshSeconds * 1000);
   }
 }
 
@@ -183,7 +239,8 @@ content.addEventListener("click", ({ target, detail: clickCount }) => {
   }
 });
 filter.addEventListener("input", () => {
-  history.replaceState(null, "", `#${parseLocation()[0]}/${encodeURIComponent(filter.value)}`);
+  const options = location.hash.replace(/^[^?]*/, "");
+  history.replaceState(null, "", `#${parseLocation()[0]}/${encodeURIComponent(filter.value)}${options}`);
   clearTimeout(filterTimer);
   filterTimer = setTimeout(() => {
     shownQueries = [];

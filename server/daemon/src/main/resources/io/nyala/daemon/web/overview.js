@@ -1,4 +1,4 @@
-import { createLineChart } from "./charts.js";
+import { createTrafficCards } from "./charts.js";
 import * as dom from "./dom.js";
 
 const SEVERITIES = ["bad", "warning", "good"];
@@ -23,13 +23,14 @@ function describeService(service) {
   return ["good", service.role === "health" ? "running" : service.leader ? "leader" : "follower"];
 }
 
-function createBanners({ services, workers, read_problem: readProblem }) {
+function createBanners({ services, workers, read_problem: readProblem, write_problem: writeProblem }) {
   const replicas = services.filter((service) => service.role === "catalog");
   const silentCount = replicas.filter((replica) => !replica.answered).length;
   const deadCount = workers.filter((worker) => worker.state === "dead").length;
   const hasLeader = replicas.some((replica) => replica.leader);
   return [
     readProblem && dom.createBanner("bad", `Reads fail: ${readProblem}.`),
+    writeProblem && dom.createBanner("bad", `Writes and schema changes are refused: ${writeProblem}.`),
     !services.some((service) => service.role === "health" && service.answered) &&
       dom.createBanner("bad", "The health service is down. No worker is marked dead and new workers cannot join."),
     !hasLeader &&
@@ -92,32 +93,7 @@ export function renderOverview(overview) {
   return [
     ...createBanners(overview),
     dom.createElement("section", { class: "card" }, figures),
-    dom.createElement(
-      "div",
-      { class: "columns" },
-      dom.createCard(
-        "Latency",
-        createLineChart(
-          latency,
-          [
-            ["p50", "p50", "color-0"],
-            ["p99", "p99", "color-1"],
-          ],
-          dom.formatMillis,
-        ),
-      ),
-      dom.createCard(
-        "Statements per second",
-        createLineChart(
-          latency,
-          [
-            ["rate", "all", "color-0"],
-            ["failure_rate", "failed", "bad"],
-          ],
-          dom.roundFigure,
-        ),
-      ),
-    ),
+    dom.createElement("div", { class: "columns" }, createTrafficCards(latency)),
     dom.createCard(
       `Workers: all ${workers.length}, those with problems first`,
       dom.createElement("div", { class: "cells" }, cells),

@@ -2,13 +2,21 @@ import { createTimeline } from "./charts.js";
 import * as dom from "./dom.js";
 
 const MAX_ROW_COUNT = 200;
-const STATE_CLASSES = { running: "color-0", finished: "good", failed: "bad", canceled: "warning", unknown: "muted" };
+const STATE_CLASSES = {
+  queued: "color-3",
+  running: "color-0",
+  finished: "good",
+  failed: "bad",
+  canceled: "warning",
+  unknown: "muted",
+};
 
-function createState(query) {
+export function createState(query) {
   return dom.createElement(
     "span",
-    { class: STATE_CLASSES[query.state], title: query.error_message ?? "" },
+    { class: STATE_CLASSES[query.state], title: query.error_message ?? query.queue_reason ?? "" },
     query.state,
+    query.cached_result_count > 0 && ", cached",
   );
 }
 
@@ -20,9 +28,7 @@ function createCancelButton(query) {
 
 /** Returns queries in the row order of shownQueries, followed by the new ones. A row that has left the list stays. */
 export function keepRowOrder(shownQueries, queries) {
-  const formerQueries = shownQueries.map((query) =>
-    isActive(query) ? { ...query, state: "unknown" } : query,
-  );
+  const formerQueries = shownQueries.map((query) => (isActive(query) ? { ...query, state: "unknown" } : query));
   const queriesById = new Map([...formerQueries, ...queries].map((query) => [query.query_id, query]));
   return [...queriesById.values()].filter((query, index) => index < MAX_ROW_COUNT || isActive(query));
 }
@@ -67,7 +73,7 @@ function describeUnreportedNodes(query) {
 export function renderQueries(queries) {
   const columns = [
     ["Start", (query) => dom.formatTime(query.start_time / 1000), "optional"],
-    ["State", createState],
+    ["State", createState, "state"],
     ["User", (query) => query.user_name, "optional"],
     ["Statement", (query) => dom.createLink(`#query/${encodeURIComponent(query.query_id)}`, query.text), "statement"],
     ["Duration", (query) => dom.formatMillis(query.elapsed_ms), "number"],
@@ -103,11 +109,20 @@ export function renderQuery(query) {
     Execution: formatDuration(query.execution_nanos),
     CPU: formatDuration(query.cpu_nanos),
     "Rows scanned": formatCount(query.scanned_row_count),
+    "Bytes scanned": formatMeasurement(query, query.scanned_byte_count, dom.formatBytes),
     Nodes: formatCount(query.node_count),
     Attempts: formatCount(query.attempt_count),
+    ...(query.resource_group && { Group: query.resource_group }),
   });
   return [
     query.error_message && dom.createBanner("bad", `${query.sql_state}: ${query.error_message}`),
+    query.queue_reason && dom.createBanner("warning", `Queued: ${query.queue_reason}.`),
+    query.attempt_count > 0 &&
+      !query.plan &&
+      dom.createBanner("warning", [
+        "The coordinator no longer has the profile. It keeps the last 100, and drops them when memory is short. ",
+        dom.createLink(`#record/${encodeURIComponent(query.query_id)}`, "Search the history."),
+      ]),
     dom.createCard(`${query.query_id}, by ${query.user_name} at ${dom.formatTime(query.start_micros / 1000)}`, figures),
     dom.createCard("Statement", dom.createElement("pre", {}, query.text)),
     query.plan &&

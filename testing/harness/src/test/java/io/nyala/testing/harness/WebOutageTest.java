@@ -87,6 +87,20 @@ class WebOutageTest {
         }
     }
 
+    @Test
+    void reportsSilentWorkersAndTheLossOfHalfOfTheWitnesses(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(directory, 4)) {
+            web = new WebClient(cluster);
+            cookie = web.logIn("admin", cluster.getAdminPassword());
+            assertThat(fetchPage("overview")).contains("\"write_problem\":\"\"");
+
+            cluster.killNodes("worker-3", "worker-4");
+
+            assertThat(fetchPage("overview")).contains("\"write_problem\":\"they need 3 of the witnesses");
+            assertThat(fetchPage("queries")).contains("\"worker-3 (", "\"worker-4 (");
+        }
+    }
+
     /** With the default hedging, other replicas scan the files of a frozen worker, whose figures never arrive. */
     @Test
     void showsExactRowCountsOrSaysThatFiguresAreMissing(@TempDir Path directory) throws Exception {

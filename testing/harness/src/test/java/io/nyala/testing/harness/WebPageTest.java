@@ -34,7 +34,12 @@ class WebPageTest {
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
         new ClusterDirectory(directory).createCertificate();
-        cluster = LocalCluster.start(directory, 3);
+        cluster = LocalCluster.start(
+                directory,
+                3,
+                1,
+                512 << 20,
+                Map.of("query-history-days", "30", "query-history-interval", "2s", "slow-statement-threshold", "0s"));
         web = new WebClient(cluster);
         cluster.executeSql(1, "CREATE ROLE analyst LOGIN PASSWORD 'analyst-password'");
         cluster.executeSql(1, "CREATE TABLE \"<b>cargo</b>\" (id bigint, part bigint) PARTITIONED BY (part)");
@@ -42,6 +47,14 @@ class WebPageTest {
                 1, "INSERT INTO \"<b>cargo</b>\" SELECT id, id % 12 FROM generate_series(1, 300000) AS series (id)");
         cluster.executeSql(1, "SELECT count(DISTINCT id) FROM \"<b>cargo</b>\" GROUP BY part");
         cluster.executeSql(1, "SET hedging = off; SELECT sum(id) FROM \"<b>cargo</b>\" GROUP BY id % 7");
+        cluster.executeSql(
+                1,
+                "CREATE RESOURCE GROUP \"<i>etl</i>\" WITH (max_concurrent_queries = 50); ALTER ROLE admin RESOURCE GROUP \"<i>etl</i>\"");
+        Await.waitUntil("a result is cached", () -> {
+            cluster.executeSql(1, "SELECT sum(id * 2) FROM \"<b>cargo</b>\"");
+            return !cluster.executeSql(0, "SELECT FROM system.queries WHERE cached_result_count > 0")
+                    .isEmpty();
+        });
     }
 
     @AfterAll
