@@ -37,7 +37,10 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
     private static final double ROW_OVERHEAD_BYTES = 24;
     private static final double VALUE_BYTES = 16;
     private static final double DELAY_NANOS_PER_ROW_OR_BYTE = 2;
-    private static final double MAX_DELAY_NANOS = 1e9;
+
+    /** Queries at this limit cannot overtake each other. See journal/heavy-queries.md. */
+    private static final double MAX_DELAY_NANOS = 5e9;
+
     private static final double MAX_STATE_BYTES = 1e15;
 
     public static QueryCost estimateCost(PlannedQuery query) {
