@@ -1,5 +1,6 @@
 package io.nyala.plan.routing;
 
+import java.util.Collection;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,25 @@ public record BoundsRouting(
         @Nullable FileRanges senderFiles,
         boolean keepsUnmatchedRows,
         double estimatedRowCount) {
+    private static final int SAMPLED_FILE_COUNT = 8;
+
     /** @param rangesByFileId has no entry for a file in which the key is always NULL */
     public record FileRanges(int scanId, Map<Long, KeyRange> rangesByFileId) {}
+
+    /** Whether a typical sending file intersects most of the receiving files, so that its bounds say nothing about skew. */
+    public boolean hasUnclusteredSenders() {
+        if (senderFiles == null) {
+            return true;
+        }
+        Collection<KeyRange> receiverRanges = receiverFiles.rangesByFileId().values();
+        double meanOverlapCount = senderFiles.rangesByFileId().values().stream()
+                .limit(SAMPLED_FILE_COUNT)
+                .mapToLong(sent -> receiverRanges.stream()
+                        .filter(received ->
+                                sent.minimum() <= received.maximum() && received.minimum() <= sent.maximum())
+                        .count())
+                .average()
+                .orElse(0);
+        return 2 * meanOverlapCount > receiverRanges.size();
+    }
 }

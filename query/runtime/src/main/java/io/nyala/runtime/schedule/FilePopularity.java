@@ -7,7 +7,8 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /** How often this coordinator has recently scanned each file in a query over few files. Thread-safe. */
 public final class FilePopularity {
-    private static final long PERIOD_NANOS = 15_000_000_000L;
+    /** Each of 250 coordinators must see MIN_SCAN_COUNT scans of a file that the cluster scans ten times a second. */
+    private static final long PERIOD_NANOS = 60_000_000_000L;
     /** Fewer scans than this say little about a rate. */
     private static final int MIN_SCAN_COUNT = 3;
 

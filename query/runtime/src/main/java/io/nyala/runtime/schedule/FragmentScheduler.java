@@ -26,12 +26,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /** Places the fragments of one attempt on workers. It does no I/O. */
 public final class FragmentScheduler {
 
     private static final int MAX_HOT_SCAN_FILE_COUNT = 40;
+    private static final int MAX_SKEWED_SCAN_FILE_COUNT = 256;
     private static final double RECEIVED_BYTE_NANOS = 4;
     /** The coordinator's processor time for one node's start message and report. */
     private static final double COORDINATION_NANOS = 300_000;
@@ -39,6 +41,9 @@ public final class FragmentScheduler {
     private static final double CACHED_WORK_SHARE = 0.1;
 
     private static final double ROUTED_ROW_NANOS = 20;
+
+    /** ROUTED_ROW_NANOS with the network's time, for a node that gets the rows of all senders. */
+    private static final double SKEWED_ROW_NANOS = 80;
 
     private final List<Fragment> fragments;
     private final IntFunction<List<ScanFile>> scanFiles;
@@ -193,8 +198,10 @@ public final class FragmentScheduler {
                                 .toList());
                 continue;
             }
+            double skewNanos =
+                    isLargeCluster() && files.size() <= MAX_SKEWED_SCAN_FILE_COUNT ? estimateSkewNanos(scan) : 0;
             // A later attempt reads only replicas, so that a failed or slow transfer does not recur.
-            boolean mayCopy = files.size() <= MAX_HOT_SCAN_FILE_COUNT
+            boolean mayCopy = (files.size() <= MAX_HOT_SCAN_FILE_COUNT || skewNanos > 0)
                     && isLargeCluster()
                     && input.exclusions().isEmpty();
             double routedRowNanos = estimateRoutedRowNanos(scan, files);
@@ -210,7 +217,7 @@ public final class FragmentScheduler {
                 double workNanos = workEstimator.applyAsDouble(file);
                 Participant node = affinity == null ? null : chooser.findStateHolder(file, affinity);
                 if (node == null) {
-                    node = chooser.chooseReplica(scan.tableName(), file, workNanos, mayCopy);
+                    node = chooser.chooseReplica(scan.tableName(), file, workNanos, mayCopy, skewNanos);
                 } else {
                     workNanos *= CACHED_WORK_SHARE;
                     chooser.addWork(node, workNanos);
@@ -229,13 +236,7 @@ public final class FragmentScheduler {
 
     /** Returns the time per row of files that their nodes spend on the rows that are routed to them. */
     private double estimateRoutedRowNanos(TableScan scan, List<ScanFile> files) {
-        double routedRowCount = 0;
-        for (Fragment fragment : fragments) {
-            BoundsRouting routing = fragment.routing();
-            if (routing != null && routing.receiverFiles().scanId() == scan.scanId()) {
-                routedRowCount += routing.estimatedRowCount();
-            }
-        }
+        double routedRowCount = sumRoutedRows(scan, _ -> true);
         return routedRowCount == 0
                 ? 0
                 : ROUTED_ROW_NANOS
@@ -244,6 +245,22 @@ public final class FragmentScheduler {
                                 + files.stream()
                                         .mapToLong(ScanFile::getLiveRowCount)
                                         .sum());
+    }
+
+    /** Returns the time of the rows routed to scan that may all have the keys of one file, as a fact table's may. */
+    private double estimateSkewNanos(TableScan scan) {
+        return SKEWED_ROW_NANOS * sumRoutedRows(scan, BoundsRouting::hasUnclusteredSenders) / input.processorCount();
+    }
+
+    private double sumRoutedRows(TableScan scan, Predicate<BoundsRouting> isCounted) {
+        double rowCount = 0;
+        for (Fragment fragment : fragments) {
+            BoundsRouting routing = fragment.routing();
+            if (routing != null && routing.receiverFiles().scanId() == scan.scanId() && isCounted.test(routing)) {
+                rowCount += routing.estimatedRowCount();
+            }
+        }
+        return rowCount;
     }
 
     private int countFiles() {

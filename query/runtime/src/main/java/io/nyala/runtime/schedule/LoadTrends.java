@@ -6,11 +6,11 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Each worker's load over the last half minute. The broadcast load covers a few seconds, so coordinators that follow it
+ * Each worker's load over the last minute. The broadcast load covers a few seconds, so coordinators that follow it
  * alone all avoid a weak worker, find it idle, and overload it again. See journal/load-oscillation.md. Thread-safe.
  */
 public final class LoadTrends {
-    private static final double READING_WEIGHT = 0.05;
+    private static final double READING_WEIGHT = 0.025;
     private static final double HALF_SPEED_LOAD = 25;
     /** A backlog says no more about a worker's capacity than saturation does. */
     private static final int MAX_LOAD = 300;

@@ -34,10 +34,13 @@ final class ReplicaChooser {
     private static final double UNUSED_WORKER_PENALTY = 20;
     private static final double RECEIVER_SPEED_EXPONENT = 3;
     private static final double JITTER = 0.2;
-    /** For a query over few files, which takes the best replica of each however small its lead, in a busy cluster. */
-    private static final double MAX_JITTER = 1.5;
+    /**
+     * A query over few files takes the best replica of each, however small its lead. In a busy cluster its slowdowns get
+     * log-normal noise of up to this standard deviation, so that a worker's share changes gradually with its load.
+     */
+    private static final double MAX_NOISE_DEVIATION = 0.6;
 
-    private static final double JITTER_PER_LOAD = 0.05;
+    private static final double NOISE_DEVIATION_PER_LOAD = 0.015;
 
     /** With this many files, shares follow the workers' speeds, and jitter would only unbalance them. */
     private static final int PROPORTIONAL_FILES_PER_WORKER = 16;
@@ -69,6 +72,7 @@ final class ReplicaChooser {
     private final double occupyingWorkNanos;
     private final boolean isLargeCluster;
     private final double jitter;
+    private final double noiseDeviation;
     private final double openingNanos;
     private double assignedWorkNanos;
 
@@ -87,9 +91,11 @@ final class ReplicaChooser {
         int workerCount = input.view().getWorkers().size();
         isLargeCluster = workerCount >= LARGE_CLUSTER_WORKER_COUNT;
         occupyingWorkNanos = isLargeCluster ? Double.POSITIVE_INFINITY : workerCount * MIN_OCCUPYING_NANOS;
-        jitter = isLargeCluster && fileCount < workerCount
-                ? Math.clamp(JITTER_PER_LOAD * input.history().loadTrends().getMeanLoad(), JITTER, MAX_JITTER)
-                : isLargeCluster && fileCount >= PROPORTIONAL_FILES_PER_WORKER * workerCount ? 0 : JITTER;
+        noiseDeviation = isLargeCluster && fileCount < workerCount
+                ? Math.min(
+                        NOISE_DEVIATION_PER_LOAD * input.history().loadTrends().getMeanLoad(), MAX_NOISE_DEVIATION)
+                : 0;
+        jitter = isLargeCluster && fileCount >= PROPORTIONAL_FILES_PER_WORKER * workerCount ? 0 : JITTER;
         openingNanos = input.nodeOpeningNanos()
                 * (isLargeCluster ? 1 + STREAM_OPENING_SHARE * (receiverCount - 1) / input.processorCount() : 1);
         useWorker(getCandidate(input.localWorker()));
@@ -107,8 +113,11 @@ final class ReplicaChooser {
         isWide = evenShareNanos > openingNanos || 2 * participants.size() > workerCount;
     }
 
-    /** @param mayCopy whether a hot file may be scanned from the cache of a worker that has no replica */
-    Participant chooseReplica(String tableName, ScanFile file, double workNanos, boolean mayCopy) {
+    /**
+     * @param mayCopy whether a hot file may be scanned from the cache of a worker that has no replica
+     * @param skewNanos the further work of file if all the rows that are routed to its scan have its keys
+     */
+    Participant chooseReplica(String tableName, ScanFile file, double workNanos, boolean mayCopy, double skewNanos) {
         Participant best = null;
         double bestCost = Double.POSITIVE_INFINITY;
         for (Participant candidate : getReplicaCandidates(file)) {
@@ -129,7 +138,7 @@ final class ReplicaChooser {
             addWork(preferred, workNanos);
             return preferred;
         }
-        Participant cachingWorker = mayCopy ? findCachingWorker(file, workNanos, best, bestCost) : null;
+        Participant cachingWorker = mayCopy ? findCachingWorker(file, workNanos, skewNanos, best, bestCost) : null;
         if (cachingWorker != null) {
             cachingWorker.sourceNamesByFileId.put(file.fileId(), rankReplicas(tableName, file));
             best = cachingWorker;
@@ -241,13 +250,14 @@ final class ReplicaChooser {
      * replica. The candidates follow from the file id, so all coordinators use the same few copies.
      */
     private @Nullable Participant findCachingWorker(
-            ScanFile file, double workNanos, Participant replica, double replicaCost) {
+            ScanFile file, double workNanos, double skewNanos, Participant replica, double replicaCost) {
         if (workNanos < MIN_CACHED_WORK_NANOS || file.sizeBytes() > MAX_CACHED_FILE_BYTES) {
             return null;
         }
         List<WorkerInfo> workers = input.view().getWorkers();
         // Sessions are spread over all workers, so this coordinator sees its share of the scans.
-        double busyShare = input.history().popularity().recordScan(file.fileId()) * workers.size() * workNanos;
+        double busyShare =
+                input.history().popularity().recordScan(file.fileId()) * workers.size() * (workNanos + skewNanos);
         List<String> replicaNames = input.replicaSets().listFileHolders(file);
         int copyCount = (int) Math.min(MAX_COPY_COUNT, busyShare / SHARE_PER_COPY - replicaNames.size());
         if (replica.worker.load() < LoadLevels.HOT_REPLICA) {
@@ -328,7 +338,10 @@ final class ReplicaChooser {
                 ? input.history().loadTrends().getSlowdown(worker.name()) * (1 + worker.load() / LoadLevels.BACKLOG)
                 : 1 + worker.load() / LoadLevels.HALF_SPEED;
         return Math.min(slowdown, MAX_LOAD_PENALTY)
-                * (1 + jitter * input.random().nextDouble());
+                * (1 + jitter * input.random().nextDouble())
+                * (noiseDeviation == 0
+                        ? 1
+                        : Math.exp(noiseDeviation * input.random().nextGaussian()));
     }
 
     private double getReplicaPenalty(Participant candidate, ScanFile file) {

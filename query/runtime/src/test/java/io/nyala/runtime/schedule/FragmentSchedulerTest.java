@@ -10,8 +10,12 @@ import io.nyala.health.WorkerState;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.routing.BoundsRouting;
+import io.nyala.plan.routing.BoundsRouting.FileRanges;
+import io.nyala.plan.routing.KeyRange;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.NodeIdentity;
 import java.util.ArrayList;
@@ -29,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FragmentSchedulerTest {
     private static final int WORKER_COUNT = 250;
@@ -201,12 +206,7 @@ class FragmentSchedulerTest {
 
     @Test
     void onlyAPopularFileOnBusyReplicasIsScannedFromACache() {
-        for (int index = 40; index < 43; index++) {
-            WorkerInfo worker = workers.get(index);
-            workers.set(
-                    index,
-                    new WorkerInfo(worker.name(), 1, worker.address(), "rack", WorkerState.ALIVE, 100, false, false));
-        }
+        recordLoads(1, index -> index >= 40 && index < 43 ? 100 : 0);
         List<DataFile> files = List.of(new DataFile(5, 1, 1_000_000, 0, 40, 0, List.of()));
         List<Participant> scanners = Stream.generate(() ->
                         createSchedule(files, 0).nodesByFragmentId().get(2).getFirst())
@@ -217,6 +217,49 @@ class FragmentSchedulerTest {
                 .containsExactlyInAnyOrder("worker-40", "worker-41", "worker-42");
         exclusions.avoidWorker("worker-99");
         assertThat(createSchedule(files, 0).participants()).noneMatch(Participant::readsRemoteFiles);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileThatMayReceiveAllRoutedRowsIsScannedFromACache(boolean areSendersClustered) {
+        recordLoads(1, index -> index >= 40 && index < 43 ? 300 : 0);
+        List<DataFile> files = createFiles(77, 200_000, WORKER_COUNT);
+        Map<Long, KeyRange> ranges = files.stream()
+                .collect(Collectors.toMap(DataFile::fileId, file -> new KeyRange(file.fileId(), file.fileId())));
+        Map<Long, KeyRange> sentRanges = new HashMap<>(ranges);
+        sentRanges.replaceAll((_, range) -> areSendersClustered ? range : KeyRange.ALL);
+        PlanNode consumer = new PlanNode.UnionAll(
+                List.of(
+                        new TableScan(0, 1, "accounts", List.of(), Literal.TRUE, List.of(), false),
+                        new RemoteSource(2, List.of())),
+                List.of(List.of(), List.of()),
+                List.of());
+        DistributedPlan plan = new DistributedPlan(List.of(
+                new Fragment(
+                        0,
+                        new RemoteSource(1, List.of()),
+                        Fragment.Placement.COORDINATOR,
+                        Fragment.Output.RESULT,
+                        List.of(),
+                        0,
+                        0),
+                new Fragment(1, consumer, Fragment.Placement.SOURCE, Fragment.Output.BROADCAST, List.of(), 0, 1),
+                new Fragment(
+                        2,
+                        new TableScan(1, 2, "payments", List.of(), Literal.TRUE, List.of(), false),
+                        Fragment.Placement.SOURCE,
+                        Fragment.Output.BOUNDS,
+                        List.of(),
+                        0,
+                        2,
+                        new BoundsRouting(new FileRanges(0, ranges), new FileRanges(1, sentRanges), false, 1e6))));
+
+        assertThat(createSchedule(plan, files).participants()).noneMatch(Participant::readsRemoteFiles);
+        assertThat(Stream.generate(() -> createSchedule(plan, files))
+                        .limit(3)
+                        .flatMap(schedule -> schedule.participants().stream())
+                        .anyMatch(Participant::readsRemoteFiles))
+                .isEqualTo(!areSendersClustered);
     }
 
     @Test
@@ -239,9 +282,9 @@ class FragmentSchedulerTest {
     void aWorkerThatWasOverloadedDoesNotGetItsFullShareAsSoonAsItIsIdle() {
         List<DataFile> files = createFiles(25_000, 100_000, WORKER_COUNT);
         recordLoads(1, _ -> 0);
-        recordLoads(10, index -> index == 7 ? 2000 : 0);
+        recordLoads(20, index -> index == 7 ? 2000 : 0);
 
-        recordLoads(5, _ -> 0);
+        recordLoads(10, _ -> 0);
         assertThat(countFiles(createSchedule(files, 0), "worker-7")).isBetween(15, 45);
         recordLoads(80, _ -> 0);
         assertThat(countFiles(createSchedule(files, 0), "worker-7")).isGreaterThan(75);
@@ -352,6 +395,10 @@ class FragmentSchedulerTest {
                         shuffleBytes,
                         1),
                 new Fragment(2, scan, Fragment.Placement.SOURCE, Fragment.Output.HASH, List.of(), 0, 0)));
+        return createSchedule(plan, files);
+    }
+
+    private Schedule createSchedule(DistributedPlan plan, List<DataFile> files) {
         SchedulingInput input = new SchedulingInput(
                 new MembershipView(workers, calibrationMicros),
                 workers.getFirst(),
