@@ -6,7 +6,7 @@ SELECT
   row_index AS sale_id,
   TIMESTAMP '2026-01-01' + to_seconds(row_index * 31536000 // ${rows}) AS sold_at,
   (floor(pow(${rows} * ${cardinality}, draw_fraction(row_index, 1)))::BIGINT * 48271 % 2147483647)::INTEGER AS customer_id,
-  draw_skewed(row_index, 2, 400000)::INTEGER AS product_id,
+  draw_skewed(row_index, 2, 400000 * ${cardinality})::INTEGER AS product_id,
   draw_uniform(row_index, 3, 5000)::INTEGER AS store_id,
   if(draw_flag(row_index, 4, 0.5), 0, draw_uniform(row_index, 5, 50000))::INTEGER AS promotion_id,
   draw_bits(draw_uniform(row_index, 6, 500000 * ${cardinality}), 7) AS card_number,
@@ -31,7 +31,7 @@ FROM row_indexes WHERE row_index % 8 = 7;
 -- name: reviews
 SELECT
   row_index AS review_id,
-  draw_skewed(row_index, 2, 400000)::INTEGER AS product_id,
+  draw_skewed(row_index, 2, 400000 * ${cardinality})::INTEGER AS product_id,
   format_word(draw_skewed(row_index, 30, 500000)) || '@' || format_word(draw_skewed(row_index, 30, 500000) % 97) || '.example' AS author,
   (5 - draw_skewed(row_index, 31, 5))::INTEGER AS rating,
   TIMESTAMP '2026-01-01' + to_seconds(draw_uniform(row_index, 32, 31536000)) AS posted_at,
@@ -54,7 +54,7 @@ SELECT
   'brand ' || product % 2000 AS brand,
   draw_skewed(product % 2000, 52, 10000)::INTEGER AS supplier_id,
   product < 400 AS is_featured
-FROM range(400000) AS indexes (product);
+FROM range(ceil(400000 * ${cardinality})::BIGINT) AS indexes (product);
 
 -- name: categories
 SELECT category::INTEGER AS category_id, 'category ' || category AS category_name, 'department ' || category // 20 AS department
@@ -76,4 +76,4 @@ FROM range(50000) AS indexes (promotion);
 -- name: audits
 SELECT audit AS audit_id, draw_uniform(audit, 60, 5000)::INTEGER AS store_id, draw_words(audit, 61, 3, ' ') AS finding,
   if(draw_flag(audit, 63, 0.9998), 'passed', 'failed') AS outcome
-FROM range(500000) AS indexes (audit);
+FROM range(ceil(500000 * ${cardinality})::BIGINT) AS indexes (audit);

@@ -16,11 +16,11 @@ import picocli.CommandLine.Option;
         name = "synthetic",
         showDefaultValues = true,
         description = {
-            "Runs web analytics or sensor queries on Nyala and DuckDB, alternately and on the same seeded Parquet files.",
+            "Runs web analytics, sensor or retail queries on Nyala and DuckDB, alternately and on the same seeded Parquet files.",
             "Every answer is checked against DuckDB. To choose the cores, start this command with taskset."
         })
 public final class SyntheticCommand implements Callable<Integer> {
-    @Option(names = "--suite", description = "clicks or sensors.")
+    @Option(names = "--suite", description = "clicks, sensors or market.")
     private SyntheticSuite.Subject subject = SyntheticSuite.Subject.CLICKS;
 
     @Option(

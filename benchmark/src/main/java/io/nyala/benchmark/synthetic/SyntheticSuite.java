@@ -35,7 +35,9 @@ public final class SyntheticSuite implements QuerySuite {
         /** The query shapes of ClickBench. */
         CLICKS(Map.of("rows", "12000000", "file_rows", "480000", "order", "entity", "null_fraction", "0")),
         /** The query shapes of the Time Series Benchmark Suite. */
-        SENSORS(Map.of("rows", "48000000", "file_rows", "960000", "order", "time", "null_fraction", "0.02"));
+        SENSORS(Map.of("rows", "48000000", "file_rows", "960000", "order", "time", "null_fraction", "0.02")),
+        /** Joins of several fact tables with frequent keys and correlated filters, and each other operator on skewed data. */
+        MARKET(Map.of("rows", "24000000", "file_rows", "1500000", "order", "time", "null_fraction", "0.02"));
 
         @SuppressWarnings("ImmutableEnumChecker") // Map.of is immutable.
         private final Map<String, String> defaultShape;

@@ -14,6 +14,7 @@ import io.nyala.execution.task.TaskGroup;
 import io.nyala.function.EvaluationContext;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.RowLimit;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -42,6 +43,12 @@ final class FragmentExecution {
         }
         nodesInPreOrder = PlanTraversal.listNodes(assignment.fragment().root());
         nodesInPreOrder.forEach(node -> nodeStatistics.put(node, new NodeStatistics()));
+        for (int index = 0; index < assignment.rowLimits().size(); index++) {
+            RowLimit limit = assignment.rowLimits().get(index);
+            if (limit.fragmentId() == fragmentId) {
+                getNodeStatistics(nodesInPreOrder.get(limit.nodeIndex())).limitOutput(limit.maxRowCount(), index);
+            }
+        }
     }
 
     void startPipelines(

@@ -37,6 +37,8 @@ public enum OptionalRule {
     FILTER_TOP_GROUPS,
     GATHER_SMALL_INPUTS,
     DISTRIBUTE_SORTS,
+    SAMPLE_JOINS,
+    REVISE_JOINS,
     /** If disabled, the rules that depend on estimates apply wherever they are valid, so small test data reaches them. */
     CHECK_BENEFITS
 }

@@ -18,15 +18,20 @@ public record PlannedQuery(
         DistributedPlan plan,
         List<ScanFiles> scans,
         IdentityHashMap<PlanNode, Double> estimatedRowCounts,
-        List<KeyQuery> keyQueries)
+        List<KeyQuery> keyQueries,
+        PlanChecks checks)
         implements PlanPrinter.Annotations {
     public PlannedQuery(
             DistributedPlan plan, List<ScanFiles> scans, IdentityHashMap<PlanNode, Double> estimatedRowCounts) {
-        this(plan, scans, estimatedRowCounts, List.of());
+        this(plan, scans, estimatedRowCounts, List.of(), PlanChecks.NONE);
     }
 
     public PlannedQuery withKeyQueries(List<KeyQuery> newKeyQueries) {
-        return new PlannedQuery(plan, scans, estimatedRowCounts, newKeyQueries);
+        return new PlannedQuery(plan, scans, estimatedRowCounts, newKeyQueries, checks);
+    }
+
+    public PlannedQuery withChecks(PlanChecks newChecks) {
+        return new PlannedQuery(plan, scans, estimatedRowCounts, keyQueries, newChecks);
     }
 
     @Override

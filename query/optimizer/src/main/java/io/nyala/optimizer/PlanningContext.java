@@ -21,6 +21,10 @@ public record PlanningContext(
         int workerCount,
         long nodeMemoryBytes,
         Set<OptionalRule> disabledRules) {
+    public PlanningContext withAllocator(ColumnAllocator allocator) {
+        return new PlanningContext(snapshot, evaluationContext, allocator, workerCount, nodeMemoryBytes, disabledRules);
+    }
+
     /** Whether to apply a valid rewrite for which the estimates say isBeneficial. */
     public boolean acceptsRewrite(boolean isBeneficial) {
         return isBeneficial || !isEnabled(OptionalRule.CHECK_BENEFITS);

@@ -26,6 +26,13 @@ public final class ColumnAllocator {
         this.monitor = monitor;
     }
 
+    /** Returns an independent allocator that issues the ids which this one will issue next. */
+    public ColumnAllocator createCopy() {
+        ColumnAllocator copy = new ColumnAllocator(monitor);
+        copy.nextId = nextId;
+        return copy;
+    }
+
     public Column allocateColumn(String name, DataType type) {
         if (nextId % CANCELLATION_CHECK_INTERVAL == 0) {
             monitor.checkCancellation();

@@ -4,6 +4,7 @@ import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.memory.MemoryContentionException;
+import io.nyala.execution.pipeline.RowLimitException;
 import io.nyala.rpc.ConnectionClosedException;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.worker.proto.Failure;
@@ -32,7 +33,10 @@ public final class Failures {
         Failure.Kind kind = exception.hasKind(ErrorKind.STOPPED_NODE) || exception.hasKind(ErrorKind.DISK_FAILURE)
                 ? Failure.Kind.NODE
                 : Failure.Kind.STATEMENT;
-        return createFailure(kind, localName, exception);
+        Failure failure = createFailure(kind, localName, exception);
+        return exception instanceof RowLimitException limit
+                ? failure.toBuilder().setRowLimitIndex(limit.getLimitIndex()).build()
+                : failure;
     }
 
     public static Failure createFailure(Failure.Kind kind, String workerName, NyalaException cause) {
@@ -59,6 +63,9 @@ public final class Failures {
     }
 
     public static NyalaException createException(Failure failure) {
+        if (failure.hasRowLimitIndex()) {
+            return new RowLimitException(failure.getRowLimitIndex());
+        }
         if (failure.getIsMemoryContention()) {
             return new MemoryContentionException(failure.getMessage());
         }

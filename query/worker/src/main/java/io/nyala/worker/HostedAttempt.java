@@ -242,7 +242,8 @@ final class HostedAttempt implements StreamListener {
                 ? Objects.requireNonNull(resultSink)
                 : openOutbox(assignment, work);
         return new FragmentAssignment(
-                fragment, splits, sources, sink, assignment.instancesPerNode(), assignment.getWriteContext());
+                        fragment, splits, sources, sink, assignment.instancesPerNode(), assignment.getWriteContext())
+                .withRowLimits(RowLimitCodec.readLimits(assignment.resources()));
     }
 
     private Outbox openOutbox(NodeAssignment assignment, FragmentWork work) {

@@ -7,12 +7,15 @@ import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.security.PolicyGuard;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.execution.pipeline.RowLimitException;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.relation.TableHistory;
 import io.nyala.optimizer.KeyQuery;
+import io.nyala.optimizer.PlanChecks;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.planner.AdaptivePlanner;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.planner.SecurityBarriers;
 import io.nyala.plan.DistributedPlan;
@@ -30,6 +33,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +70,11 @@ public final class PlanRunner implements SourceQuery.Runner {
             statement.recordRead(planScope.committedSnapshot(), tableId, true);
         }
         PlanningContext context = createPlanningContext(planScope);
+        AdaptivePlanner planner = new AdaptivePlanner(root, resultColumns, context);
         PlannedQuery query = prepared != null && prepared.recordPlanning()
                 ? session.getServices().preparedPlans().planQuery(session.getRoleId(), root, resultColumns, context)
                 : QueryPlanner.planQuery(root, resultColumns, context);
-        return new Plan(planScope, query, root);
+        return new Plan(planScope, query, root, planner);
     }
 
     @Override
@@ -109,30 +114,52 @@ public final class PlanRunner implements SourceQuery.Runner {
                 record.setPlanFingerprint(fingerprint);
             }
         });
-        PlannedQuery restricted = plan.query();
-        for (KeyQuery keyQuery : plan.query().keyQueries()) {
-            restricted = applyKeyQuery(keyQuery, restricted, plan);
+        AdaptivePlanner planner = plan.planner();
+        if (planner == null || options.maxAttemptCount() == 1) {
+            return runRestricted(plan.query().withChecks(PlanChecks.NONE), plan, options);
+        }
+        PlannedQuery query = plan.query();
+        if (query.checks().isSampledFirst()) {
+            query = Objects.requireNonNullElse(planner.reviseBySamples(sample -> fetchRows(sample, plan)), query);
+        }
+        while (true) {
+            try {
+                return runRestricted(query, plan, options);
+            } catch (RowLimitException e) {
+                query = planner.reviseAfterLimit(e.getLimitIndex(), sample -> fetchRows(sample, plan));
+            }
+        }
+    }
+
+    private QueryResult runRestricted(PlannedQuery query, Plan plan, RunOptions options) {
+        PlannedQuery restricted = query;
+        for (KeyQuery keyQuery : query.keyQueries()) {
+            List<List<Object>> rows = fetchRows(keyQuery.getQuery(), plan);
+            restricted = rows == null ? restricted : keyQuery.restrictScans(restricted, rows);
         }
         return runFragments(restricted, plan, options);
     }
 
-    private PlannedQuery applyKeyQuery(KeyQuery keyQuery, PlannedQuery query, Plan plan) {
-        List<DataType> types = keyQuery.getQuery().plan().getRootFragment().root().getOutputColumns().stream()
+    /** Has the contract of SampleRunner.fetchRows. */
+    private @Nullable List<List<Object>> fetchRows(PlannedQuery query, Plan plan) {
+        List<DataType> types = query.plan().getRootFragment().root().getOutputColumns().stream()
                 .map(Expression.Column::type)
                 .toList();
         List<List<Object>> rows = new ArrayList<>();
-        try (QueryResult result = runFragments(keyQuery.getQuery(), plan, getRunOptions(true, false))) {
+        try (QueryResult result = runFragments(query, plan, getRunOptions(true, false))) {
             result.rows()
                     .readBatches()
                     .forEachRemaining(batch ->
                             IntStream.range(0, batch.rowCount()).forEach(row -> rows.add(batch.getRow(types, row))));
+        } catch (RowLimitException _) {
+            return null;
         } catch (NyalaException e) {
             if (e.getSqlState().isDataException() || e.hasKind(ErrorKind.TOO_MANY_ROWS)) {
-                return query; // The statement raises the error itself if it reaches that row.
+                return null; // The statement raises the error itself if it reaches that row.
             }
             throw e;
         }
-        return keyQuery.restrictScans(query, rows);
+        return rows;
     }
 
     private QueryResult runFragments(PlannedQuery fragments, Plan plan, RunOptions options) {

@@ -16,6 +16,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.planner.AdaptivePlanner;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.PlanNode;
@@ -51,7 +52,16 @@ public final class StatementContext {
     private @Nullable TrackedQuery trackedQuery;
 
     /** A plan with the scope that it was made in. */
-    public record Plan(SnapshotScope scope, PlannedQuery query, PlanNode analyzedRoot) {}
+    public record Plan(
+            SnapshotScope scope,
+            PlannedQuery query,
+            PlanNode analyzedRoot,
+            @Nullable AdaptivePlanner planner) {
+        /** Creates a plan that is never revised. */
+        public Plan(SnapshotScope scope, PlannedQuery query, PlanNode analyzedRoot) {
+            this(scope, query, analyzedRoot, null);
+        }
+    }
 
     StatementContext(Session session, String text, Parameters parameters) {
         this(session, text, parameters, null);

@@ -8,6 +8,8 @@ import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.query.Explainable;
 import io.nyala.optimizer.KeyQuery;
+import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.planner.AdaptivePlanner;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.planner.SecurityBarriers;
 import io.nyala.parser.ast.Statement;
@@ -58,6 +60,9 @@ final class ExplainCommand implements Command {
     public CommandResult execute(StatementContext context) {
         StatementContext.Plan plan = explained.getPlan(context);
         PlanPrinter.Annotations annotations = isAnalyze ? explained.runProfiled(context) : plan.query();
+        List<PlannedQuery> revisions =
+                plan.planner() instanceof AdaptivePlanner planner ? planner.getRevisions() : List.of();
+        PlannedQuery query = revisions.isEmpty() ? plan.query() : revisions.getLast();
         List<String> lines = new ArrayList<>();
         if (SecurityBarriers.countBarriers(plan.analyzedRoot()) > 0) {
             lines.addAll(QueryPlanner.explainWithoutData(
@@ -68,15 +73,16 @@ final class ExplainCommand implements Command {
             }
         } else if (isJson) {
             lines.add(JsonPlan.formatPlan(
-                    plan.query(),
-                    annotations,
-                    isAnalyze ? context.getTrackedQuery().getInfo() : null));
+                    query, annotations, isAnalyze ? context.getTrackedQuery().getInfo() : null));
         } else {
-            lines.addAll(PlanPrinter.formatPlan(plan.query().plan(), annotations));
-            for (KeyQuery keyQuery : plan.query().keyQueries()) {
+            lines.addAll(PlanPrinter.formatPlan(query.plan(), annotations));
+            for (KeyQuery keyQuery : query.keyQueries()) {
                 lines.add("Key query, run first, restricts " + keyQuery.describeTargets());
                 PlanPrinter.formatPlan(keyQuery.getQuery().plan(), keyQuery.getQuery())
                         .forEach(line -> lines.add("  " + line));
+            }
+            if (!revisions.isEmpty()) {
+                lines.add("Plan Revisions: " + revisions.size());
             }
             if (isAnalyze) {
                 lines.addAll(formatPhases(context.getTrackedQuery().getInfo()));

@@ -6,6 +6,7 @@ import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.execution.write.WriteContext;
 import io.nyala.plan.Fragment;
+import io.nyala.plan.RowLimit;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param instanceCount the tasks per pipeline, or AUTOMATIC_INSTANCE_COUNT to follow the cores and the input size
  * @param writeContext required if the fragment has a TableWrite
  * @param aggregateCache null not to cache partial aggregates
+ * @param rowLimits those of all fragments of the plan
  */
 public record FragmentAssignment(
         Fragment fragment,
@@ -26,7 +28,8 @@ public record FragmentAssignment(
         ExchangeSink sink,
         int instanceCount,
         @Nullable WriteContext writeContext,
-        @Nullable AggregateCache aggregateCache) {
+        @Nullable AggregateCache aggregateCache,
+        List<RowLimit> rowLimits) {
     public static final int AUTOMATIC_INSTANCE_COUNT = 0;
 
     public FragmentAssignment(
@@ -36,10 +39,15 @@ public record FragmentAssignment(
             ExchangeSink sink,
             int instanceCount,
             @Nullable WriteContext writeContext) {
-        this(fragment, splits, sources, sink, instanceCount, writeContext, null);
+        this(fragment, splits, sources, sink, instanceCount, writeContext, null, List.of());
     }
 
     public FragmentAssignment withCache(AggregateCache cache) {
-        return new FragmentAssignment(fragment, splits, sources, sink, instanceCount, writeContext, cache);
+        return new FragmentAssignment(fragment, splits, sources, sink, instanceCount, writeContext, cache, rowLimits);
+    }
+
+    public FragmentAssignment withRowLimits(List<RowLimit> limits) {
+        return new FragmentAssignment(
+                fragment, splits, sources, sink, instanceCount, writeContext, aggregateCache, limits);
     }
 }

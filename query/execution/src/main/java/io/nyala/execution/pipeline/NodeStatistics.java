@@ -11,6 +11,9 @@ public final class NodeStatistics {
     private final AtomicLong cpuNanos;
     private final Map<String, Long> counters = new ConcurrentHashMap<>();
 
+    private volatile long maxRowCount = Long.MAX_VALUE;
+    private volatile int limitIndex;
+
     public NodeStatistics() {
         this(new AtomicLong());
     }
@@ -24,9 +27,17 @@ public final class NodeStatistics {
         return new NodeStatistics(cpuNanos);
     }
 
+    /** Makes recordOutput throw a RowLimitException with newLimitIndex beyond newMaxRowCount rows. */
+    public void limitOutput(long newMaxRowCount, int newLimitIndex) {
+        limitIndex = newLimitIndex;
+        maxRowCount = newMaxRowCount;
+    }
+
     public void recordOutput(long rowCount, long byteCount) {
-        outputRowCount.addAndGet(rowCount);
         outputBytes.addAndGet(byteCount);
+        if (outputRowCount.addAndGet(rowCount) > maxRowCount) {
+            throw new RowLimitException(limitIndex);
+        }
     }
 
     public void addCpuNanos(long elapsedNanos) {

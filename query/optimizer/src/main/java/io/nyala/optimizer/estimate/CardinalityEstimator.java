@@ -54,6 +54,7 @@ import java.util.Set;
 public final class CardinalityEstimator {
     private static final double DEFAULT_SET_SIZE = 10;
     private static final double DEFAULT_ITERATION_COUNT = 10;
+    private static final int MAX_CORRECTION_STEP_COUNT = 3;
     /** Each instance of a RankFilter passes the best rows so far, not only the best overall. */
     private static final double RANK_FILTER_EXCESS = 10;
 
@@ -63,14 +64,37 @@ public final class CardinalityEstimator {
     private final PartitionPruner pruner;
     private final SharedPlans sharedPlans;
     private final CostModel costModel;
+    private final Corrections corrections;
     private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
 
     public CardinalityEstimator(
-            PlanningContext context, PartitionPruner pruner, SharedPlans sharedPlans, CostModel costModel) {
+            PlanningContext context,
+            PartitionPruner pruner,
+            SharedPlans sharedPlans,
+            CostModel costModel,
+            Corrections corrections) {
+        this.corrections = corrections;
         this.context = context;
         this.costModel = costModel;
         this.pruner = pruner;
         this.sharedPlans = sharedPlans;
+    }
+
+    public Corrections getCorrections() {
+        return corrections;
+    }
+
+    /** Makes rowCount the estimate of node, in this plan and in later plans of the statement. */
+    public void correctEstimate(PlanNode node, double rowCount) {
+        // An estimate below one row has been rounded up, so one factor may not suffice.
+        for (int step = 0; step < MAX_CORRECTION_STEP_COUNT; step++) {
+            double estimatedRowCount = estimateNode(node).rowCount();
+            corrections.addFactor(node, rowCount / estimatedRowCount);
+            estimates.clear();
+            if (estimatedRowCount > 1) {
+                return;
+            }
+        }
     }
 
     /** Sets the estimate of a node that is known to emit the same rows as an already estimated one. */
@@ -83,7 +107,8 @@ public final class CardinalityEstimator {
         if (estimate == null) {
             context.checkCancellation();
             ColumnEstimates columns = new ColumnEstimates();
-            double rowCount = estimateRowCount(node, columns);
+            double rowCount =
+                    estimateRowCount(node, columns) * (node instanceof TableScan ? 1 : corrections.getFactor(node));
             double rowBytes = Estimate.estimateRowBytes(node.getOutputColumns());
             estimate = new Estimate(rowCount, rowBytes, estimateNodeCount(node, rowCount, rowBytes), columns);
             estimates.put(node, estimate);
@@ -178,11 +203,11 @@ public final class CardinalityEstimator {
             }
         }
         double selectivity = FilterSelectivity.applyScanConjuncts(conjuncts, columns, (double) pruned.getRowCount());
-        source.filteredRowCount = Math.max(
-                1,
-                files.getRowConjuncts(scan).isEmpty()
-                        ? (double) files.getRowCount()
-                        : Math.min((double) files.getRowCount(), (double) pruned.getRowCount() * selectivity));
+        double fileRowCount = (double) files.getRowCount();
+        double rowCount =
+                Math.min(fileRowCount, (double) pruned.getRowCount() * selectivity) * corrections.getFactor(scan);
+        source.filteredRowCount =
+                Math.max(1, files.getRowConjuncts(scan).isEmpty() ? fileRowCount : Math.min(fileRowCount, rowCount));
         return source.filteredRowCount;
     }
 

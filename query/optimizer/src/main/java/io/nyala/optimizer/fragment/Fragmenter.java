@@ -148,7 +148,11 @@ public final class Fragmenter {
         if (distribution.branches().size() == 1) {
             builder.recordRowCount(
                     distribution.branches().getFirst().node(),
-                    estimator.estimateNode(node).rowCount());
+                    Math.min(
+                            estimator.estimateNode(node).rowCount(),
+                            node instanceof TableScan
+                                    ? (double) preference.readRowCount * distribution.getNodeCount()
+                                    : Double.MAX_VALUE));
         }
         return distribution;
     }

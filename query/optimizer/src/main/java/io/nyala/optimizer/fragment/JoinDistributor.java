@@ -109,6 +109,7 @@ final class JoinDistributor {
     private boolean isBroadcastCheapest(Join join, Distribution left, Distribution right, List<JoinKey> keys) {
         Estimate build = estimator.estimateNode(join.right());
         return context.isEnabled(OptionalRule.BROADCAST_JOINS)
+                && estimator.getCorrections().allowsBroadcasts()
                 && left.branches().size() == 1
                 && costModel.fitsEveryNode(build)
                 && costModel.estimateBroadcast(build, right.getNodeCount(), left.getNodeCount())

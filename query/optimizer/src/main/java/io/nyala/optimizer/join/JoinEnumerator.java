@@ -36,11 +36,16 @@ final class JoinEnumerator {
     private final JoinGraph graph;
     private int pairCount;
 
-    /** A join tree over inputSet; left and right are null for a single input. */
+    /**
+     * A join tree over inputSet; left and right are null for a single input.
+     *
+     * @param correctedSet the result of Corrections.findInputs
+     */
     private record Candidate(
             BitSet inputSet,
             BitSet neighbors,
             BitSet keyNeighbors,
+            BitSet correctedSet,
             Estimate estimate,
             double cost,
             @Nullable Candidate left,
@@ -73,7 +78,14 @@ final class JoinEnumerator {
             inputSet.set(index);
             Estimate estimate = estimator.estimateNode(inputs.get(index).node());
             candidates.add(new Candidate(
-                    inputSet, graph.getNeighbors(index), graph.getKeyNeighbors(index), estimate, 0, null, null));
+                    inputSet,
+                    graph.getNeighbors(index),
+                    graph.getKeyNeighbors(index),
+                    estimator.getCorrections().findInputs(inputs.get(index).node()),
+                    estimate,
+                    0,
+                    null,
+                    null));
         }
         if (candidates.size() > MAX_EXACT_COUNT) {
             reduceGreedily(candidates);
@@ -153,6 +165,7 @@ final class JoinEnumerator {
                 createUnion(left.inputSet, right.inputSet),
                 createUnion(left.neighbors, right.neighbors),
                 createUnion(left.keyNeighbors, right.keyNeighbors),
+                createUnion(left.correctedSet, right.correctedSet),
                 estimate,
                 cost,
                 left,
@@ -174,7 +187,7 @@ final class JoinEnumerator {
         // One copy of each key, at least, is dropped above the join.
         double rightBytes = kind.emitsRightColumns() ? Math.max(0, right.estimate.rowBytes() - Long.BYTES) : 0;
         return new Estimate(
-                rowCount,
+                rowCount * estimator.getCorrections().getJoinFactor(left.correctedSet, right.correctedSet),
                 left.estimate.rowBytes() + rightBytes,
                 CostModel.estimateJoinNodeCount(left.estimate, right.estimate),
                 columns);

@@ -59,6 +59,7 @@ public final class ReduceProbeSides implements OptimizerRule {
     private PlanNode reduceJoin(Join join) {
         if (join.kind().keepsUnmatchedLeftRows()
                 || state.readsWorkTable(join)
+                || !estimator.getCorrections().allowsBroadcasts()
                 || !costModel.canMaterialize(estimator.estimateNode(join.right()))) {
             return join;
         }

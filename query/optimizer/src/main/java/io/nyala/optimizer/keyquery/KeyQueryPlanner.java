@@ -123,7 +123,7 @@ public final class KeyQueryPlanner {
                     && context.isEnabled(OptionalRule.QUERY_BUILD_KEYS) -> addComparisons(join, filter.condition());
             case TopN topN when context.isEnabled(OptionalRule.QUERY_TOP_KEYS) -> addTopCandidate(topN);
             case PlanNode.Limit limit
-            when skipProjections(limit.input()) instanceof PlanNode.Aggregate aggregate
+            when Plans.skipProjections(limit.input()) instanceof PlanNode.Aggregate aggregate
                     && context.isEnabled(OptionalRule.QUERY_TOP_KEYS) -> addGroupCandidate(limit, aggregate);
             default -> {}
         }
@@ -155,7 +155,7 @@ public final class KeyQueryPlanner {
                 .sum();
         if (targets.isEmpty()
                 || !context.acceptsRewrite(scanNanos >= MIN_SCAN_COST_RATIO * QUERY_NANOS
-                        && scanNanos >= MIN_SCAN_COST_RATIO * (QUERY_NANOS + estimateCost(join.right()))
+                        && scanNanos >= MIN_SCAN_COST_RATIO * (QUERY_NANOS + state.estimateStatementCost(join.right()))
                         && maySelect(join))) {
             return;
         }
@@ -192,7 +192,7 @@ public final class KeyQueryPlanner {
 
     /** A TopN over many columns first finds its last sort value from the few that order and filter the rows. */
     private void addTopCandidate(TopN topN) {
-        if (!(skipProjections(topN.input()) instanceof TableScan scan)
+        if (!(Plans.skipProjections(topN.input()) instanceof TableScan scan)
                 || topN.keys().isEmpty()
                 || topN.rowCount() == 0) {
             return;
@@ -221,7 +221,7 @@ public final class KeyQueryPlanner {
         double scanNanos = state.planCost().estimatePlan(scan);
         if (context.acceptsRewrite(estimateDecoding(scan)
                         >= MIN_TOP_WIDTH_RATIO
-                                * (QUERY_NANOS + estimateDecoding((TableScan) skipProjections(narrowScan)))
+                                * (QUERY_NANOS + estimateDecoding((TableScan) Plans.skipProjections(narrowScan)))
                 && state.pruner().pruneScan(scan).getRowCount() >= MIN_ROWS_PER_TOP_ROW * topN.rowCount()
                 && valueCount >= MIN_VALUES_PER_TOP_ROW * topN.rowCount())) {
             candidates.add(new Candidate(
@@ -253,7 +253,7 @@ public final class KeyQueryPlanner {
     private void addGroupCandidate(PlanNode.Limit limit, PlanNode.Aggregate aggregate) {
         if (limit.offset() > 0
                 || limit.rowCount() > MAX_LISTED_VALUE_COUNT
-                || !(skipProjections(aggregate.input()) instanceof TableScan scan)
+                || !(Plans.skipProjections(aggregate.input()) instanceof TableScan scan)
                 || !isRepeatable(scan)) {
             return;
         }
@@ -272,10 +272,6 @@ public final class KeyQueryPlanner {
                         new KeyQueryCondition.AnyValues(limit.rowCount(), sampleRowCount),
                         List.of(new FilterTarget(scan, key, false)),
                         state.planCost().estimatePlan(scan))));
-    }
-
-    private static PlanNode skipProjections(PlanNode node) {
-        return node instanceof Project project ? skipProjections(project.input()) : node;
     }
 
     private List<KeyQuery> createQueries() {
@@ -339,12 +335,6 @@ public final class KeyQueryPlanner {
         return listPlans(source).stream().allMatch(PlanProperties::isDeterministic)
                 && !state.readsWorkTable(source)
                 && !containsNode(source, VirtualScan.class::isInstance);
-    }
-
-    private double estimateCost(PlanNode root) {
-        return listPlans(root).stream()
-                .mapToDouble(state.planCost()::estimatePlan)
-                .sum();
     }
 
     private boolean containsNode(PlanNode root, Predicate<PlanNode> predicate) {

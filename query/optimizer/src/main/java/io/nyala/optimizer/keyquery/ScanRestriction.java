@@ -50,7 +50,8 @@ record ScanRestriction(
                 fragment -> fragment.withRoot(PlanTraversal.rewriteBottomUp(
                         fragment.root(),
                         node -> node instanceof TableScan scan ? restrictScan(scan, rows, scans) : node)));
-        return new PlannedQuery(new DistributedPlan(fragments), scans, statement.estimatedRowCounts());
+        return new PlannedQuery(new DistributedPlan(fragments), scans, statement.estimatedRowCounts())
+                .withChecks(statement.checks());
     }
 
     /** Replaces the files of scan in scans. */

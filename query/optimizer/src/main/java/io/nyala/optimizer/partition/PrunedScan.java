@@ -89,6 +89,20 @@ public final class PrunedScan {
         return selections;
     }
 
+    /** Returns the file that holds the live row with rowIndex, which must be less than the row count. */
+    public ScanFile findFileOfRow(long rowIndex) {
+        long endRowIndex = 0;
+        for (FileSelection selection : selections) {
+            for (int index = 0; index < selection.fileCount(); index++) {
+                endRowIndex += selection.manifest().getLiveRowCount(selection.getFileIndex(index));
+                if (endRowIndex > rowIndex) {
+                    return selection.manifest().getFile(selection.getFileIndex(index));
+                }
+            }
+        }
+        throw new IndexOutOfBoundsException(rowIndex);
+    }
+
     /** Returns the first files that together hold at least minRowCount rows, or else all. */
     List<ScanFile> listFiles(long minRowCount) {
         List<ScanFile> files = new ArrayList<>();

@@ -145,10 +145,13 @@ final class OptimizerPasses {
                     runIfEnabled(OptionalRule.REMOVE_REDUNDANT_KEYS, _ -> new RemoveRedundantKeys()),
                     PUSH_FIELDS));
 
-    /** The rules that choose by estimates. */
-    static final List<Phase> OPTIMIZATION = List.of(
+    /** The first rules that choose by estimates. */
+    static final List<Phase> JOIN_ORDERING = List.of(
             createPhase(Trigger.REPEATED_TABLE, runAlways(ShareEqualSubplans::new)),
-            createPhase(Trigger.JOIN_OR_EXPAND, PRUNE_COLUMNS, runAlways(PlanJoins::new)),
+            createPhase(Trigger.JOIN_OR_EXPAND, PRUNE_COLUMNS, runAlways(PlanJoins::new)));
+
+    /** The other rules that choose by estimates. */
+    static final List<Phase> OPTIMIZATION = List.of(
             createPhase(
                     Trigger.ALWAYS,
                     runIfEnabled(OptionalRule.SPLIT_DISTINCT_AGGREGATES, SplitDistinctAggregates::new)

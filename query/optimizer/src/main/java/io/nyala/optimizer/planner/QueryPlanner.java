@@ -5,6 +5,9 @@ import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.adaptive.CheckedPlan;
+import io.nyala.optimizer.adaptive.VisibleJoins;
+import io.nyala.optimizer.estimate.Corrections;
 import io.nyala.optimizer.fragment.Fragmenter;
 import io.nyala.optimizer.keyquery.KeyQueryPlanner;
 import io.nyala.optimizer.planner.OptimizerPasses.Pass;
@@ -37,9 +40,9 @@ public final class QueryPlanner {
     /** The features of plan, or null if they have not been computed since it changed. */
     private @Nullable Set<PlanFeature> features;
 
-    private QueryPlanner(PlanNode root, PlanningContext context) {
+    private QueryPlanner(PlanNode root, PlanningContext context, Corrections corrections) {
         this.context = context;
-        this.state = PlanningState.createState(context, root);
+        this.state = PlanningState.createState(context, root, corrections);
         this.plan = root;
     }
 
@@ -49,13 +52,19 @@ public final class QueryPlanner {
      * @param resultColumns output columns of root; one may occur several times
      */
     public static PlannedQuery planQuery(PlanNode root, List<Column> resultColumns, PlanningContext context) {
+        return planQuery(root, resultColumns, context, new Corrections()).getQuery();
+    }
+
+    static CheckedPlan planQuery(
+            PlanNode root, List<Column> resultColumns, PlanningContext context, Corrections corrections) {
         Set<Column> seenColumns = new HashSet<>();
         List<Column> outputs = Plans.mapList(
                 resultColumns,
                 column -> seenColumns.add(column)
                         ? column
                         : context.columnAllocator().allocateColumn(column.name(), column.type()));
-        return new QueryPlanner(new Project(root, outputs, List.copyOf(resultColumns)), context).createPlan();
+        return new QueryPlanner(new Project(root, outputs, List.copyOf(resultColumns)), context, corrections)
+                .createPlan();
     }
 
     /**
@@ -63,7 +72,7 @@ public final class QueryPlanner {
      * of the executed plan depend on rows that the user must not see.
      */
     public static List<String> explainWithoutData(PlanNode root, PlanningContext context) {
-        QueryPlanner planner = new QueryPlanner(root, context);
+        QueryPlanner planner = new QueryPlanner(root, context, new Corrections());
         planner.runPhases(OptimizerPasses.DATA_INDEPENDENT);
         List<String> lines = new ArrayList<>(PlanPrinter.formatTree(planner.plan));
         SharedPlans sharedPlans = planner.state.sharedPlans();
@@ -76,7 +85,7 @@ public final class QueryPlanner {
 
     /** Returns the scans of root with their filters and the columns that it needs. No statistics or files affect them. */
     public static List<PlanNode.TableScan> listScansWithoutData(PlanNode root, PlanningContext context) {
-        QueryPlanner planner = new QueryPlanner(root, context);
+        QueryPlanner planner = new QueryPlanner(root, context, new Corrections());
         planner.runPhases(OptimizerPasses.DATA_INDEPENDENT);
         SharedPlans sharedPlans = planner.state.sharedPlans();
         return Stream.concat(
@@ -86,10 +95,14 @@ public final class QueryPlanner {
                 .toList();
     }
 
-    private PlannedQuery createPlan() {
+    private CheckedPlan createPlan() {
         runPhases(OptimizerPasses.PREPARATION);
         hasRepeatedTable = context.isEnabled(OptionalRule.SHARE_SUBPLANS) && ShareEqualSubplans.scansTableTwice(plan);
         runPhases(OptimizerPasses.NORMALIZATION);
+        runPhases(OptimizerPasses.JOIN_ORDERING);
+        List<PlanNode.Join> orderedJoins = hasAnyFeature(List.of(PlanFeature.JOIN))
+                ? VisibleJoins.listJoins(plan, state.sharedPlans())
+                : List.of();
         runPhases(OptimizerPasses.OPTIMIZATION);
         PlannedQuery query = new Fragmenter(state).createFragments(plan);
         List<KeyQuery> keyQueries = KeyQueryPlanner.planKeyQueries(plan, state);
@@ -97,7 +110,7 @@ public final class QueryPlanner {
         assert keyQueries.stream()
                 .allMatch(keyQuery ->
                         PlanValidator.validateFragments(keyQuery.getQuery().plan()));
-        return query.withKeyQueries(keyQueries);
+        return new CheckedPlan(query.withKeyQueries(keyQueries), plan, orderedJoins, state);
     }
 
     private void runPhases(List<Phase> phases) {

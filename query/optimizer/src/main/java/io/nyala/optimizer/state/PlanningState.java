@@ -4,6 +4,7 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
+import io.nyala.optimizer.estimate.Corrections;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.estimate.PlanCost;
@@ -27,11 +28,11 @@ public record PlanningState(
         CostModel costModel,
         PlanCost planCost,
         boolean hasRecursion) {
-    public static PlanningState createState(PlanningContext context, PlanNode root) {
+    public static PlanningState createState(PlanningContext context, PlanNode root, Corrections corrections) {
         SharedPlans sharedPlans = new SharedPlans();
         PartitionPruner pruner = new PartitionPruner(context);
         CostModel costModel = new CostModel(context);
-        CardinalityEstimator estimator = new CardinalityEstimator(context, pruner, sharedPlans, costModel);
+        CardinalityEstimator estimator = new CardinalityEstimator(context, pruner, sharedPlans, costModel, corrections);
         return new PlanningState(
                 context,
                 sharedPlans,
@@ -45,6 +46,15 @@ public record PlanningState(
     /** Like PlanProperties.readsWorkTable, in constant time for a statement without recursion. */
     public boolean readsWorkTable(PlanNode node) {
         return hasRecursion && PlanProperties.readsWorkTable(node);
+    }
+
+    /** Returns the estimated cost of root and of the shared plans that it reads. */
+    public double estimateStatementCost(PlanNode root) {
+        double cost = planCost.estimatePlan(root);
+        for (int sharedId : sharedPlans.listReadIds(root)) {
+            cost += planCost.estimatePlan(sharedPlans.getPlan(sharedId));
+        }
+        return cost;
     }
 
     /** Whether the probe rows of join, whose build side has been chosen, are expected to cross an exchange. */

@@ -9,6 +9,7 @@ import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.runtime.cache.CachedAggregates;
+import io.nyala.worker.RowLimitCodec;
 import io.nyala.worker.proto.ResourceRequest;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
@@ -61,7 +62,7 @@ public record QueryRequest(
                 context,
                 options,
                 writeOpener,
-                newResources,
+                RowLimitCodec.addLimits(newResources, query.checks().rowLimits()),
                 cachedAggregates);
     }
 

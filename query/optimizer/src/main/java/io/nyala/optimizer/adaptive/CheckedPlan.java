@@ -1,0 +1,94 @@
+package io.nyala.optimizer.adaptive;
+
+import io.nyala.metadata.format.Feature;
+import io.nyala.optimizer.OptionalRule;
+import io.nyala.optimizer.PlanChecks;
+import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.state.PlanningState;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanTraversal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A finished plan with its PlanChecks, and the state that turns their findings into Corrections. */
+public final class CheckedPlan {
+    /** Samples before the start may take this share of the plan's processor time. */
+    private static final double SAMPLE_COST_SHARE = 0.04;
+
+    /** They run on few workers, so they are also limited to this share of one worker's time. */
+    private static final double SAMPLE_LATENCY_SHARE = 0.16;
+
+    /** Below this, planning and dispatching the samples would cost more than their budget. */
+    private static final double MIN_SAMPLE_BUDGET_NANOS = 10e6;
+
+    /** The order of a large table's joins with smaller tables than this matters little. */
+    private static final long MIN_SAMPLED_INPUT_ROW_COUNT = 1 << 20;
+
+    private final PlanNode root;
+    private final List<Join> orderedJoins;
+    private final PlanningState state;
+    private final PlannedQuery query;
+    private final @Nullable JoinLimits limits;
+
+    /**
+     * @param root the optimized plan from which uncheckedQuery was fragmented
+     * @param orderedJoins the VisibleJoins of that plan just after they were ordered
+     */
+    public CheckedPlan(PlannedQuery uncheckedQuery, PlanNode root, List<Join> orderedJoins, PlanningState state) {
+        this.root = root;
+        this.orderedJoins = orderedJoins;
+        this.state = state;
+        PlanningContext context = state.context();
+        // The row counts of a recursive query add up over its iterations.
+        boolean isChecked = !orderedJoins.isEmpty()
+                && !state.hasRecursion()
+                && context.snapshot().hasFeature(Feature.ADAPTIVE_JOINS);
+        limits = isChecked && context.isEnabled(OptionalRule.REVISE_JOINS)
+                ? new JoinLimits(root, uncheckedQuery, state)
+                : null;
+        query = uncheckedQuery.withChecks(new PlanChecks(
+                isChecked && context.isEnabled(OptionalRule.SAMPLE_JOINS) && context.acceptsRewrite(gainsFromSamples()),
+                limits == null ? List.of() : limits.getRowLimits()));
+    }
+
+    public PlannedQuery getQuery() {
+        return query;
+    }
+
+    /** Runs samples, and returns whether they have added corrections. */
+    public boolean applySamples(double minBudgetNanos, SampleRunner runner) {
+        return state.context().isEnabled(OptionalRule.SAMPLE_JOINS)
+                && SampleCounts.correctEstimates(
+                        orderedJoins, Math.max(minBudgetNanos, getSampleBudgetNanos()), runner, state);
+    }
+
+    /** Adds the correction for the exceeded row limit with limitIndex. */
+    public void applyExceededLimit(int limitIndex) {
+        // A folded function of the session or of the clock can make a repeated plan differ.
+        if (limits != null && limitIndex < limits.getRowLimits().size()) {
+            limits.correctEstimate(limitIndex, orderedJoins);
+        }
+    }
+
+    private double getSampleBudgetNanos() {
+        return state.estimateStatementCost(root)
+                * Math.min(
+                        SAMPLE_COST_SHARE,
+                        SAMPLE_LATENCY_SHARE / state.context().workerCount());
+    }
+
+    private boolean gainsFromSamples() {
+        return getSampleBudgetNanos() >= MIN_SAMPLE_BUDGET_NANOS
+                && orderedJoins.stream().anyMatch(join -> hasLargeScan(join.right()) && hasLargeScan(join.left()));
+    }
+
+    private boolean hasLargeScan(PlanNode input) {
+        return PlanTraversal.containsNode(
+                input,
+                node -> node instanceof TableScan scan
+                        && state.pruner().pruneScan(scan).getRowCount() > MIN_SAMPLED_INPUT_ROW_COUNT);
+    }
+}

@@ -1,0 +1,110 @@
+package io.nyala.optimizer.estimate;
+
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Filter;
+import io.nyala.plan.PlanNode.Join;
+import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanTraversal;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * What measurements have shown about the estimates of one statement. Each correction is a factor on the row count of a set of
+ * join inputs. Like the selectivity of a condition, it applies where those inputs first meet, so it holds in any join order.
+ * Confined to the statement's thread. See journal/adaptive-joins.md.
+ */
+public final class Corrections {
+    /** An input of a join tree. Every planning of a statement gives its columns the same ids. */
+    private record Input(Class<?> nodeClass, Column column) {}
+
+    /** @param inputSet indexes in inputs */
+    private record Correction(BitSet inputSet, double factor) {}
+
+    private final List<Input> inputs = new ArrayList<>();
+    private final List<Correction> corrections = new ArrayList<>();
+    private boolean allowsBroadcasts = true;
+
+    /** Multiplies the estimate of node, and of any plan that joins the same inputs, by factor. */
+    public void addFactor(PlanNode node, double factor) {
+        BitSet inputSet = new BitSet();
+        if (tryAddInputs(node, inputSet)) {
+            corrections.add(new Correction(inputSet, factor));
+        }
+    }
+
+    /** Records that no estimate is reliable enough to send a build side to every node. */
+    public void forbidBroadcasts() {
+        allowsBroadcasts = false;
+    }
+
+    public boolean allowsBroadcasts() {
+        return allowsBroadcasts;
+    }
+
+    /** Returns the corrected inputs that occur in root, for getJoinFactor. */
+    public BitSet findInputs(PlanNode root) {
+        BitSet inputSet = new BitSet();
+        if (!corrections.isEmpty()) {
+            PlanTraversal.visitNodes(root, node -> inputSet.or(matchInputs(node)));
+        }
+        return inputSet;
+    }
+
+    /** Returns the product of the corrections that need inputs of both leftSet and rightSet, and no others. */
+    public double getJoinFactor(BitSet leftSet, BitSet rightSet) {
+        double factor = 1;
+        for (Correction correction : corrections) {
+            BitSet missingSet = (BitSet) correction.inputSet.clone();
+            missingSet.andNot(leftSet);
+            missingSet.andNot(rightSet);
+            if (missingSet.isEmpty()
+                    && correction.inputSet.intersects(leftSet)
+                    && correction.inputSet.intersects(rightSet)) {
+                factor *= correction.factor;
+            }
+        }
+        return factor;
+    }
+
+    /** Returns the factor on the row count that the estimates of the inputs of node give. */
+    double getFactor(PlanNode node) {
+        if (node instanceof Join join && !corrections.isEmpty()) {
+            return getJoinFactor(findInputs(join.left()), findInputs(join.right()));
+        }
+        double factor = 1;
+        for (Correction correction : corrections) {
+            if (correction.inputSet.cardinality() == 1 && correction.inputSet.intersects(matchInputs(node))) {
+                factor *= correction.factor;
+            }
+        }
+        return factor;
+    }
+
+    private BitSet matchInputs(PlanNode node) {
+        BitSet inputSet = new BitSet();
+        for (int index = 0; index < inputs.size(); index++) {
+            Input input = inputs.get(index);
+            inputSet.set(
+                    index,
+                    input.nodeClass.isInstance(node) && node.getOutputColumns().contains(input.column));
+        }
+        return inputSet;
+    }
+
+    /** Returns false if an input of the join tree node has no column by which it could be recognized. */
+    private boolean tryAddInputs(PlanNode node, BitSet inputSet) {
+        if (node instanceof Join || node instanceof Project || node instanceof Filter) {
+            return node.getInputs().stream().allMatch(input -> tryAddInputs(input, inputSet));
+        }
+        if (node.getOutputColumns().isEmpty()) {
+            return false;
+        }
+        if (matchInputs(node).isEmpty()) {
+            inputs.add(new Input(node.getClass(), node.getOutputColumns().getLast()));
+        }
+        inputSet.or(matchInputs(node));
+        return true;
+    }
+}
