@@ -159,6 +159,20 @@ final class SnappyDecoder {
             long word = LittleEndian.getLong(source, from);
             if ((word & TINY_LITERAL_MASK) == 0) {
                 int length = (((int) word & 0xFF) >>> 2) + 1;
+                if (isWordUpdate(word, length) && to - outputStart >= Long.BYTES) {
+                    // Each load of the previous word would wait for the two stores that have written it.
+                    long literalMask = ~(-1L << (8 * length));
+                    long highBytes = LittleEndian.getLong(target, to - Long.BYTES) & ~literalMask;
+                    long tagMask = 0xFFFF00L << (8 * length) | 0xFF;
+                    long tags = word & tagMask;
+                    do {
+                        LittleEndian.putLong(target, to, highBytes | ((word >>> 8) & literalMask));
+                        to += Long.BYTES;
+                        from += length + 3;
+                        word = LittleEndian.getLong(source, from);
+                    } while ((word & tagMask) == tags && from < sourceLimit && to < targetLimit);
+                    continue;
+                }
                 LittleEndian.putLong(target, to, word >>> 8);
                 to += length;
                 from += length + 1;
@@ -210,6 +224,11 @@ final class SnappyDecoder {
         }
         inputPosition = from;
         outputPosition = to;
+    }
+
+    /** Whether the literal in word is followed by a copy of the other bytes of the previous word, as in ascending 64-bit numbers. */
+    private static boolean isWordUpdate(long word, int literalLength) {
+        return (short) (word >>> (8 * literalLength + 8)) == (Long.BYTES << 8 | (4 - literalLength) << 2 | COPY_WITH_SHORT_OFFSET);
     }
 
     /** Decodes one element of any kind, with every bound checked. */

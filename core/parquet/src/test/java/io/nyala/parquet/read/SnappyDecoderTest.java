@@ -93,17 +93,20 @@ class SnappyDecoderTest {
         return decodedLength == length ? Arrays.copyOfRange(target, GUARD_BYTES, GUARD_BYTES + length) : new byte[0];
     }
 
-    /** Mixes small numbers, noise, and repetitions with short and long periods. */
+    /** Mixes small and ascending numbers, noise, and repetitions with short and long periods. */
     private static byte[] createPage(int length, Random random) {
         ByteBuffer page = ByteBuffer.allocate(length + 400).order(ByteOrder.LITTLE_ENDIAN);
         page.put((byte) 1);
         while (page.position() < length) {
-            int kind = random.nextInt(8);
+            int kind = random.nextInt(9);
+ long number = random.nextLong();
+ long maxStep = 1L << random.nextInt(1, 30);
             int period = 1 + random.nextInt(Math.min(page.position(), kind == 0 ? 12 : 5000));
             for (int count = random.nextInt(random.nextBoolean() ? 8 : 45); count > 0; count--) {
                 switch (kind) {
                     case 0, 1, 2 -> page.put(page.get(page.position() - period));
-                    case 3 -> page.putShort((short) random.nextInt());
+                    case 8 -> page.putLong(number += random.nextLong(maxStep));
+ case 3 -> page.putShort((short) random.nextInt());
                     default -> page.putLong(random.nextLong(1L << (8 * (kind - 3))));
                 }
             }
