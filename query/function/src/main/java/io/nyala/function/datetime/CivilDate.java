@@ -29,7 +29,17 @@ public record CivilDate(int year, int month, int day) {
 
     private static final long BASE_DAYS = BASE_YEARS / 400 * DAYS_PER_400_YEARS + 719_468;
 
+    /** The years 1970 to 2059, as the year, month and day of each date in bits 9, 5 and 0. An entry is 0 until its first use. */
+    private static final int[] PACKED_DATES = new int[1 << 15];
+
     public static CivilDate ofDays(long daysSince1970) {
+        long packedDate = Long.compareUnsigned(daysSince1970, PACKED_DATES.length) < 0 ? PACKED_DATES[(int) daysSince1970] : 0;
+        packedDate = packedDate == 0 ? computePackedDate(daysSince1970) : packedDate;
+        return new CivilDate((int) (packedDate >> 9), (int) (packedDate >> 5) & 15, (int) packedDate & 31);
+    }
+
+    /** Racing threads store equal entries. */
+    private static long computePackedDate(long daysSince1970) {
         long quarterDays = 4 * (daysSince1970 + BASE_DAYS) + 3;
         long century = quarterDays / DAYS_PER_400_YEARS;
         int quarterDaysOfCentury = (int) (quarterDays - century * DAYS_PER_400_YEARS) | 3;
@@ -37,10 +47,13 @@ public record CivilDate(int year, int month, int day) {
         int daysSinceMarch = (quarterDaysOfCentury - yearOfCentury * 1461) >>> 2;
         int monthsSinceMarch = (5 * daysSinceMarch + 2) / 153;
         int isNextYear = (9 - monthsSinceMarch) >>> 31;
-        return new CivilDate(
-                (int) (100 * century + yearOfCentury - BASE_YEARS) + isNextYear,
-                monthsSinceMarch + 3 - 12 * isNextYear,
-                daysSinceMarch - (153 * monthsSinceMarch + 2) / 5 + 1);
+        long year = 100 * century + yearOfCentury - BASE_YEARS + isNextYear;
+        int month = monthsSinceMarch + 3 - 12 * isNextYear;
+        long packedDate = year << 9 | month << 5 | (daysSinceMarch - (153 * monthsSinceMarch + 2) / 5 + 1);
+        if (Long.compareUnsigned(daysSince1970, PACKED_DATES.length) < 0) {
+            PACKED_DATES[(int) daysSince1970] = (int) packedDate;
+        }
+        return packedDate;
     }
 
     /** Returns the days since 1970. day may exceed the length of the month. */
