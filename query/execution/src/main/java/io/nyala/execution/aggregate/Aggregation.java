@@ -106,7 +106,8 @@ public final class Aggregation implements SinkFactory {
 
     private synchronized List<AggregatePartition> getOrCreatePartitions() {
         if (partitions.isEmpty()) {
-            partitions = Stream.generate(() -> new AggregatePartition(layout, context))
+            AggregatePartition first = new AggregatePartition(layout, null, context);
+            partitions = Stream.iterate(first, _ -> new AggregatePartition(layout, first, context))
                     .limit(layout.getKeyCount() == 0 ? 1 : PartitionedRows.MAX_PARTITION_COUNT)
                     .toList();
         }

@@ -155,29 +155,13 @@ final class ExternalAggregator {
             Vector @Nullable [] separateKey,
             AggregateLayout layout,
             PlanNodeContext context) {
-        int[] keyIndexes = RowRanges.getRange(0, layout.getKeyCount());
-        PartitionedRows rows = new PartitionedRows(input.rows().getTypes(), keyIndexes, partCount, level, context);
-        PartitionedRows states = new PartitionedRows(input.states().getTypes(), keyIndexes, partCount, level, context);
         GroupInput separateGroup = GroupInput.createEmpty(layout, context);
         Source otherRows = separateKey == null
                 ? input.rows().openDrain()
                 : Sources.mapBatches(
                         input.rows().openDrain(), batch -> extractGroup(batch, separateKey, separateGroup.rows()));
-        Source split = Sources.continueWith(
-                rows.addRows(otherRows), () -> states.addRows(input.states().openDrain()));
-        Source results = Sources.concatenateSources(
-                IntStream.rangeClosed(0, partCount).boxed().toList(),
-                index -> index == partCount
-                        ? openResults(separateGroup, level + 1, separateKey, layout, context)
-                        : openResults(
-                                new GroupInput(
-                                        rows.getPartitions().get(index),
-                                        states.getPartitions().get(index)),
-                                level + 1,
-                                null,
-                                layout,
-                                context));
-        return Sources.continueWith(split, () -> results);
+        Source results = input.splitInput(otherRows, layout.getKeyCount(), partCount, level, context, part -> openResults(part, level + 1, null, layout, context));
+        return Sources.continueWith(results, () -> openResults(separateGroup, level + 1, separateKey, layout, context));
     }
 
     /** Adds the rows of batch that have key to group, and returns the others. */

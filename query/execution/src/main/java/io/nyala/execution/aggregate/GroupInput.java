@@ -1,5 +1,12 @@
 package io.nyala.execution.aggregate;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import io.nyala.execution.pipeline.Sources;
+import io.nyala.execution.buffer.PartitionedRows;
+import java.util.function.Function;
+import io.nyala.vector.RowRanges;
+import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.pipeline.PlanNodeContext;
@@ -22,6 +29,20 @@ record GroupInput(SpillableRows rows, SpillableRows states) implements AutoClose
 
     boolean isSpilled() {
         return rows.isSpilled() || states.isSpilled();
+    }
+
+    /**
+     * Moves remainingRows, which come from rows, and the states to partCount hash partitions. Then returns the rows that
+     * aggregator returns for each of them in turn.
+     */
+    Source splitInput(Source remainingRows, int keyCount, int partCount, int level, PlanNodeContext context, Function<GroupInput, Source> aggregator) {
+        int[] keyIndexes = RowRanges.getRange(0, keyCount);
+        PartitionedRows rowParts = new PartitionedRows(rows.getTypes(), keyIndexes, partCount, level, context);
+        PartitionedRows stateParts = new PartitionedRows(states.getTypes(), keyIndexes, partCount, level, context);
+        List<GroupInput> parts = IntStream.range(0, rowParts.getPartitions().size())
+                .mapToObj(index -> new GroupInput(rowParts.getPartitions().get(index), stateParts.getPartitions().get(index))).toList();
+        Source split = Sources.continueWith(rowParts.addRows(remainingRows), () -> stateParts.addRows(states.openDrain()));
+        return Sources.continueWith(split, () -> Sources.concatenateSources(parts, aggregator));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.nyala.execution.aggregate;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static io.nyala.execution.TestRows.assertSameRows;
 import static io.nyala.execution.TestRows.createRow;
 import static io.nyala.execution.TestRows.createRows;
@@ -114,23 +115,31 @@ class AggregationTest {
 
     @Test
     void flushesFullTablesOfClusteredKeys() {
-        PlanNode series = engine.createSeries(3_000_000);
-        Expression third = FunctionRegistry.resolveOperator(
-                "/", List.of(series.getOutputColumns().getFirst(), new Literal(3L, DataType.BIGINT)));
+        for (int instanceCount : new int[] {1, 0}) {
+            assertSameRows(engine.runPlan(countGroupsBySize(3_000_000, "/", 3), instanceCount), List.of(createRow(1L, 1L), createRow(2L, 1L), createRow(3L, 999_999L)));
+        }
+    }
+
+    @Test
+    void splitsPartitionsThatExceedTheCache() {
+        assumeTrue(mode == SpillMode.IN_MEMORY);
+        assertSameRows(engine.runPlan(countGroupsBySize(7_500_000, "%", 7_000_000)), List.of(createRow(1L, 6_500_000L), createRow(2L, 500_000L)));
+    }
+
+    /** Groups a series by "value operator operand". */
+    private PlanNode countGroupsBySize(long rowCount, String operator, long operand) {
+        PlanNode series = engine.createSeries(rowCount);
+        Expression keyValue = FunctionRegistry.resolveOperator(
+                operator, List.of(series.getOutputColumns().getFirst(), new Literal(operand, DataType.BIGINT)));
         Column key = engine.createColumn(DataType.BIGINT);
         AggregateCall count = engine.createCall("count");
         PlanNode groups = new PlanNode.Aggregate(
-                new PlanNode.Project(series, List.of(key), List.of(third)),
+                new PlanNode.Project(series, List.of(key), List.of(keyValue)),
                 List.of(key),
                 List.of(count),
                 AggregateStep.SINGLE);
-        PlanNode histogram = new PlanNode.Aggregate(
+        return new PlanNode.Aggregate(
                 groups, count.outputs(), List.of(engine.createCall("count")), AggregateStep.SINGLE);
-        for (int instanceCount : new int[] {1, 0}) {
-            assertSameRows(
-                    engine.runPlan(histogram, instanceCount),
-                    List.of(createRow(1L, 1L), createRow(2L, 1L), createRow(3L, 999_999L)));
-        }
     }
 
     @ParameterizedTest
