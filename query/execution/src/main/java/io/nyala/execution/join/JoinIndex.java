@@ -49,7 +49,11 @@ abstract sealed class JoinIndex permits DenseJoinIndex, HashJoinIndex, KeylessJo
         HashJoinIndex index = new HashJoinIndex(keys, scope);
         return scope.processRows(
                         (firstRow, endRow) -> index.addRows(firstRow, endRow, isExcluded, scope.isConcurrent()))
-                .thenCompose(_ -> finishIndex(index, scope));
+                .thenCompose(_ -> finishIndex(index, scope))
+                .thenApply(finished -> {
+                    index.finishSlots(scope);
+                    return finished;
+                });
     }
 
     /**

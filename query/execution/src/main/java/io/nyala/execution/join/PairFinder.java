@@ -54,6 +54,10 @@ final class PairFinder {
 
     private int roundLength;
 
+    /** Keeps the loads of a loop whose cache misses overlap, unlike those of expandDuplicates. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchedBits;
+
     PairFinder(JoinLayout layout, JoinTable table, EvaluationContext context) {
         this.table = table;
         matchProbe = new DictionaryProbe(table.getIndex(JoinTable.MATCH_PASS));
@@ -128,7 +132,7 @@ final class PairFinder {
             activeCount = nullCount;
         }
         if (duplicates != null) {
-            loadRanges(duplicates.startIndexes);
+            loadRanges(duplicates.startIndexes, duplicates.rows);
         }
     }
 
@@ -150,7 +154,7 @@ final class PairFinder {
         return condition == null || pairCount == 0 ? pairCount : filterPairs(condition, pairCount);
     }
 
-    private void loadRanges(int[] startIndexes) {
+    private void loadRanges(int[] startIndexes, int[] duplicateRows) {
         if (nextIndexes.length < activeCount) {
             nextIndexes = new int[batch.rowCount()];
             endIndexes = new int[batch.rowCount()];
@@ -159,6 +163,11 @@ final class PairFinder {
             nextIndexes[entry] = startIndexes[activeBuildRows[entry]];
             endIndexes[entry] = startIndexes[activeBuildRows[entry] + 1];
         }
+        int bits = 0;
+        for (int entry = 0; entry < activeCount; entry++) {
+            bits |= duplicateRows[nextIndexes[entry]] | duplicateRows[endIndexes[entry]];
+        }
+        prefetchedBits = bits;
     }
 
     private int expandDuplicates(int[] duplicateRows, boolean @Nullable [] isDecided) {
