@@ -58,6 +58,10 @@ public final class PlanTraversal {
         }
     }
 
+    public static PlanNode skipProjections(PlanNode node) {
+        return node instanceof PlanNode.Project project ? skipProjections(project.input()) : node;
+    }
+
     public static boolean containsNode(PlanNode root, Predicate<PlanNode> predicate) {
         if (predicate.test(root)) {
             return true;

@@ -228,7 +228,8 @@ final class SnappyDecoder {
 
     /** Whether the literal in word is followed by a copy of the other bytes of the previous word, as in ascending 64-bit numbers. */
     private static boolean isWordUpdate(long word, int literalLength) {
-        return (short) (word >>> (8 * literalLength + 8)) == (Long.BYTES << 8 | (4 - literalLength) << 2 | COPY_WITH_SHORT_OFFSET);
+        return (short) (word >>> (8 * literalLength + 8))
+                == (Long.BYTES << 8 | (4 - literalLength) << 2 | COPY_WITH_SHORT_OFFSET);
     }
 
     /** Decodes one element of any kind, with every bound checked. */

@@ -99,14 +99,14 @@ class SnappyDecoderTest {
         page.put((byte) 1);
         while (page.position() < length) {
             int kind = random.nextInt(9);
- long number = random.nextLong();
- long maxStep = 1L << random.nextInt(1, 30);
+            long number = random.nextLong();
+            long maxStep = 1L << random.nextInt(1, 30);
             int period = 1 + random.nextInt(Math.min(page.position(), kind == 0 ? 12 : 5000));
             for (int count = random.nextInt(random.nextBoolean() ? 8 : 45); count > 0; count--) {
                 switch (kind) {
                     case 0, 1, 2 -> page.put(page.get(page.position() - period));
                     case 8 -> page.putLong(number += random.nextLong(maxStep));
- case 3 -> page.putShort((short) random.nextInt());
+                    case 3 -> page.putShort((short) random.nextInt());
                     default -> page.putLong(random.nextLong(1L << (8 * (kind - 3))));
                 }
             }

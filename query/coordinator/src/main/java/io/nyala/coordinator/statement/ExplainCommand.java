@@ -9,7 +9,6 @@ import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.query.Explainable;
 import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlannedQuery;
-import io.nyala.optimizer.planner.AdaptivePlanner;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.planner.SecurityBarriers;
 import io.nyala.parser.ast.Statement;
@@ -61,7 +60,7 @@ final class ExplainCommand implements Command {
         StatementContext.Plan plan = explained.getPlan(context);
         PlanPrinter.Annotations annotations = isAnalyze ? explained.runProfiled(context) : plan.query();
         List<PlannedQuery> revisions =
-                plan.planner() instanceof AdaptivePlanner planner ? planner.getRevisions() : List.of();
+                plan.planner() == null ? List.of() : plan.planner().getRevisions();
         PlannedQuery query = revisions.isEmpty() ? plan.query() : revisions.getLast();
         List<String> lines = new ArrayList<>();
         if (SecurityBarriers.countBarriers(plan.analyzedRoot()) > 0) {

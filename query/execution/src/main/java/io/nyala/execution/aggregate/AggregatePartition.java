@@ -77,7 +77,9 @@ final class AggregatePartition implements AutoCloseable {
             if (mergedTable != null) {
                 return finishTable(mergedTable, queue);
             }
-            return groupCount > MAX_CACHED_GROUP_COUNT ? aggregateInParts(groupCount) : finishTable(createTable(groupCount), queue);
+            return groupCount > MAX_CACHED_GROUP_COUNT
+                    ? aggregateInParts(groupCount)
+                    : finishTable(createTable(groupCount), queue);
         } finally {
             tableLock.unlock();
         }
@@ -92,7 +94,12 @@ final class AggregatePartition implements AutoCloseable {
 
     private Source aggregateInParts(int groupCount) {
         int partCount = Math.min(Math.ceilDiv(groupCount, PART_GROUP_COUNT), PartitionedRows.MAX_PARTITION_COUNT);
-        return queue.splitInput(queue.rows().openDrain(), layout.getKeyCount(), partCount, 1, context,
+        return queue.splitInput(
+                queue.rows().openDrain(),
+                layout.getKeyCount(),
+                partCount,
+                1,
+                context,
                 part -> finishTable(createTable((int) Math.min(part.getRowCount(), groupCount / partCount)), part));
     }
 
@@ -101,7 +108,8 @@ final class AggregatePartition implements AutoCloseable {
         Source merge = Sources.continueWith(
                 Sources.consumeBatches(input.states().openDrain(), finalTable::mergeStates),
                 () -> Sources.consumeBatches(input.rows().openDrain(), finalTable::addInput));
-        return Sources.runOnClose(Sources.continueWith(merge, () -> new SupplierSource(finalTable.drainResults())), finalTable::close);
+        return Sources.runOnClose(
+                Sources.continueWith(merge, () -> new SupplierSource(finalTable.drainResults())), finalTable::close);
     }
 
     private boolean isMergeDue() {
@@ -109,12 +117,15 @@ final class AggregatePartition implements AutoCloseable {
             return queue.getFlatBytes() >= MIN_QUEUE_LIMIT_BYTES / 2;
         }
         return queue.getFlatBytes() >= getQueueLimitBytes()
-                && (queue.getRowCount() >= (long) MAX_QUEUED_ROWS_PER_GROUP * Math.max(mergedGroupCount, firstPartition.mergedGroupCount));
+                && (queue.getRowCount()
+                        >= (long) MAX_QUEUED_ROWS_PER_GROUP
+                                * Math.max(mergedGroupCount, firstPartition.mergedGroupCount));
     }
 
     /** Returns a little more than the likely number of groups in the queue. */
     private int estimateGroupCount() {
-        return (int) Math.min(queue.getRowCount(), firstPartition.mergedGroupCount * 17L / 16 + 2 * Batch.TARGET_ROW_COUNT);
+        return (int)
+                Math.min(queue.getRowCount(), firstPartition.mergedGroupCount * 17L / 16 + 2 * Batch.TARGET_ROW_COUNT);
     }
 
     /** The queues of all partitions together take two buffers per thread. */

@@ -16,7 +16,6 @@ import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,7 +159,13 @@ final class ExternalAggregator {
                 ? input.rows().openDrain()
                 : Sources.mapBatches(
                         input.rows().openDrain(), batch -> extractGroup(batch, separateKey, separateGroup.rows()));
-        Source results = input.splitInput(otherRows, layout.getKeyCount(), partCount, level, context, part -> openResults(part, level + 1, null, layout, context));
+        Source results = input.splitInput(
+                otherRows,
+                layout.getKeyCount(),
+                partCount,
+                level,
+                context,
+                part -> openResults(part, level + 1, null, layout, context));
         return Sources.continueWith(results, () -> openResults(separateGroup, level + 1, separateKey, layout, context));
     }
 

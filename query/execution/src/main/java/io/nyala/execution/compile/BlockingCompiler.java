@@ -17,9 +17,11 @@ import io.nyala.execution.window.WindowLayout;
 import io.nyala.execution.write.TableWrites;
 import io.nyala.execution.write.WriteContext;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.AggregateStep;
+import io.nyala.plan.RankBounds;
 import io.nyala.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +100,10 @@ final class BlockingCompiler {
         WindowLayout layout =
                 new WindowLayout(node, input.columns(), Columns.retainColumns(input.columns(), demand.columns()));
         WindowExecution window = new WindowExecution(
-                layout, compiler.environment.assignment().fragment().estimatedInputBytes(), context);
+                layout,
+                compiler.environment.assignment().fragment().estimatedInputBytes(),
+                RankBounds.findMaxRank(node, compiler.windowConditions.getOrDefault(node, Literal.TRUE)),
+                context);
         RowStream output = compiler.openStreamAfter(
                 Pipeline.schedulePipelines(input.pipelines(), window, context),
                 window::createSourceFactory,

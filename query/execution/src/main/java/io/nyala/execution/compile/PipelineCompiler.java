@@ -11,10 +11,12 @@ import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.execution.task.TaskGroup;
+import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +32,9 @@ public final class PipelineCompiler {
     final TaskGroup group;
     final RecursionScope recursionScope;
     final Map<Integer, CachedAggregateCompiler> cachedAggregatesByScanId = new HashMap<>();
+
+    /** The condition of the Filter above a Window, by the identity of the latter. */
+    final IdentityHashMap<PlanNode.Window, Expression> windowConditions = new IdentityHashMap<>(0);
 
     PipelineCompiler(FragmentEnvironment environment, TaskGroup group, RecursionScope recursionScope) {
         this.environment = environment;

@@ -19,6 +19,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -162,6 +163,9 @@ final class StreamingCompiler {
         }
         if (filter != null) {
             Expressions.collectColumns(filter.condition(), usedColumns);
+            if (PlanTraversal.skipProjections(filter.input()) instanceof PlanNode.Window window) {
+                compiler.windowConditions.put(window, filter.condition());
+            }
         }
         RowStream input = compiler.compileNode(
                 filter == null ? source : filter.input(),

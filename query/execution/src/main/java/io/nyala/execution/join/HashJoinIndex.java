@@ -38,7 +38,6 @@ final class HashJoinIndex extends JoinIndex {
         int slotCount = SlotCounts.chooseSlotCount(scope.rowCount());
         scope.reservation().addBytes(slotCount * 8L);
         slots = new long[slotCount];
-        
     }
 
     /** Matches the rows of each step by their tags, and then compares the keys of the apparent duplicates by column. */
@@ -145,7 +144,9 @@ final class HashJoinIndex extends JoinIndex {
 
     /** Writes the rows that may have a match to rows, and returns their count. */
     private int selectCandidates(long[] hashes, int rowCount, int[] rows) {
-        if (tagBitmap != null && filterRows(tagBitmap, hashes, Math.min(rowCount, SAMPLE_ROW_COUNT), rows) < SAMPLE_ROW_COUNT * 2 / 3) {
+        if (tagBitmap != null
+                && filterRows(tagBitmap, hashes, Math.min(rowCount, SAMPLE_ROW_COUNT), rows)
+                        < SAMPLE_ROW_COUNT * 2 / 3) {
             return filterRows(tagBitmap, hashes, rowCount, rows);
         }
         System.arraycopy(RowRanges.getSequence(rowCount), 0, rows, 0, rowCount);

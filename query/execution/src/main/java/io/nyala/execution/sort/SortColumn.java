@@ -66,7 +66,14 @@ public record SortColumn(FlatVector values, boolean isDescending, boolean isNull
             for (int index = from; index < to; index++) {
                 words[index] = longs[rows[index]] ^ inversion;
             }
-        } else if (depth > 0 && (values instanceof ObjectVector || values instanceof NestedVector)) {
+        } else if (values instanceof BytesVector strings) {
+            loadStringWords(strings, rows, from, to, depth, words);
+        } else if (values instanceof DoubleVector vector) {
+            double[] doubles = vector.values();
+            for (int index = from; index < to; index++) {
+                words[index] = Floats.getSortKey(doubles[rows[index]]) ^ inversion;
+            }
+        } else if (!canLoadInParts(depth)) {
             rankRows(rows, from, to, words);
         } else {
             for (int index = from; index < to; index++) {
@@ -76,6 +83,11 @@ public record SortColumn(FlatVector values, boolean isDescending, boolean isNull
         for (int index = from; nulls != null && index < to; index++) {
             words[index] = nulls[rows[index]] ? getNullWord() : words[index];
         }
+    }
+
+    /** Whether the word of a row at depth is independent of the other rows that are loaded with it. */
+    boolean canLoadInParts(int depth) {
+        return depth <= 0 || !(values instanceof ObjectVector || values instanceof NestedVector);
     }
 
     /** Returns the depth that orders rows that tie with row, whose word at depth is word. */
@@ -98,25 +110,32 @@ public record SortColumn(FlatVector values, boolean isDescending, boolean isNull
         return isNullsFirst ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
 
+    /** For the vectors that loadWords has no loop for. */
     private long getWord(int row, int depth) {
         return switch (values) {
-            case BytesVector vector -> getStringWord(vector, row, depth);
-            case DoubleVector vector -> Floats.getSortKey(vector.values()[row]);
             case Int128Vector vector -> getInt128Word(vector.getHigh(row), vector.low()[row], depth);
             case ObjectVector vector ->
                 vector.values()[row] instanceof BigDecimal number ? Floats.getSortKey(number.doubleValue()) : 0;
-            case LongVector vector -> vector.values()[row];
-            case NestedVector _ -> 0;
+            default -> 0;
         };
     }
 
-    /** Seven bytes, then the number of bytes that remain, up to 8. */
-    private static long getStringWord(BytesVector vector, int row, int depth) {
+    /** A word is seven bytes, then the number of bytes that remain, up to 8. No load of a loop depends on another. */
+    private void loadStringWords(BytesVector vector, int[] rows, int from, int to, int depth, long[] words) {
+        int[] starts = vector.starts();
+        int[] lengths = vector.lengths();
         int offset = depth * BYTES_PER_WORD;
-        int remainingLength = vector.lengths()[row] - offset;
-        long prefix = KeyHasher.readPrefix(
-                vector.data(), vector.starts()[row] + offset, Math.min(remainingLength, BYTES_PER_WORD));
-        return (Long.reverseBytes(prefix) | Math.min(remainingLength, BYTES_PER_WORD + 1)) ^ Long.MIN_VALUE;
+        for (int index = from; index < to; index++) {
+            words[index] = (long) (starts[rows[index]] + offset) << Integer.SIZE
+                    | Math.clamp(lengths[rows[index]] - (long) offset, 0, BYTES_PER_WORD + 1);
+        }
+        long inversion = isDescending ? Long.MAX_VALUE : Long.MIN_VALUE;
+        for (int index = from; index < to; index++) {
+            int remainingLength = (int) words[index];
+            long prefix = KeyHasher.readPrefix(
+                    vector.data(), (int) (words[index] >>> Integer.SIZE), Math.min(remainingLength, BYTES_PER_WORD));
+            words[index] = (Long.reverseBytes(prefix) | remainingLength) ^ inversion;
+        }
     }
 
     /** The value saturated to 64 bits, then its high word, then its low word. */

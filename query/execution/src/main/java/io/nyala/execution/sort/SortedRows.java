@@ -2,11 +2,11 @@ package io.nyala.execution.sort;
 
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
+import io.nyala.execution.buffer.ReadAheadSource;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.buffer.SpillableRows;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.PlanNodeContext;
-import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.Sink;
 import io.nyala.execution.pipeline.SinkFactory;
 import io.nyala.execution.pipeline.Source;
@@ -18,8 +18,10 @@ import io.nyala.plan.SortKey;
 import io.nyala.vector.Batch;
 import io.nyala.vector.Vector;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -27,6 +29,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * all threads, and more go to an ExternalSorter.
  */
 public final class SortedRows implements SinkFactory {
+    private static final int BATCHES_PER_THREAD = 8;
+
     private final List<Column> columns;
     private final List<SortKey> keys;
     private final long rowLimit;
@@ -93,11 +97,32 @@ public final class SortedRows implements SinkFactory {
 
     private Source readBatch(int[] outputIndexes) {
         Vector[] vectors = Batches.selectColumns(batch, outputIndexes);
-        return new RangeSourceFactory(getOutputRowCount(), true, (firstRow, rowCount) -> {
-                    int[] rows = Arrays.copyOfRange(sortedRows, firstRow, firstRow + rowCount);
-                    return new Batch(Batches.gatherColumns(vectors, rows, rowCount), rowCount);
+        int[] rows = sortedRows;
+        int rowCount = getOutputRowCount();
+        AtomicInteger nextRow = new AtomicInteger();
+        long batchBytes = (9L * vectors.length + 1) * Batch.TARGET_ROW_COUNT;
+        int readRowCount = Batch.TARGET_ROW_COUNT
+                * Math.clamp(
+                        context.getBufferBytes() / 2 / batchBytes, 1, BATCHES_PER_THREAD * context.getThreadCount());
+        return new ReadAheadSource(() -> {
+            int firstRow = nextRow.getAndAdd(readRowCount);
+            return firstRow < rowCount
+                    ? gatherRows(vectors, rows, firstRow, Math.min(rowCount, firstRow + readRowCount))
+                    : null;
+        });
+    }
+
+    /** Nearly every value is a cache miss, so all threads gather. */
+    private CompletableFuture<Iterator<Batch>> gatherRows(Vector[] vectors, int[] rows, int firstRow, int endRow) {
+        Batch[] batches = new Batch[Math.ceilDiv(endRow - firstRow, Batch.TARGET_ROW_COUNT)];
+        return context.runInParallel(batches.length, index -> {
+                    int batchStart = firstRow + index * Batch.TARGET_ROW_COUNT;
+                    int[] batchRows =
+                            Arrays.copyOfRange(rows, batchStart, Math.min(endRow, batchStart + Batch.TARGET_ROW_COUNT));
+                    batches[index] =
+                            new Batch(Batches.gatherColumns(vectors, batchRows, batchRows.length), batchRows.length);
                 })
-                .createSource();
+                .thenApply(_ -> Arrays.asList(batches).iterator());
     }
 
     private Source readRuns(int[] outputIndexes) {

@@ -8,6 +8,7 @@ import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.Source;
+import io.nyala.execution.pipeline.Sources;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.execution.sort.RowSorter;
 import io.nyala.execution.sort.SortColumn;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 /** Whole partitions of a Window node's input that are sorted and evaluated together in memory. Its context is that of a WorkingSet, which releases it. */
 final class WindowBucket {
     private static final int SEGMENT_BYTES_PER_ROW = 16;
+    private static final int MAX_SERIAL_ROW_COUNT = 1 << 20;
 
     /** A segment tree has one state per row, typically of two numbers. */
     private static final int TREE_BYTES_PER_ROW = 18;
@@ -47,10 +49,13 @@ final class WindowBucket {
         return RowStore.getRequiredBytes(rows, Math.max(sortBytes, evaluationBytes));
     }
 
-    /** Sorts or groups the rows on the calling thread, and returns the source of the output rows. */
+    /** Sorts or groups the rows, and returns the source of the output rows. Other threads help to sort a large bucket. */
     Source evaluateRows() {
-        return PartitionTotals.canEvaluate(layout.node()) && store.getRowCount() > 0
-                ? new SupplierSource(new PartitionTotals(layout, store.getBatches(), context, reservation))
+        if (PartitionTotals.canEvaluate(layout.node()) && store.getRowCount() > 0) {
+            return new SupplierSource(new PartitionTotals(layout, store.getBatches(), context, reservation));
+        }
+        return store.getRowCount() > MAX_SERIAL_ROW_COUNT
+                ? Sources.continueAfter(sortInParallel(), RangeSourceFactory::createSource)
                 : sortRows().createSource();
     }
 

@@ -1,9 +1,11 @@
 package io.nyala.execution.window;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.PartitionedRows;
 import io.nyala.execution.buffer.SpillableRows;
+import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
@@ -12,10 +14,15 @@ import io.nyala.execution.pipeline.SinkFactory;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.execution.pipeline.Sources;
+import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.execution.pipeline.WorkingSet;
 import io.nyala.execution.sort.ExternalSorter;
+import io.nyala.execution.sort.RankHeaps;
+import io.nyala.plan.RankBounds;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +36,7 @@ public final class WindowExecution implements SinkFactory {
     private final WindowLayout layout;
     private final PlanNodeContext context;
     private final int bucketCount;
+    private final int maxRank;
     private final SpillableRows firstRows;
     private final WorkingSet singleBucketMemory;
 
@@ -43,8 +51,12 @@ public final class WindowExecution implements SinkFactory {
 
     private volatile @Nullable SourceFactory singleBucketOutput;
 
-    /** @param estimatedInputBytes an upper estimate of the input, or 0 if there is none */
-    public WindowExecution(WindowLayout layout, long estimatedInputBytes, PlanNodeContext context) {
+    /**
+     * @param estimatedInputBytes an upper estimate of the input, or 0 if there is none
+     * @param maxRank the result of RankBounds.findMaxRank
+     */
+    public WindowExecution(WindowLayout layout, long estimatedInputBytes, int maxRank, PlanNodeContext context) {
+        this.maxRank = maxRank;
         bucketCount = estimatedInputBytes > context.memory().getLimitBytes()
                 ? PartitionedRows.SPILLING_PARTITION_COUNT
                 : PartitionedRows.MAX_PARTITION_COUNT;
@@ -163,7 +175,8 @@ public final class WindowExecution implements SinkFactory {
                 requiredBytes, canSplit ? WorkingSet.getMaxSharedBytes(context) : WorkingSet.getMaxBytes(context))) {
             WindowBucket bucket = new WindowBucket(layout, workingSet.getContext());
             return Sources.runOnClose(
-                    Sources.continueWith(bucket.store.addRows(rows.openDrain()), bucket::evaluateRows),
+                    Sources.continueWith(
+                            bucket.store.addRows(openBestRows(rows, workingSet.getContext())), bucket::evaluateRows),
                     workingSet::close);
         }
         if (!canSplit) {
@@ -175,6 +188,40 @@ public final class WindowExecution implements SinkFactory {
                 parts.addRows(rows.openDrain()),
                 () -> Sources.concatenateSources(
                         parts.getPartitions(), part -> evaluateBucket(part, rowCount, level + 1)));
+    }
+
+    /** Drains the rows that may rank within maxRank. A first pass finds the bound of each partition, in a table that fits the cache. */
+    private Source openBestRows(SpillableRows rows, PlanNodeContext bucketContext) {
+        if (maxRank == RankBounds.UNBOUNDED) {
+            return rows.openDrain();
+        }
+        RankHeaps heaps = new RankHeaps(
+                layout.inputColumns(),
+                layout.node().partitionBy(),
+                layout.node().orderBy().getFirst(),
+                maxRank,
+                rows.getRowCount(),
+                bucketContext);
+        Queue<RankHeaps.Candidates> candidates = new ArrayDeque<>();
+        MemoryReservation reservation = bucketContext.createReservation();
+        Source unfilteredRows = Sources.mapBatches(rows.openDrain(), batch -> {
+            RankHeaps.Candidates added = heaps.addRows(batch);
+            if (added == null) {
+                return batch;
+            }
+            reservation.addBytes(
+                    Batches.getOwnedBytes(batch) + (long) RankHeaps.BYTES_PER_CANDIDATE * batch.rowCount());
+            candidates.add(added);
+            return Batches.EMPTY;
+        });
+        Source bestRows = Sources.continueWith(unfilteredRows, () -> {
+            // The store that takes the rows charges them again.
+            reservation.close();
+            return new SupplierSource(() -> candidates.isEmpty()
+                    ? null
+                    : heaps.filterRows(candidates.remove()).batch());
+        });
+        return Sources.runOnClose(bestRows, heaps::close);
     }
 
     /** Returns the output for rows and the runs of rowSorter. All threads sort, since the other buckets are smaller. */

@@ -1,11 +1,11 @@
 package io.nyala.execution.aggregate;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static io.nyala.execution.TestRows.assertSameRows;
 import static io.nyala.execution.TestRows.createRow;
 import static io.nyala.execution.TestRows.createRows;
 import static io.nyala.execution.TestRows.joinRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.nyala.execution.CollectingSink;
 import io.nyala.execution.QueryHandle;
@@ -116,14 +116,18 @@ class AggregationTest {
     @Test
     void flushesFullTablesOfClusteredKeys() {
         for (int instanceCount : new int[] {1, 0}) {
-            assertSameRows(engine.runPlan(countGroupsBySize(3_000_000, "/", 3), instanceCount), List.of(createRow(1L, 1L), createRow(2L, 1L), createRow(3L, 999_999L)));
+            assertSameRows(
+                    engine.runPlan(countGroupsBySize(3_000_000, "/", 3), instanceCount),
+                    List.of(createRow(1L, 1L), createRow(2L, 1L), createRow(3L, 999_999L)));
         }
     }
 
     @Test
     void splitsPartitionsThatExceedTheCache() {
         assumeTrue(mode == SpillMode.IN_MEMORY);
-        assertSameRows(engine.runPlan(countGroupsBySize(7_500_000, "%", 7_000_000)), List.of(createRow(1L, 6_500_000L), createRow(2L, 500_000L)));
+        assertSameRows(
+                engine.runPlan(countGroupsBySize(7_500_000, "%", 7_000_000)),
+                List.of(createRow(1L, 6_500_000L), createRow(2L, 500_000L)));
     }
 
     /** Groups a series by "value operator operand". */

@@ -132,11 +132,20 @@ class JoinTest {
     @Test
     void findsFewMatchesAmongManyRepeatedKeys() {
         List<DataType> types = List.of(DataType.BIGINT, TestRows.DENSE);
-        PlanNode left = engine.createTable(types, LongStream.range(0, 50_000).mapToObj(index -> createRow((index * 7919 % 50_000 * 10) << 32, 0L)).toList());
-        PlanNode right = engine.createTable(types, LongStream.range(0, 160_000).mapToObj(index -> createRow((index % 20_000) << 32, 0L)).toList());
+        PlanNode left = engine.createTable(
+                types,
+                LongStream.range(0, 50_000)
+                        .mapToObj(index -> createRow((index * 7919 % 50_000 * 10) << 32, 0L))
+                        .toList());
+        PlanNode right = engine.createTable(
+                types,
+                LongStream.range(0, 160_000)
+                        .mapToObj(index -> createRow((index % 20_000) << 32, 0L))
+                        .toList());
         Scenario scenario = new Scenario(JoinKind.INNER, List.of(NullMatching.NEVER), false);
 
-        assertThat(engine.runPlan(engine.countRows(createJoin(scenario, left, right)))).containsExactly(createRow(2000L * 8));
+        assertThat(engine.runPlan(engine.countRows(createJoin(scenario, left, right))))
+                .containsExactly(createRow(2000L * 8));
     }
 
     @Test

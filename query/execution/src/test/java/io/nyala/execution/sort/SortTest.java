@@ -61,7 +61,7 @@ class SortTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 100_000})
     void sortsLargeInputsInParallel(int distinctCount) {
-        checkSort(List.of(DataType.TEXT, DataType.BIGINT), 250_000, distinctCount, new Random(distinctCount));
+        checkSort(List.of(DataType.TEXT, DataType.BIGINT), 300_000, distinctCount, new Random(distinctCount));
     }
 
     private void checkSort(List<DataType> types, int rowCount, int distinctCount, Random random) {

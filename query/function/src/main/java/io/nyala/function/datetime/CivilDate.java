@@ -33,7 +33,8 @@ public record CivilDate(int year, int month, int day) {
     private static final int[] PACKED_DATES = new int[1 << 15];
 
     public static CivilDate ofDays(long daysSince1970) {
-        long packedDate = Long.compareUnsigned(daysSince1970, PACKED_DATES.length) < 0 ? PACKED_DATES[(int) daysSince1970] : 0;
+        long packedDate =
+                Long.compareUnsigned(daysSince1970, PACKED_DATES.length) < 0 ? PACKED_DATES[(int) daysSince1970] : 0;
         packedDate = packedDate == 0 ? computePackedDate(daysSince1970) : packedDate;
         return new CivilDate((int) (packedDate >> 9), (int) (packedDate >> 5) & 15, (int) packedDate & 31);
     }

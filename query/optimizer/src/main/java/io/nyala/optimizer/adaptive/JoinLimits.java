@@ -1,9 +1,10 @@
 package io.nyala.optimizer.adaptive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.state.PlanningState;
-import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row limits of a plan's joins. An operator reaches its limit only when its estimate is clearly wrong, and when its
@@ -45,7 +47,7 @@ public final class JoinLimits {
         OUTPUT
     }
 
-    private record Subject(JoinIdentity join, Part part) {}
+    private record Subject(@Nullable JoinIdentity join, Part part) {}
 
     private final PlanningState state;
     private final Map<Subject, Long> maxRowCounts = new HashMap<>();
@@ -83,7 +85,7 @@ public final class JoinLimits {
         Subject subject = subjects.get(limitIndex);
         double maxRowCount = (double) rowLimits.get(limitIndex).maxRowCount();
         for (Join join : orderedJoins) {
-            List<PlanNode> inputs = subject.join.findInputs(join);
+            List<PlanNode> inputs = requireNonNull(subject.join).findInputs(join);
             if (!inputs.isEmpty()) {
                 PlanNode node = switch (subject.part) {
                     case PROBE -> inputs.getFirst();
@@ -131,7 +133,7 @@ public final class JoinLimits {
         double maxRowCount = state.context().isEnabled(OptionalRule.CHECK_BENEFITS)
                 ? Math.max(MIN_ERROR_FACTOR * estimatedRowCount, Math.max(MIN_ROW_COUNT, minRowCount))
                 : estimatedRowCount;
-        if (!(Plans.skipProjections(node) instanceof TableScan) || getScanRowCount(node) > maxRowCount) {
+        if (!(PlanTraversal.skipProjections(node) instanceof TableScan) || getScanRowCount(node) > maxRowCount) {
             maxRowCounts.put(subject, (long) Math.ceil(maxRowCount));
         }
     }
@@ -140,21 +142,19 @@ public final class JoinLimits {
         IdentityHashMap<PlanNode, Subject> subjectsByNode = new IdentityHashMap<>();
         List<PlanNode> nodes = PlanTraversal.listNodes(fragment.root());
         for (int nodeIndex = 0; nodeIndex < nodes.size(); nodeIndex++) {
-            if (nodes.get(nodeIndex) instanceof Join join
-                    && JoinIdentity.identifyJoin(join) instanceof JoinIdentity identity) {
-                subjectsByNode.put(join.right(), new Subject(identity, Part.BUILD));
-                PlanNode probe = Plans.skipProjections(join.left());
+            if (nodes.get(nodeIndex) instanceof Join join) {
+                subjectsByNode.put(join.right(), new Subject(JoinIdentity.identifyJoin(join), Part.BUILD));
+                PlanNode probe = PlanTraversal.skipProjections(join.left());
                 if (probe instanceof RemoteSource) {
-                    subjectsByNode.put(probe, new Subject(identity, Part.PROBE));
-                } else if (probe instanceof Join input
-                        && JoinIdentity.identifyJoin(input) instanceof JoinIdentity inputIdentity) {
+                    subjectsByNode.put(probe, new Subject(JoinIdentity.identifyJoin(join), Part.PROBE));
+                } else if (probe instanceof Join input) {
                     // The output of the last join is the same in every order, and has no limit.
-                    subjectsByNode.put(probe, new Subject(inputIdentity, Part.OUTPUT));
+                    subjectsByNode.put(probe, new Subject(JoinIdentity.identifyJoin(input), Part.OUTPUT));
                 }
             }
             Subject subject = subjectsByNode.get(nodes.get(nodeIndex));
-            if (subject != null && maxRowCounts.get(subject) instanceof Long maxRowCount) {
-                rowLimits.add(new RowLimit(fragment.id(), nodeIndex, maxRowCount));
+            if (subject != null && maxRowCounts.containsKey(subject)) {
+                rowLimits.add(new RowLimit(fragment.id(), nodeIndex, maxRowCounts.get(subject)));
                 subjects.add(subject);
             }
         }

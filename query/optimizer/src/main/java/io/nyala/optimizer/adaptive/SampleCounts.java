@@ -53,7 +53,7 @@ public final class SampleCounts {
         SampleCounts counts = new SampleCounts(budgetNanos, state);
         for (Join join : joins) {
             for (PlanNode input : join.getInputs()) {
-                if (Plans.skipProjections(input) instanceof TableScan && counts.isFiltered(input)) {
+                if (PlanTraversal.skipProjections(input) instanceof TableScan && counts.isFiltered(input)) {
                     counts.addSample(input);
                 }
             }

@@ -34,6 +34,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +102,10 @@ record SampledPlan(PlanNode root, List<Double> scaleFactors, Map<Column, ScanFil
         List<ScanFiles> scans = new ArrayList<>(planned.scans());
         for (Fragment fragment : planned.plan().fragments()) {
             for (TableScan scan : PlanTraversal.findNodes(fragment.root(), TableScan.class)) {
-                if (!scan.outputs().isEmpty() && files.get(scan.outputs().getFirst()) instanceof ScanFile file) {
+                ScanFile file = scan.outputs().isEmpty()
+                        ? null
+                        : files.get(scan.outputs().getFirst());
+                if (file != null) {
                     scans.set(
                             scan.scanId(),
                             new ScanFiles(scans.get(scan.scanId()).table(), List.of(file)));
@@ -183,21 +187,24 @@ record SampledPlan(PlanNode root, List<Double> scaleFactors, Map<Column, ScanFil
     /** Returns node with sample instead of scan, or null unless it contains scan and its output is proportional to it. */
     private static @Nullable PlanNode replaceScan(PlanNode node, TableScan scan, PlanNode sample) {
         if (node instanceof Join join) {
-            if (Plans.isLeftDriven(join.kind()) && replaceScan(join.left(), scan, sample) instanceof PlanNode left) {
-                return join.withInputs(left, join.right(), join.condition());
-            }
-            return join.kind() == JoinKind.INNER && replaceScan(join.right(), scan, sample) instanceof PlanNode right
-                    ? join.withInputs(join.left(), right, join.condition())
-                    : null;
+            PlanNode left = Plans.isLeftDriven(join.kind()) ? replaceScan(join.left(), scan, sample) : null;
+            PlanNode right = join.kind() == JoinKind.INNER ? replaceScan(join.right(), scan, sample) : null;
+            return left == null && right == null
+                    ? null
+                    : join.withInputs(
+                            Objects.requireNonNullElse(left, join.left()),
+                            Objects.requireNonNullElse(right, join.right()),
+                            join.condition());
         }
-        if (node instanceof Unary unary && replaceScan(unary.input(), scan, sample) instanceof PlanNode input) {
+        PlanNode input = node instanceof Unary unary ? replaceScan(unary.input(), scan, sample) : null;
+        if (input != null) {
             List<Column> part = List.of(sample.getOutputColumns().getLast());
             return node instanceof Project project
                     ? new Project(
                             input,
                             Plans.concatenate(project.outputs(), part),
                             Plans.concatenate(project.expressions(), part))
-                    : PlanTraversal.replaceInput(unary, input);
+                    : PlanTraversal.replaceInput((Unary) node, input);
         }
         return node == scan ? sample : null;
     }

@@ -123,7 +123,7 @@ public final class KeyQueryPlanner {
                     && context.isEnabled(OptionalRule.QUERY_BUILD_KEYS) -> addComparisons(join, filter.condition());
             case TopN topN when context.isEnabled(OptionalRule.QUERY_TOP_KEYS) -> addTopCandidate(topN);
             case PlanNode.Limit limit
-            when Plans.skipProjections(limit.input()) instanceof PlanNode.Aggregate aggregate
+            when PlanTraversal.skipProjections(limit.input()) instanceof PlanNode.Aggregate aggregate
                     && context.isEnabled(OptionalRule.QUERY_TOP_KEYS) -> addGroupCandidate(limit, aggregate);
             default -> {}
         }
@@ -192,7 +192,7 @@ public final class KeyQueryPlanner {
 
     /** A TopN over many columns first finds its last sort value from the few that order and filter the rows. */
     private void addTopCandidate(TopN topN) {
-        if (!(Plans.skipProjections(topN.input()) instanceof TableScan scan)
+        if (!(PlanTraversal.skipProjections(topN.input()) instanceof TableScan scan)
                 || topN.keys().isEmpty()
                 || topN.rowCount() == 0) {
             return;
@@ -221,7 +221,8 @@ public final class KeyQueryPlanner {
         double scanNanos = state.planCost().estimatePlan(scan);
         if (context.acceptsRewrite(estimateDecoding(scan)
                         >= MIN_TOP_WIDTH_RATIO
-                                * (QUERY_NANOS + estimateDecoding((TableScan) Plans.skipProjections(narrowScan)))
+                                * (QUERY_NANOS
+                                        + estimateDecoding((TableScan) PlanTraversal.skipProjections(narrowScan)))
                 && state.pruner().pruneScan(scan).getRowCount() >= MIN_ROWS_PER_TOP_ROW * topN.rowCount()
                 && valueCount >= MIN_VALUES_PER_TOP_ROW * topN.rowCount())) {
             candidates.add(new Candidate(
@@ -253,7 +254,7 @@ public final class KeyQueryPlanner {
     private void addGroupCandidate(PlanNode.Limit limit, PlanNode.Aggregate aggregate) {
         if (limit.offset() > 0
                 || limit.rowCount() > MAX_LISTED_VALUE_COUNT
-                || !(Plans.skipProjections(aggregate.input()) instanceof TableScan scan)
+                || !(PlanTraversal.skipProjections(aggregate.input()) instanceof TableScan scan)
                 || !isRepeatable(scan)) {
             return;
         }

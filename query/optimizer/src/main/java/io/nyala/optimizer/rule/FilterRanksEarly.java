@@ -1,16 +1,12 @@
 package io.nyala.optimizer.rule;
 
-import static io.nyala.function.expression.Expressions.splitConjuncts;
-
 import io.nyala.function.expression.Expression;
-import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.partition.ProjectedScans;
 import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.OptimizerRule;
-import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Filter;
@@ -19,10 +15,9 @@ import io.nyala.plan.PlanNode.RankFilter;
 import io.nyala.plan.PlanNode.TopN;
 import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.RankBounds;
 import io.nyala.plan.SortKey;
-import io.nyala.plan.WindowCall;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Puts a RankFilter below a window of which only the first rows per partition are kept, so that few rows are sorted,
@@ -32,8 +27,6 @@ public final class FilterRanksEarly implements OptimizerRule {
     private static final long MAX_RANK = 10_000;
     private static final double MAX_SELECTIVITY = 0.5;
     private static final double MIN_DENSE_FILTER_ROW_COUNT = 500_000;
-    /** The results of these for a row depend only on the rows before it. */
-    private static final Set<String> RANKING_FUNCTIONS = Set.of("row_number", "rank", "dense_rank");
 
     private final PlanningState state;
 
@@ -80,23 +73,14 @@ public final class FilterRanksEarly implements OptimizerRule {
         if (node instanceof Project project) {
             return PlanTraversal.replaceInput(project, rewriteWindow(project.input(), condition));
         }
-        if (!(node instanceof Window window)
-                || window.orderBy().isEmpty()
-                || !window.calls().stream().allMatch(call -> RANKING_FUNCTIONS.contains(call.name()))) {
-            return node;
-        }
-        long maxRank = Long.MAX_VALUE;
-        for (WindowCall call :
-                Plans.filterList(window.calls(), call -> !call.name().equals("dense_rank"))) {
-            for (Expression conjunct : splitConjuncts(condition)) {
-                maxRank = Math.min(maxRank, findUpperBound(conjunct, call.output()));
-            }
-        }
-        if (maxRank < 1 || maxRank > MAX_RANK) {
+        if (!(node instanceof Window window) || RankBounds.findMaxRank(window, condition) == RankBounds.UNBOUNDED) {
             return node;
         }
         PlanNode filter = new RankFilter(
-                window.input(), window.partitionBy(), window.orderBy().getFirst(), (int) maxRank);
+                window.input(),
+                window.partitionBy(),
+                window.orderBy().getFirst(),
+                RankBounds.findMaxRank(window, condition));
         CardinalityEstimator estimator = state.estimator();
         return state.context()
                         .acceptsRewrite(estimator.estimateNode(filter).rowCount()
@@ -104,16 +88,5 @@ public final class FilterRanksEarly implements OptimizerRule {
                                         * estimator.estimateNode(window).rowCount())
                 ? PlanTraversal.replaceInput(window, filter)
                 : node;
-    }
-
-    private static long findUpperBound(Expression conjunct, Column column) {
-        Predicates.ColumnBound bound = Predicates.findColumnBound(conjunct);
-        if (bound == null || !bound.column().equals(column) || !(bound.value() instanceof Long value)) {
-            return Long.MAX_VALUE;
-        }
-        return switch (bound.operator()) {
-            case EQUAL, LESS_OR_EQUAL, LESS -> value;
-            default -> Long.MAX_VALUE;
-        };
     }
 }

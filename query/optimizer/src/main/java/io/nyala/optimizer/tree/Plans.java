@@ -50,10 +50,6 @@ public final class Plans {
         return new Project(input, columns, List.copyOf(columns));
     }
 
-    public static PlanNode skipProjections(PlanNode node) {
-        return node instanceof Project project ? skipProjections(project.input()) : node;
-    }
-
     /** Emits the keys of assignments, in their iteration order. */
     public static Project createProject(PlanNode input, Map<Column, Expression> assignments) {
         return new Project(input, List.copyOf(assignments.keySet()), List.copyOf(assignments.values()));
