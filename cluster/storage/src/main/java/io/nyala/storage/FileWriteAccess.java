@@ -1,5 +1,8 @@
 package io.nyala.storage;
 
+import io.nyala.storage.local.UploadFiles;
+import io.nyala.parquet.ParquetInput;
+import java.io.InputStream;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.parquet.write.WrittenFile;
@@ -58,13 +61,28 @@ public interface FileWriteAccess {
     /** Blocks. Returns an unused path for a new file. The caller deletes the file unless it passes it to storeFile. */
     Path createTemporaryPath();
 
+/** As createTemporaryPath, for a file that should not share a disk with the previous ones of WriteLayout.getPlacementGroup. */
+default Path createTemporaryPath(int placementGroup) {
+return createTemporaryPath();
+}
+
     /**
      * Takes over the complete file at temporaryPath, and returns the names of the workers that have fsynced it. Fails
      * with CONNECTION_FAILURE or DISK_FULL if there are too few of them.
      */
     CompletableFuture<List<String>> storeFile(long fileId, Path temporaryPath, WrittenFile content);
 
-    /** Returns one thread per processor for encoding and verifying files, which takes longer than a time slice. */
+/** As storeFile. The other holders choose their disks by placementGroup. */
+default CompletableFuture<List<String>> storeFile(long fileId, Path temporaryPath, WrittenFile content, int placementGroup) {
+return storeFile(fileId, temporaryPath, content);
+}
+
+    /** Blocks. As UploadFiles.spoolFile. */
+default ParquetInput spoolUpload(InputStream source, long maxBytes) throws IOException {
+return UploadFiles.spoolFile(source, maxBytes, createTemporaryPath());
+}
+
+/** Returns one thread per processor for encoding and verifying files, which takes longer than a time slice. */
     Executor getFileExecutor();
 
     /** Like getFileExecutor, for writes of a few rows, which must not queue behind the row groups of loads. */

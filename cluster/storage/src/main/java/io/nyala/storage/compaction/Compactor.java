@@ -181,7 +181,7 @@ public final class Compactor {
             MetadataSnapshot snapshot, TableMetadata table, List<DataFile> files, long fileId) throws IOException {
         WriteLayout layout = WriteLayout.of(table);
         List<Column> columns = layout.getStoredColumns();
-        PendingFile output = new PendingFile(store.createTemporaryPath(), layout);
+        PendingFile output = new PendingFile(store.createTemporaryPath(layout.getPlacementGroup()), layout);
         try (MergedRows rows = new MergedRows(table, columns, files, createOpener(snapshot, files))) {
             // Opening a file may wait for its download, so it happens on this thread.
             while (!output.isFooterFull() && rows.hasNext()) {
@@ -192,7 +192,7 @@ public final class Compactor {
                         SqlState.PROGRAM_LIMIT_EXCEEDED, "the rows of one file fill the footer of the merged file");
             }
             WrittenFile content = output.finishFile();
-            List<String> workerNames = Futures.awaitResult(store.storeFile(fileId, output.getPath(), content));
+            List<String> workerNames = Futures.awaitResult(store.storeFile(fileId, output.getPath(), content, layout.getPlacementGroup()));
             NewFile merged = new NewFile(
                     fileId,
                     content.sizeBytes(),

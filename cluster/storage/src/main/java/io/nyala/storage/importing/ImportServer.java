@@ -1,5 +1,6 @@
 package io.nyala.storage.importing;
 
+import io.nyala.storage.local.Disk;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nyala.common.FileLookups;
@@ -265,9 +266,10 @@ public final class ImportServer {
         ImportMessages.ResponseBuilder response = new ImportMessages.ResponseBuilder();
 
         try {
-            runInParallel(request.getLinksList(), client, (link, _) -> {
+            List<Disk> disks = ImportPlacement.chooseDisks(request.getLinksList(), replicas.getDisks(), layout.getPlacementGroup());
+runInParallel(request.getLinksList(), client, (link, index) -> {
                 try {
-                    Inode inode = linkFile(link, request);
+                    Inode inode = linkFile(link, request, disks.get(index));
                     if (link.getShouldInspect()) {
                         InspectionKey key = new InspectionKey(
                                 inode, link.getEntry().getChecksum(), layout, request.getExcludedNamesList());
@@ -292,17 +294,17 @@ public final class ImportServer {
     }
 
     /** A source becomes the replica itself only if the import takes away the last path by which a user could write to it. */
-    private Inode linkFile(ImportLink link, LinkImportRequest request) throws IOException {
+    private Inode linkFile(ImportLink link, LinkImportRequest request, Disk disk) throws IOException {
         ImportEntry entry = link.getEntry();
 
         Path source = importDirectory.resolve(entry.getPath());
         FileIdentity file = new FileIdentity(link.getFileId(), entry.getSizeBytes(), entry.getChecksum());
         boolean isLinked = request.getIsMove()
                 && (request.getKeepsHardLinks() || !ReplicaDirectory.hasOtherLinks(source))
-                && replicas.linkFile(file.fileId(), source);
+                && replicas.linkFile(file.fileId(), source, disk);
         if (!isLinked) {
             copier.checkFreeSpace(file.sizeBytes());
-            if (!replicas.copyFile(file, source)) {
+            if (!replicas.copyFile(file, source, disk)) {
                 throw createChangedError();
             }
         }

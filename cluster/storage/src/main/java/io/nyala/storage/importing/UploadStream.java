@@ -72,12 +72,18 @@ public final class UploadStream {
         return entry;
     }
 
-    /** Copies the bytes of entry to a new file at path, which is deleted when the result is closed. */
-    public static ParquetInput spoolFile(InputStream source, Entry entry, Path path) throws IOException {
+    /** As FileWriteAccess.spoolUpload. */
+@FunctionalInterface
+public interface Spooler {
+ParquetInput spoolUpload(InputStream source, long maxBytes) throws IOException;
+}
+
+/** Copies the bytes of entry to a file, which is deleted when the result is closed. */
+public static ParquetInput spoolFile(InputStream source, Entry entry, Spooler spooler) throws IOException {
         if (entry.sizeBytes < 0) {
             throw new NyalaException(SqlState.BAD_COPY_FILE_FORMAT, "its size " + entry.sizeBytes + " is negative");
         }
-        ParquetInput file = UploadFiles.spoolFile(source, entry.sizeBytes, path);
+        ParquetInput file = spooler.spoolUpload(source, entry.sizeBytes);
         if (entry.sizeBytes != UNTIL_END && file.getSizeBytes() != entry.sizeBytes) {
             file.close();
             throw new EOFException("the COPY data ends inside the file");

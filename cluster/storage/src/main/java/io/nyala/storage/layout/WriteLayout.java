@@ -26,4 +26,9 @@ public record WriteLayout(List<Column> columns, List<Column> partitionKey, List<
     public ColumnMapping getMapping() {
         return ColumnMapping.of(columns, partitionKey);
     }
+
+/** Returns a number for DiskSet.chooseDisk. It is equal for all writes of a table, as long as its columns stay. */
+public int getPlacementGroup() {
+return columns.stream().mapToInt(column -> column.name().hashCode()).sum();
+}
 }

@@ -5,9 +5,7 @@ import java.io.IOException;
 
 /** Waits for the disk on the calling thread. */
 record BlockingReader(ChannelInput input, Runnable beforeRead) implements RangeReader {
-    BlockingReader(ChannelInput input) {
-        this(input, () -> {});
-    }
+    
 
     @Override
     public long getSizeBytes() {

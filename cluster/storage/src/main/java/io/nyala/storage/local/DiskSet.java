@@ -1,5 +1,8 @@
 package io.nyala.storage.local;
 
+import java.util.concurrent.ThreadLocalRandom;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
@@ -46,9 +49,14 @@ public final class DiskSet {
     /** A disk that takes longer to list its files goes online after the start. */
     private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(30);
 
-    private final List<Disk> disks;
+    /** The placement group of repaired, cached and temporary files. */
+public static final int NO_PLACEMENT_GROUP = 0;
+
+private static final int MAX_PLACEMENT_GROUP_COUNT = 2048;
+
+private final List<Disk> disks;
     private final long reservedBytes;
-    private final WeightedRoundRobin<Disk> roundRobin = new WeightedRoundRobin<>();
+    private final LoadingCache<Integer, WeightedRoundRobin<Disk>> roundRobinsByGroup = Caffeine.newBuilder().maximumSize(MAX_PLACEMENT_GROUP_COUNT).executor(Runnable::run).build(_ -> new WeightedRoundRobin<>());
     private final AtomicLong changeCount = new AtomicLong();
     private final Map<ThreadPoolExecutor, Integer> threadCountsByPool = new ConcurrentHashMap<>();
 
@@ -151,16 +159,33 @@ public final class DiskSet {
 
     /** Blocks. Returns a disk for a new file: one with room for byteCount if possible, and any online one otherwise. */
     public Disk chooseDisk(long byteCount) {
+return chooseDisk(byteCount, NO_PLACEMENT_GROUP);
+}
+
+/** @param placementGroup an arbitrary number that is equal for files which scans read together, as those of one table */
+public Disk chooseDisk(long byteCount, int placementGroup) {
         return disks.size() == 1
                 ? disks.getFirst()
-                : takeNextDisk()
+                : takeNextDisk(placementGroup)
                         .filter(disk -> hasFreeSpace(disk, byteCount))
                         .or(() -> findDiskWithSpace(byteCount))
                         .or(() -> streamOnlineDisks().max(Comparator.comparingLong(Disk::getUsableBytes)))
                         .orElseThrow();
     }
 
-    /** Blocks. Returns the subdirectory with name of a disk that chooseDisk returns. */
+    /** Blocks. Returns disk, which chooseDisk has returned earlier, or another one if it can no longer take byteCount. */
+Disk confirmDisk(Disk disk, long byteCount) {
+return disks.size() == 1 || (disk.isOnline() && !disk.getHealth().isSuspect() && hasFreeSpace(disk, byteCount)) ? disk : chooseDisk(byteCount);
+}
+
+/** Blocks. Returns the result of chooseDisk, and a random other disk if one works. */
+List<Disk> chooseDiskPair() {
+Disk first = chooseDisk(0);
+List<Disk> others = streamOnlineDisks().filter(disk -> disk != first && !disk.getHealth().isSuspect()).toList();
+return others.isEmpty() ? List.of(first) : List.of(first, others.get(ThreadLocalRandom.current().nextInt(others.size())));
+}
+
+/** Blocks. Returns the subdirectory with name of a disk that chooseDisk returns. */
     public ScratchDirectory chooseScratchDirectory(String name) {
         Disk disk = chooseDisk(0);
         return new ScratchDirectory(disk.getPath().resolve(name), disk);
@@ -173,9 +198,8 @@ public final class DiskSet {
                 : findDiskWithSpace(byteCount).isPresent();
     }
 
-    /** Consecutive files, which a scan reads together, get different disks. Weights make all disks become full together. */
-    private Optional<Disk> takeNextDisk() {
-        return roundRobin.chooseItem(streamOnlineDisks()
+    /** Consecutive files of a group get different disks. Weights make all disks become full together. */
+    private Optional<Disk> takeNextDisk(int placementGroup) { return roundRobinsByGroup.get(placementGroup).chooseItem(streamOnlineDisks()
                 .filter(disk -> !disk.getHealth().isSuspect())
                 .collect(Collectors.toMap(disk -> disk, disk -> Math.max(1, disk.getUsableBytes() - reservedBytes))));
     }

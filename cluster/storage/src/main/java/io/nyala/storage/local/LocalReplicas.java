@@ -1,5 +1,6 @@
 package io.nyala.storage.local;
 
+import java.util.Comparator;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.storage.disk.DiskCall;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -77,8 +78,13 @@ public final class LocalReplicas {
 
     /** As ReplicaDirectory.linkFile, on a disk that has the file system of source. */
     public boolean linkFile(long fileId, Path source) throws IOException {
+return linkFile(fileId, source, disks.chooseDisk(0));
+}
+
+/** Tries preferredDisk first. */
+public boolean linkFile(long fileId, Path source, Disk preferredDisk) throws IOException {
         List<Disk> candidates = disks.streamOnlineDisks().collect(Collectors.toCollection(ArrayList::new));
-        Collections.shuffle(candidates);
+        candidates.sort(Comparator.comparing(disk -> disk != preferredDisk));
         for (Disk disk : candidates) {
             if (disk.runCall(() -> disk.getDirectory().linkFile(fileId, source))) {
                 return true;
@@ -89,7 +95,12 @@ public final class LocalReplicas {
 
     /** As ReplicaDirectory.copyFile. */
     public boolean copyFile(FileIdentity file, Path source) throws IOException {
-        Disk disk = disks.chooseDisk(file.sizeBytes());
+        return copyFile(file, source, disks.chooseDisk(file.sizeBytes()));
+}
+
+/** Uses preferredDisk unless that has since become full or suspect. */
+public boolean copyFile(FileIdentity file, Path source, Disk preferredDisk) throws IOException {
+Disk disk = disks.confirmDisk(preferredDisk, file.sizeBytes());
         boolean isCopied = disk.runCall(() -> disk.getDirectory().copyFile(file, source));
         if (isCopied) {
             deleteOtherCopies(disk, file.fileId());

@@ -1,11 +1,12 @@
 package io.nyala.storage.local;
 
+import java.util.concurrent.ThreadLocalRandom;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
-/** Returns items in proportion to their weights, and spreads the turns of each item evenly. Thread-safe. */
+/** Returns items in proportion to their weights, and spreads the turns of each item evenly, from a random start. Thread-safe. */
 final class WeightedRoundRobin<T> {
     @GuardedBy("this")
     private final Map<T, Double> creditsByItem = new HashMap<>();
@@ -14,7 +15,7 @@ final class WeightedRoundRobin<T> {
     synchronized Optional<T> chooseItem(Map<T, Long> weightsByItem) {
         double totalWeight =
                 weightsByItem.values().stream().mapToDouble(Long::doubleValue).sum();
-        weightsByItem.forEach((item, weight) -> creditsByItem.merge(item, weight / totalWeight, Double::sum));
+        weightsByItem.forEach((item, weight) -> creditsByItem.compute(item, (_, credit) -> weight / totalWeight + (credit == null ? ThreadLocalRandom.current().nextDouble() : credit)));
         Optional<T> item = creditsByItem.entrySet().stream()
                 .filter(entry -> weightsByItem.containsKey(entry.getKey()))
                 .max(Map.Entry.comparingByValue())

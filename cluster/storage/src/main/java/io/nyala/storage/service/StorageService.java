@@ -1,5 +1,8 @@
 package io.nyala.storage.service;
 
+import io.nyala.storage.local.UploadFiles;
+import java.io.InputStream;
+import io.nyala.parquet.ParquetInput;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.ThreadPools;
@@ -256,13 +259,28 @@ public final class StorageService implements FileStore, AutoCloseable {
         return replicas.createTemporaryPath();
     }
 
+@Override
+public Path createTemporaryPath(int placementGroup) {
+return disks.chooseDisk(0, placementGroup).getDirectory().createTemporaryPath();
+}
+
     @Override
     public CompletableFuture<List<String>> storeFile(long fileId, Path temporaryPath, WrittenFile content) {
+return storeFile(fileId, temporaryPath, content, DiskSet.NO_PLACEMENT_GROUP);
+}
+
+@Override
+public CompletableFuture<List<String>> storeFile(long fileId, Path temporaryPath, WrittenFile content, int placementGroup) {
         FileIdentity file = new FileIdentity(fileId, content.sizeBytes(), content.checksum());
-        return CompletableFuture.supplyAsync(() -> replicator.storeFile(file, temporaryPath), blockingExecutor);
+        return CompletableFuture.supplyAsync(() -> replicator.storeFile(file, temporaryPath, placementGroup), blockingExecutor);
     }
 
     @Override
+public ParquetInput spoolUpload(InputStream source, long maxBytes) throws IOException {
+return UploadFiles.spoolFile(source, maxBytes, disks);
+}
+
+@Override
     public CompletableFuture<ImportResult> importFiles(
             TableMetadata table, ImportOptions options, long writeId, ValueParser parser) {
         CompletableFuture<ImportResult> result = new CompletableFuture<>();

@@ -1,5 +1,6 @@
 package io.nyala.storage.transfer;
 
+import io.nyala.storage.local.DiskSet;
 import com.google.protobuf.Empty;
 import io.netty.buffer.ByteBufUtil;
 import io.nyala.common.ErrorKind;
@@ -73,13 +74,13 @@ public final class FileDownloader {
 
     /** @param throttle unless it is Throttle.UNLIMITED, the sources serve queries first */
     public Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle) {
-        return downloadFile(file, sourceNames, throttle, System.nanoTime());
+        return downloadFile(file, sourceNames, throttle, DiskSet.NO_PLACEMENT_GROUP, System.nanoTime());
     }
 
     /** @param requestNanos when the file was requested. A source that has been found silent since then is not tried */
-    Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle, long requestNanos) {
+    Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle, int placementGroup, long requestNanos) {
         return tryEachSource(file, sourceNames, requestNanos, (name, shouldPostpone) -> {
-            Disk disk = replicas.getDisks().chooseDisk(file.sizeBytes());
+            Disk disk = replicas.getDisks().chooseDisk(file.sizeBytes(), placementGroup);
             return disk.runCall(() ->
                     downloadToDisk(file, name, disk.getDirectory().createTemporaryPath(), throttle, shouldPostpone));
         });
@@ -87,7 +88,7 @@ public final class FileDownloader {
 
     /** As downloadFile, and stores the block checksums beside the returned path. */
     Path downloadForReading(FileIdentity file, List<String> sourceNames, long requestNanos) {
-        Download download = downloadFile(file, sourceNames, Throttle.UNLIMITED, requestNanos);
+        Download download = downloadFile(file, sourceNames, Throttle.UNLIMITED, DiskSet.NO_PLACEMENT_GROUP, requestNanos);
         try {
             replicas.getDisks()
                     .getDisk(download.path)

@@ -1,5 +1,6 @@
 package io.nyala.storage.transfer;
 
+import io.nyala.storage.local.DiskSet;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
@@ -62,7 +63,7 @@ public final class FileReplicator {
     }
 
     /** The files of a write go around the ring, so that a load through one worker is spread over the cluster. */
-    public List<String> storeFile(FileIdentity file, Path temporaryPath) {
+    public List<String> storeFile(FileIdentity file, Path temporaryPath, int placementGroup) {
         permits.acquireUninterruptibly();
         try {
             replicas.installFile(file.fileId(), temporaryPath);
@@ -73,8 +74,7 @@ public final class FileReplicator {
                     startIndex,
                     List.of(),
                     file.sizeBytes(),
-                    target -> copier.requestCopies(
-                            target, List.of(file), List.of(services.getLocalName()), CopyMode.WRITE));
+                    target -> copier.requestNewCopies(target, List.of(file), List.of(services.getLocalName()), placementGroup));
             if (!holderNames.contains(services.getLocalName())) {
                 replicas.deleteFile(file.fileId());
             }
@@ -88,6 +88,11 @@ public final class FileReplicator {
 
     /** Copies files, all of which holderNames have fsynced, until they have enough replicas. Returns all holders. */
     public List<String> completeReplicas(List<FileIdentity> files, List<String> holderNames) {
+return completeReplicas(files, holderNames, DiskSet.NO_PLACEMENT_GROUP);
+}
+
+/** @param placementGroup as in DiskSet.chooseDisk */
+public List<String> completeReplicas(List<FileIdentity> files, List<String> holderNames, int placementGroup) {
         return addHolders(
                 FileIds.getWriteId(files.getFirst().fileId()),
                 services.createPlacement()
@@ -98,7 +103,7 @@ public final class FileReplicator {
                 files.stream()
                         .mapToLong(file -> file.sizeBytes() + Throttle.FILE_OVERHEAD_BYTES)
                         .sum(),
-                target -> copier.requestCopies(target, files, holderNames, CopyMode.WRITE));
+                target -> copier.requestNewCopies(target, files, holderNames, placementGroup));
     }
 
     /** A stalled target is replaced too. It is used, and awaited, only if the file would otherwise have too few replicas. */

@@ -1,5 +1,7 @@
 package io.nyala.storage.transfer;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
@@ -116,7 +118,12 @@ public final class ReplicaCopier {
         return sendRequest(targetName, files, createRequest(targetName, sourceNames, mode));
     }
 
-    /** As requestCopies from the members of set. Until the set changes, targetName deletes none of its files. */
+    /** As requestCopies with CopyMode.WRITE. targetName passes placementGroup to DiskSet.chooseDisk. */
+CompletableFuture<Acknowledgement> requestNewCopies(String targetName, List<FileIdentity> files, List<String> sourceNames, int placementGroup) {
+return sendRequest(targetName, files, createRequest(targetName, sourceNames, CopyMode.WRITE).setPlacementGroup(placementGroup));
+}
+
+/** As requestCopies from the members of set. Until the set changes, targetName deletes none of its files. */
     public CompletableFuture<Acknowledgement> requestSetCopies(
             String targetName, List<FileIdentity> files, ReplicaSet set, CopyMode mode) {
         CopyRequest.Builder request = createRequest(targetName, set.workerNames(), mode);
@@ -184,7 +191,13 @@ public final class ReplicaCopier {
                 targetName, ClusterServices.COPY_MESSAGE, request.build(), Acknowledgement.parser(), timeout);
     }
 
-    /** Throws DISK_FULL unless byteCount more bytes leave the reserve untouched. */
+    /** Blocks. Whether each local disk with one of files still has it. It looks up one file per disk. */
+public boolean areDisksMounted(List<FileIdentity> files) {
+Set<Disk> checkedDisks = new HashSet<>();
+return files.stream().allMatch(file -> !checkedDisks.add(replicas.getDisk(file.fileId())) || replicas.hasRightSize(file));
+}
+
+/** Throws DISK_FULL unless byteCount more bytes leave the reserve untouched. */
     public void checkFreeSpace(long byteCount) {
         if (!replicas.getDisks().hasFreeSpace(byteCount)) {
             throw new NyalaException(SqlState.DISK_FULL, "the disk of worker " + services.getLocalName() + " is full");
@@ -334,7 +347,7 @@ public final class ReplicaCopier {
             return false;
         }
         checkFreeSpace(file.sizeBytes());
-        Download download = downloader.downloadFile(file, request.getSourceNamesList(), throttle);
+        Download download = downloader.downloadFile(file, request.getSourceNamesList(), throttle, request.getPlacementGroup(), System.nanoTime());
         Disk disk = replicas.getDisks().getDisk(download.path());
         try {
             disk.runAction(() -> DurableFiles.syncPath(download.path()));

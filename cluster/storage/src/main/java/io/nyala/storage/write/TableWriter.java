@@ -1,5 +1,6 @@
 package io.nyala.storage.write;
 
+import io.nyala.vector.Values;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -181,7 +182,10 @@ public final class TableWriter implements AutoCloseable {
         synchronized (this) {
             isFinishing = true;
             taskCount++;
-            for (Partition partition : partitions.values()) {
+// Consecutive files get different disks, and scans read consecutive partitions.
+List<Partition> sortedPartitions = new ArrayList<>(partitions.values());
+sortedPartitions.sort((left, right) -> Values.compareLists(left.values, right.values));
+for (Partition partition : sortedPartitions) {
                 if (partition.buffer != null) {
                     flushBuffer(partition, partition.buffer);
                 }
@@ -312,7 +316,7 @@ public final class TableWriter implements AutoCloseable {
     }
 
     private PendingFile createFile() throws IOException {
-        Path path = store.createTemporaryPath();
+        Path path = store.createTemporaryPath(layout.getPlacementGroup());
         if (watchedDirectories.add(path.resolveSibling(""))) {
             store.watchTemporaryFile(path, result.copy()).whenComplete((_, error) -> {
                 if (error != null && !result.isDone()) {
@@ -363,7 +367,7 @@ public final class TableWriter implements AutoCloseable {
         synchronized (this) {
             taskCount++;
         }
-        store.storeFile(fileId, file.getPath(), content).whenComplete((workerNames, error) -> {
+        store.storeFile(fileId, file.getPath(), content, layout.getPlacementGroup()).whenComplete((workerNames, error) -> {
             if (error != null) {
                 failWrite(error);
                 return;

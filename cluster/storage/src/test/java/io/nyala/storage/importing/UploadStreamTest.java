@@ -1,5 +1,6 @@
 package io.nyala.storage.importing;
 
+import io.nyala.storage.local.UploadFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,7 +30,7 @@ class UploadStreamTest {
         new Random(length).nextBytes(content);
         InputStream source = new ByteArrayInputStream(content);
         try (ParquetInput file = UploadStream.spoolFile(
-                source, new UploadStream.Entry("a", length, List.of()), directory.resolve("a"))) {
+                source, new UploadStream.Entry("a", length, List.of()), this::spoolUpload)) {
             assertThat(file.getSizeBytes()).isEqualTo(length);
             file.loadWindow(new ByteWindow(), 0, length);
             assertThat(source.available()).isOne();
@@ -39,7 +40,7 @@ class UploadStreamTest {
     /** FileChannel.transferFrom ignores an error of either side once it has copied a byte. */
     @Test
     void reportsAnErrorAfterTheFirstBytes() {
-        assertThatThrownBy(() -> UploadStream.spoolFile(createFailingOnce(), ENTRY, directory.resolve("a")))
+        assertThatThrownBy(() -> UploadStream.spoolFile(createFailingOnce(), ENTRY, this::spoolUpload))
                 .hasMessage("Input/output error");
     }
 
@@ -57,4 +58,8 @@ class UploadStreamTest {
             }
         };
     }
+
+private ParquetInput spoolUpload(InputStream source, long maxBytes) throws IOException {
+return UploadFiles.spoolFile(source, maxBytes, directory.resolve("a"));
+}
 }

@@ -1,5 +1,7 @@
 package io.nyala.storage.local;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +58,18 @@ class DiskSetTest {
     }
 
     @Test
+void consecutiveFilesOfATableGetDifferentDisksBesideOtherWrites() throws IOException {
+DiskSet disks = openDisks("a", "b", "c", "d");
+Set<Disk> usedDisks = new HashSet<>();
+for (int index = 0; index < 8; index++) {
+usedDisks.add(disks.chooseDisk(0, 1));
+IntStream.rangeClosed(2, 4).forEach(otherGroup -> disks.chooseDisk(0, otherGroup));
+}
+
+assertThat(usedDisks).hasSize(4);
+}
+
+@Test
     void aDirectoryKeepsItsFilesWhenDisksAreAdded() throws IOException {
         FileIdentity file = storeFile(new LocalReplicas(openDisks("a")), 1);
         LocalReplicas replicas = new LocalReplicas(openDisks("b", "a", "c"));

@@ -103,19 +103,18 @@ public final class ParquetUploadReader implements CopyInput {
         CompletableFuture<Boolean> result = resources.store().watchBufferedWrites(new CompletableFuture<>());
         return result.isDone()
                 ? result
-                : result.completeAsync(() -> tryOpenNextFile(result), Thread::startVirtualThread);
+                : result.completeAsync(this::tryOpenNextFile, Thread::startVirtualThread);
     }
 
-    private boolean tryOpenNextFile(CompletableFuture<Boolean> result) {
+    private boolean tryOpenNextFile() {
         try {
-            return openNextFile(result);
+            return openNextFile();
         } catch (IOException | NyalaException e) {
             throw StorageErrors.addFileName(fileName, e);
         }
     }
 
-    /** @param result fails if the disk of the spooled file is blocked */
-    private boolean openNextFile(CompletableFuture<Boolean> result) throws IOException {
+    private boolean openNextFile() throws IOException {
         closeFile();
         if (isLastFile) {
             return false;
@@ -127,10 +126,9 @@ public final class ParquetUploadReader implements CopyInput {
             return false;
         }
         fileName = entry.path();
-        Path path = resources.store().createTemporaryPath();
-        resources.store().watchTemporaryFile(path, result);
+        
         file = new ParquetRowConverter(
-                UploadStream.spoolFile(input, entry, path), entry.assignments(), columns, options, resources, context);
+                UploadStream.spoolFile(input, entry, resources.store()::spoolUpload), entry.assignments(), columns, options, resources, context);
         if (isClosed) {
             closeFile();
         }

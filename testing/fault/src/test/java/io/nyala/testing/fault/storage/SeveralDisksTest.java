@@ -121,7 +121,7 @@ class SeveralDisksTest {
     }
 
     @Test
-    @KnownBug(id = "load-214", failure = "the upload whose disk has failed")
+    
     void aParquetUploadSurvivesTheFailureOfTheDiskThatReceivesIt(@TempDir Path root) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(root, 1)) {
             cluster.stopNodes("worker-1");
