@@ -1,5 +1,6 @@
 package io.nyala.metadata.bounds;
 
+import io.nyala.vector.Extremes;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.FileAttributes;
 import io.nyala.vector.Batch;
@@ -89,24 +90,9 @@ public final class BoundsCollector {
     }
 
     private static ValueBounds computeBounds(FlatVector vector, DataType type) {
-        boolean[] nulls = vector.nulls();
-        boolean hasNull = false;
-        int minimumRow = -1;
-        int maximumRow = -1;
-        for (int row = 0, size = vector.size(); row < size; row++) {
-            if (nulls != null && nulls[row]) {
-                hasNull = true;
-            } else if (minimumRow < 0) {
-                minimumRow = row;
-                maximumRow = row;
-            } else if (Values.compareRows(vector, row, vector, maximumRow) > 0) {
-                maximumRow = row;
-            } else if (Values.compareRows(vector, row, vector, minimumRow) < 0) {
-                minimumRow = row;
-            }
-        }
-        return minimumRow < 0
-                ? ValueBounds.ONLY_NULL
-                : ValueBounds.ofRange(vector.getValue(type, minimumRow), vector.getValue(type, maximumRow), hasNull);
-    }
+        Extremes extremes = Extremes.findExtremes(vector, 0, vector.size());
+return extremes.hasValue()
+? ValueBounds.ofRange(vector.getValue(type, extremes.minimumRow()), vector.getValue(type, extremes.maximumRow()), extremes.hasNull())
+: ValueBounds.ONLY_NULL;
+}
 }

@@ -1,5 +1,6 @@
 package io.nyala.metadata.statistics;
 
+import io.nyala.vector.Extremes;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.column.Column;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds WriteStatistics from the vectors of a write. Confined to one thread. */
 public final class StatisticsCollector {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int MAX_RECENT_COUNT = 4096;
+    
 
     private final List<ColumnCollector> collectors;
     private long contentDigest;
@@ -38,8 +39,15 @@ public final class StatisticsCollector {
 
     /** Adds every row of vector to the column at columnIndex. */
     public void addVector(int columnIndex, Vector vector) {
-        collectors.get(columnIndex).addVector(vector.toFlat(), new long[vector.size()]);
-    }
+        addVector(columnIndex, vector, vector.toFlat());
+}
+
+/** @param values has each value of vector, NULL included, at least once, and no other */
+public void addVector(int columnIndex, Vector vector, FlatVector values) {
+ColumnCollector collector = collectors.get(columnIndex);
+collector.countRows(vector, values.nulls() != null);
+collector.addValues(values, null);
+}
 
     /** Adds every row of batch to the columns and to both digests. A NULL affects neither, nor does ADD COLUMN. */
     public void addRows(Batch batch, List<Object> partitionValues) {
@@ -77,8 +85,7 @@ public final class StatisticsCollector {
     private static final class ColumnCollector {
         private final Column column;
         private final long hashSeed;
-        private final HllSketch sketch = new HllSketch(ColumnSketch.LOG_BUCKET_COUNT);
-        private long[] recentHashes = new long[0];
+        private final DistinctCounter sketch = new DistinctCounter();
         private long rowCount;
         private long nullCount;
         private @Nullable Object minimum;
@@ -91,16 +98,19 @@ public final class StatisticsCollector {
 
         /** Adds the hash of each value to its entry of rowHashes. */
         void addVector(FlatVector vector, long[] rowHashes) {
-            rowCount += vector.size();
-            if (recentHashes.length < Math.min(rowCount, MAX_RECENT_COUNT)) {
-                recentHashes = new long[HashCommon.nextPowerOfTwo((int) Math.min(rowCount, MAX_RECENT_COUNT))];
-            }
-            if (vector instanceof LongVector longs) {
-                addLongs(longs, rowHashes);
-            } else {
-                addValues(vector, rowHashes);
-            }
-        }
+            countRows(vector, vector.nulls() != null);
+addValues(vector, rowHashes);
+}
+
+void countRows(Vector vector, boolean mayHaveNull) {
+rowCount += vector.size();
+boolean[] nulls = mayHaveNull ? vector.toFlat().nulls() : null;
+int count = 0;
+for (int row = 0, size = vector.size(); nulls != null && row < size; row++) {
+count += nulls[row] ? 1 : 0;
+}
+nullCount += count;
+}
 
         void addValueHashes(FlatVector vector, long[] rowHashes) {
             for (int row = 0; row < vector.size(); row++) {
@@ -111,60 +121,36 @@ public final class StatisticsCollector {
             }
         }
 
-        private void addLongs(LongVector vector, long[] rowHashes) {
-            long[] values = vector.values();
-            boolean[] nulls = vector.nulls();
-            int minimumRow = -1;
-            int maximumRow = -1;
-            for (int row = 0; row < vector.size(); row++) {
-                if (nulls != null && nulls[row]) {
-                    nullCount++;
-                    continue;
-                }
-                rowHashes[row] += HashCommon.murmurHash3(values[row] + hashSeed);
-                if (!isRecentValue(values[row])) {
-                    sketch.update(values[row]);
-                    minimumRow = minimumRow < 0 || values[row] < values[minimumRow] ? row : minimumRow;
-                    maximumRow = maximumRow < 0 || values[row] > values[maximumRow] ? row : maximumRow;
-                }
-            }
-            extendRange(vector, minimumRow, maximumRow);
-        }
+        void addValues(FlatVector vector, long @Nullable [] rowHashes) {
+long[] hashes = vector instanceof LongVector longs ? longs.values() : hashRows(vector);
+boolean[] nulls = vector.nulls();
+int size = vector.size();
+sketch.addValues(hashes, nulls, size);
+for (int row = 0; rowHashes != null && row < size; row++) {
+if (nulls == null || !nulls[row]) {
+rowHashes[row] += HashCommon.murmurHash3(hashes[row] + hashSeed);
+}
+}
+if (!(vector instanceof NestedVector)) {
+extendRange(vector, Extremes.findExtremes(vector, 0, size));
+}
+}
 
-        private void addValues(FlatVector vector, long[] rowHashes) {
-            boolean[] nulls = vector.nulls();
-            int size = vector.size();
-            int minimumRow = -1;
-            int maximumRow = -1;
-            for (int row = 0; row < size; row++) {
-                if (nulls != null && nulls[row]) {
-                    nullCount++;
-                    continue;
-                }
-                long hash = hashRow(vector, row);
-                rowHashes[row] += HashCommon.murmurHash3(hash + hashSeed);
-                if (isRecentValue(hash)) {
-                    continue;
-                }
-                sketch.update(hash);
-                if (vector instanceof NestedVector) {
-                    continue;
-                }
-                if (minimumRow < 0 || Values.compareRows(vector, row, vector, minimumRow) < 0) {
-                    minimumRow = row;
-                }
-                if (maximumRow < 0 || Values.compareRows(vector, row, vector, maximumRow) > 0) {
-                    maximumRow = row;
-                }
-            }
-            extendRange(vector, minimumRow, maximumRow);
-        }
+private long[] hashRows(FlatVector vector) {
+long[] hashes = new long[vector.size()];
+boolean[] nulls = vector.nulls();
+for (int row = 0; row < hashes.length; row++) {
+if (nulls == null || !nulls[row]) {
+hashes[row] = hashRow(vector, row);
+}
+}
+return hashes;
+}
 
-        /** @param minimumRow -1 if vector has no new value */
-        private void extendRange(FlatVector vector, int minimumRow, int maximumRow) {
-            if (minimumRow >= 0) {
-                Object least = shortenBound(vector.getValue(column.type(), minimumRow));
-                Object greatest = shortenBound(vector.getValue(column.type(), maximumRow));
+private void extendRange(FlatVector vector, Extremes extremes) {
+if (extremes.hasValue()) {
+Object least = shortenBound(vector.getValue(column.type(), extremes.minimumRow()));
+Object greatest = shortenBound(vector.getValue(column.type(), extremes.maximumRow()));
                 minimum = Values.compareValues(least, minimum) < 0 ? least : minimum;
                 maximum = maximum == null || Values.compareValues(greatest, maximum) > 0 ? greatest : maximum;
             }
@@ -184,17 +170,10 @@ public final class StatisticsCollector {
 
         ColumnSketch buildSketch() {
             return new ColumnSketch(
-                    rowCount, nullCount, minimum, maximum, ByteString.copyFrom(sketch.toCompactByteArray()));
+                    rowCount, nullCount, minimum, maximum, sketch.encodeSketch());
         }
 
-        /** A direct-mapped cache, which spares most values of a column the sketch's hash and two comparisons. */
-        private boolean isRecentValue(long hash) {
-            long entry = HashCommon.mix(hash + 1);
-            int index = (int) entry & (recentHashes.length - 1);
-            boolean isRecent = recentHashes[index] == entry && entry != 0;
-            recentHashes[index] = entry;
-            return isRecent;
-        }
+        
 
         private long hashRow(FlatVector vector, int row) {
             if (vector instanceof DoubleVector doubles) {

@@ -1,5 +1,8 @@
 package io.nyala.storage.importing;
 
+import java.util.function.BiConsumer;
+import io.nyala.vector.Vector;
+import io.nyala.vector.DictionaryVector;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.bounds.BoundsCollector;
@@ -78,13 +81,11 @@ final class FileInspector {
             FileColumn.Supported source = matches.get(column);
             if (layout.partitionKey().contains(column)) {
                 if (source != null) {
-                    readColumn(column, source, vector -> recordKeyValue(column, vector));
+                    readColumn(column, source, (_, values) -> recordKeyValue(column, values));
                 }
             } else if (source != null) {
                 int columnIndex = layout.columns().indexOf(column);
-                readColumn(column, source, vector -> {
-                    collector.addVector(columnIndex, vector);
-                    bounds.addVector(columnIndex, vector);
+                readColumn(column, source, (vector, values) -> { collector.addVector(columnIndex, vector, values); bounds.addVector(columnIndex, values);
                 });
                 namesByColumnId.put(column.id(), source.name());
                 String readOptions = ReadOptions.formatOptions(source, column.type(), findWriterZone(column, source));
@@ -105,7 +106,8 @@ final class FileInspector {
                 footer.origin());
     }
 
-    private void readColumn(Column column, FileColumn.Supported source, Consumer<FlatVector> consumer) {
+    /** @param consumer receives each vector, and its values with fewer repetitions */
+private void readColumn(Column column, FileColumn.Supported source, BiConsumer<Vector, FlatVector> consumer) {
         if (column.type().containsKind(kind -> kind == TypeKind.JSONB)
                 && !footer.isWrittenByNyala()
                 && source.getType().containsKind(kind -> kind == TypeKind.JSONB)) {
@@ -131,15 +133,16 @@ final class FileInspector {
             BoundsVerifier verifier = new BoundsVerifier(reader, column.type(), input, rowGroup);
             BatchFileReader batches = new BatchFileReader(input, List.of(rowGroup), List.of(reader));
             for (Batch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
-                FlatVector vector = batch.getColumn(0).toFlat();
-                ValueValidator.validateValues(column, vector);
-                if (!verifier.verifyRows(vector)) {
+                Vector vector = batch.getColumn(0);
+FlatVector values = vector instanceof DictionaryVector encoded ? encoded.selectUsedEntries() : vector.toFlat();
+ValueValidator.validateValues(column, values);
+if (!verifier.verifyRows(vector, values)) {
                     throw new NyalaException(
                                     SqlState.DATA_CORRUPTED,
                                     "the statistics of column \"" + source.name() + "\" do not match its values")
                             .withHint(REWRITE_HINT);
                 }
-                consumer.accept(vector);
+                consumer.accept(vector, values);
             }
         }
     }

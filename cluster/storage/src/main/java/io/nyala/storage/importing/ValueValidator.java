@@ -1,5 +1,8 @@
 package io.nyala.storage.importing;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nyala.common.NyalaException;
@@ -28,13 +31,14 @@ public final class ValueValidator {
     private static final long MIN_DATE = LocalDate.of(-4713, 11, 24).toEpochDay();
     private static final long MAX_DATE = LocalDate.of(5_874_897, 12, 31).toEpochDay();
     private static final long MAX_TIMESTAMP = LocalDate.of(294_247, 1, 1).toEpochDay() * Interval.MICROS_PER_DAY - 1;
-    private static final JsonFactory JSON_FACTORY = new JsonFactory();
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+private static final JsonFactory JSON_FACTORY = new JsonFactory();
 
     private ValueValidator() {}
 
     public static void validateValues(Column column, FlatVector vector) {
-        for (int row = 0; column.notNull() && row < vector.size(); row++) {
-            if (vector.isNull(row)) {
+        boolean[] nulls = vector.nulls();
+for (int row = 0; nulls != null && column.notNull() && row < vector.size(); row++) { if (nulls[row]) {
                 throw createNullError(column);
             }
         }
@@ -53,9 +57,7 @@ public final class ValueValidator {
         } else if (vector instanceof Int128Vector numbers) {
             validateWideNumbers(name, type, numbers);
         } else if (vector instanceof BytesVector bytes && type.kind() != TypeKind.BYTEA) {
-            for (int row = 0; row < vector.size(); row++) {
-                if (!vector.isNull(row)) {
-                    validateText(name, type, bytes, row);
+            for (int row = 0; row < bytes.size(); row++) { if (!bytes.isNull(row)) { validateText(name, type, bytes, row);
                     if (type.kind().isJson()) {
                         validateJson(name, bytes.getString(row));
                     }
@@ -117,12 +119,9 @@ public final class ValueValidator {
         byte[] data = vector.data();
         int start = vector.starts()[row];
         int length = vector.lengths()[row];
-        int minByte = 1;
-        for (int index = start; index < start + length; index++) {
-            minByte = Math.min(minByte, data[index]);
-        }
+        
         int characterCount = length;
-        if (minByte <= 0) {
+        if (!isAsciiText(data, start, length)) {
             ByteString bytes = UnsafeByteOperations.unsafeWrap(data, start, length);
             String text = bytes.toStringUtf8();
             if (!bytes.isValidUtf8() || text.indexOf(0) >= 0) {
@@ -145,7 +144,23 @@ public final class ValueValidator {
         }
     }
 
-    private static void validateJson(String name, String text) {
+    /** Whether every byte of the range is between 1 and 127. */
+private static boolean isAsciiText(byte[] data, int start, int length) {
+long signBits = 0;
+if (length < Long.BYTES) {
+for (int index = start; index < start + length; index++) {
+signBits |= data[index] - 1;
+}
+return signBits >= 0;
+}
+for (int offset = 0; offset < length; offset += Long.BYTES) {
+long word = (long) WORDS.get(data, start + Math.min(offset, length - Long.BYTES));
+signBits |= word | (word - 0x0101010101010101L);
+}
+return (signBits & 0x8080808080808080L) == 0;
+}
+
+private static void validateJson(String name, String text) {
         String problem = "it is not a single value";
         try (JsonParser parser = JSON_FACTORY.createParser(ObjectReadContext.empty(), text)) {
             if (parser.nextToken() != null && parser.skipChildren().nextToken() == null) {

@@ -1,5 +1,7 @@
 package io.nyala.parquet.read;
 
+import io.nyala.vector.Vector;
+import io.nyala.vector.Extremes;
 import com.google.protobuf.ByteString;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.RowGroup;
@@ -22,18 +24,21 @@ import org.jspecify.annotations.Nullable;
 /** Checks the values of one column chunk against its statistics, page index and Bloom filter, which scans rely on. */
 public final class BoundsVerifier {
     private final DataType type;
-    private final List<ValueBounds.OfPage> ranges;
+    private final List<ValueBounds.OfPage> pages;
+private final ValueBounds chunkBounds;
     private final Predicate<FlatVector> bloomFilterTest;
     private final List<BoundsVerifier> fieldVerifiers = new ArrayList<>();
     private final boolean hasValidOffsets;
     private int nextRow;
+private int pageIndex;
 
     public BoundsVerifier(ColumnReader reader, DataType type, ParquetInput input, RowGroup rowGroup) {
         this.type = type;
         hasValidOffsets = reader.verifyOffsetIndexes(input, rowGroup);
         bloomFilterTest = values -> reader.mayContainAll(input, rowGroup, values);
-        ranges = new ArrayList<>(reader.readPageBounds(input, rowGroup));
-        ranges.add(new ValueBounds.OfPage(0, rowGroup.rowCount(), reader.getBounds(rowGroup)));
+        List<ValueBounds.OfPage> indexedPages = reader.readPageBounds(input, rowGroup);
+pages = indexedPages.isEmpty() ? List.of(new ValueBounds.OfPage(0, rowGroup.rowCount(), ValueBounds.UNKNOWN)) : indexedPages;
+chunkBounds = reader.getBounds(rowGroup);
         for (int index = 0;
                 type.kind() == TypeKind.STRUCT && index < type.children().size();
                 index++) {
@@ -44,46 +49,59 @@ public final class BoundsVerifier {
 
     /** Returns whether the next rows of the chunk lie within their bounds, and are in its Bloom filter. */
     public boolean verifyRows(FlatVector vector) {
-        boolean isValid = hasValidOffsets && bloomFilterTest.test(vector);
-        for (ValueBounds.OfPage range : ranges) {
-            int firstRow = Math.max(range.firstRow() - nextRow, 0);
-            int endRow = Math.min(range.endRow() - nextRow, vector.size());
-            isValid &= firstRow >= endRow || containsRows(range.bounds(), vector, firstRow, endRow);
-        }
-        for (int index = 0; index < fieldVerifiers.size(); index++) {
-            isValid &= fieldVerifiers.get(index).verifyRows(((StructVector) vector).getField(index));
-        }
-        nextRow += vector.size();
+        return verifyRows(vector, vector);
+}
+
+/** @param values has each value of vector, NULL included, at least once, and no other */
+public boolean verifyRows(Vector vector, FlatVector values) {
+boolean isValid = hasValidOffsets && bloomFilterTest.test(values);
+FlatVector rows = null;
+for (int firstRow = 0; firstRow < vector.size(); ) {
+ValueBounds.OfPage page = pages.get(pageIndex);
+int endRow = Math.min(page.endRow() - nextRow, vector.size());
+if (endRow - firstRow == vector.size()) {
+isValid &= containsRows(page.bounds(), values, 0, values.size());
+} else if (firstRow < endRow) {
+rows = rows == null ? vector.toFlat() : rows;
+isValid &= containsRows(page.bounds(), rows, firstRow, endRow);
+}
+pageIndex += endRow == page.endRow() - nextRow ? 1 : 0;
+firstRow = endRow;
+}
+for (int index = 0; index < fieldVerifiers.size(); index++) {
+isValid &= fieldVerifiers.get(index).verifyRows(((StructVector) vector.toFlat()).getField(index));
+}
+nextRow += vector.size();
         return isValid;
     }
 
-    private boolean containsRows(ValueBounds bounds, FlatVector vector, int firstRow, int endRow) {
-        IntUnaryOperator minimumOrder = createComparison(vector, bounds.minimum());
-        IntUnaryOperator maximumOrder = createComparison(vector, bounds.maximum());
-        for (int row = firstRow; row < endRow; row++) {
-            boolean isContained = vector.isNull(row)
-                    ? bounds.mayHaveNull()
-                    : bounds.mayHaveValue() && minimumOrder.applyAsInt(row) >= 0 && maximumOrder.applyAsInt(row) <= 0;
-            if (!isContained) {
-                return false;
-            }
-        }
-        return true;
-    }
+private boolean containsRows(ValueBounds pageBounds, FlatVector vector, int firstRow, int endRow) {
+if (pageBounds.equals(ValueBounds.UNKNOWN) && chunkBounds.equals(ValueBounds.UNKNOWN)) {
+return true;
+}
+Extremes extremes = Extremes.findExtremes(vector, firstRow, endRow);
+return containsExtremes(pageBounds, vector, extremes) && containsExtremes(chunkBounds, vector, extremes);
+}
 
-    /** Returns a function that orders a row relative to bound. */
-    private IntUnaryOperator createComparison(FlatVector vector, @Nullable Object bound) {
-        if (bound == null) {
-            return _ -> 0;
-        } else if (vector instanceof LongVector longs) {
-            VectorBuilder builder = VectorBuilder.create(type, 1);
-            builder.appendValue(bound);
-            long limit = ((LongVector) builder.build()).values()[0];
-            return row -> Long.compare(longs.values()[row], limit);
-        } else if (vector instanceof BytesVector(byte[] data, int[] starts, int[] lengths, var _, var _)) {
-            byte[] limit = ((ByteString) bound).toByteArray();
-            return row -> Arrays.compareUnsigned(data, starts[row], starts[row] + lengths[row], limit, 0, limit.length);
-        }
-        return row -> Values.compareValues(vector.getValue(type, row), bound);
-    }
+private boolean containsExtremes(ValueBounds bounds, FlatVector vector, Extremes extremes) {
+return (!extremes.hasNull() || bounds.mayHaveNull())
+&& (!extremes.hasValue() || (bounds.mayHaveValue()
+&& compareRow(vector, extremes.minimumRow(), bounds.minimum()) >= 0
+&& compareRow(vector, extremes.maximumRow(), bounds.maximum()) <= 0));
+}
+
+/** Orders row relative to bound, which is null if it is unknown. */
+private int compareRow(FlatVector vector, int row, @Nullable Object bound) {
+if (bound == null) {
+return 0;
+} else if (vector instanceof LongVector longs) {
+VectorBuilder builder = VectorBuilder.create(type, 1);
+builder.appendValue(bound);
+return Long.compare(longs.values()[row], ((LongVector) builder.build()).values()[0]);
+} else if (vector instanceof BytesVector(byte[] data, int[] starts, int[] lengths, var _, var _)) {
+byte[] limit = ((ByteString) bound).toByteArray();
+return Arrays.compareUnsigned(data, starts[row], starts[row] + lengths[row], limit, 0, limit.length);
+}
+return Values.compareValues(vector.getValue(type, row), bound);
+}
 }
