@@ -1,15 +1,15 @@
 package io.nyala.storage;
 
-import io.nyala.storage.local.UploadFiles;
-import io.nyala.parquet.ParquetInput;
-import java.io.InputStream;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
+import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.write.WrittenFile;
 import io.nyala.rpc.Registration;
 import io.nyala.storage.disk.DiskCall;
 import io.nyala.storage.disk.StorageErrors;
+import io.nyala.storage.local.UploadFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -61,10 +61,10 @@ public interface FileWriteAccess {
     /** Blocks. Returns an unused path for a new file. The caller deletes the file unless it passes it to storeFile. */
     Path createTemporaryPath();
 
-/** As createTemporaryPath, for a file that should not share a disk with the previous ones of WriteLayout.getPlacementGroup. */
-default Path createTemporaryPath(int placementGroup) {
-return createTemporaryPath();
-}
+    /** As createTemporaryPath, for a file that should not share a disk with the previous ones of WriteLayout.getPlacementGroup. */
+    default Path createTemporaryPath(int placementGroup) {
+        return createTemporaryPath();
+    }
 
     /**
      * Takes over the complete file at temporaryPath, and returns the names of the workers that have fsynced it. Fails
@@ -72,17 +72,18 @@ return createTemporaryPath();
      */
     CompletableFuture<List<String>> storeFile(long fileId, Path temporaryPath, WrittenFile content);
 
-/** As storeFile. The other holders choose their disks by placementGroup. */
-default CompletableFuture<List<String>> storeFile(long fileId, Path temporaryPath, WrittenFile content, int placementGroup) {
-return storeFile(fileId, temporaryPath, content);
-}
+    /** As storeFile. The other holders choose their disks by placementGroup. */
+    default CompletableFuture<List<String>> storeFile(
+            long fileId, Path temporaryPath, WrittenFile content, int placementGroup) {
+        return storeFile(fileId, temporaryPath, content);
+    }
 
     /** Blocks. As UploadFiles.spoolFile. */
-default ParquetInput spoolUpload(InputStream source, long maxBytes) throws IOException {
-return UploadFiles.spoolFile(source, maxBytes, createTemporaryPath());
-}
+    default ParquetInput spoolUpload(InputStream source, long maxBytes) throws IOException {
+        return UploadFiles.spoolFile(source, maxBytes, createTemporaryPath());
+    }
 
-/** Returns one thread per processor for encoding and verifying files, which takes longer than a time slice. */
+    /** Returns one thread per processor for encoding and verifying files, which takes longer than a time slice. */
     Executor getFileExecutor();
 
     /** Like getFileExecutor, for writes of a few rows, which must not queue behind the row groups of loads. */

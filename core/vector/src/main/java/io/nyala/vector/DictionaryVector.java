@@ -33,21 +33,21 @@ public record DictionaryVector(FlatVector dictionary, int[] ids, int size) imple
         return 40 + ids.length * 4L + dictionary.getRetainedBytes();
     }
 
-/** Returns the entries that rows refer to. It omits repetitions unless the dictionary has more entries than there are rows. */
-public FlatVector selectUsedEntries() {
-if (dictionary.size() > size) {
-return toFlat();
-}
-boolean[] isUsed = new boolean[dictionary.size()];
-for (int row = 0; row < size; row++) {
-isUsed[ids[row]] = true;
-}
-int[] usedIds = new int[isUsed.length];
-int usedCount = 0;
-for (int id = 0; id < isUsed.length; id++) {
-usedIds[usedCount] = id;
-usedCount += isUsed[id] ? 1 : 0;
-}
-return dictionary.gatherRows(usedIds, usedCount);
-}
+    /** Returns the entries that rows refer to. It omits repetitions unless the dictionary has more entries than there are rows. */
+    public FlatVector selectUsedEntries() {
+        if (dictionary.size() > size) {
+            return toFlat();
+        }
+        boolean[] isUsed = new boolean[dictionary.size()];
+        for (int row = 0; row < size; row++) {
+            isUsed[ids[row]] = true;
+        }
+        int[] usedIds = new int[isUsed.length];
+        int usedCount = 0;
+        for (int id = 0; id < isUsed.length; id++) {
+            usedIds[usedCount] = id;
+            usedCount += isUsed[id] ? 1 : 0;
+        }
+        return dictionary.gatherRows(usedIds, usedCount);
+    }
 }

@@ -5,6 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The first rows of a range that have its least and its greatest value, in the order of Values.compareRows.
  *

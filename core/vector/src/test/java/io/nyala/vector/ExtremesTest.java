@@ -1,13 +1,15 @@
 package io.nyala.vector;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.math.BigDecimal;
-import io.nyala.vector.type.DataType;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Random;
+
+import io.nyala.vector.type.DataType;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class ExtremesTest {
     @Test
     void agreesWithCompareRowsInRandomRanges() {
@@ -28,11 +30,17 @@ class ExtremesTest {
             FlatVector vector = builder.build();
             int firstRow = random.nextInt(size);
             int endRow = random.nextInt(firstRow, size + 1);
-            List<Integer> rows = IntStream.range(firstRow, endRow).filter(row -> !vector.isNull(row)).boxed().toList();
+            List<Integer> rows = IntStream.range(firstRow, endRow)
+                    .filter(row -> !vector.isNull(row))
+                    .boxed()
+                    .toList();
             Comparator<Integer> order = (left, right) -> Values.compareRows(vector, left, vector, right);
 
             assertThat(Extremes.findExtremes(vector, firstRow, endRow))
-                    .isEqualTo(new Extremes(rows.stream().min(order).orElse(-1), rows.stream().max(order).orElse(-1), rows.size() < endRow - firstRow));
+                    .isEqualTo(new Extremes(
+                            rows.stream().min(order).orElse(-1),
+                            rows.stream().max(order).orElse(-1),
+                            rows.size() < endRow - firstRow));
         }
     }
 }

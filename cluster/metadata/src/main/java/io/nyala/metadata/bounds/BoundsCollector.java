@@ -1,12 +1,11 @@
 package io.nyala.metadata.bounds;
 
-import io.nyala.vector.Extremes;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.FileAttributes;
 import io.nyala.vector.Batch;
+import io.nyala.vector.Extremes;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.ValueBounds;
-import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import java.util.List;
@@ -91,8 +90,11 @@ public final class BoundsCollector {
 
     private static ValueBounds computeBounds(FlatVector vector, DataType type) {
         Extremes extremes = Extremes.findExtremes(vector, 0, vector.size());
-return extremes.hasValue()
-? ValueBounds.ofRange(vector.getValue(type, extremes.minimumRow()), vector.getValue(type, extremes.maximumRow()), extremes.hasNull())
-: ValueBounds.ONLY_NULL;
-}
+        return extremes.hasValue()
+                ? ValueBounds.ofRange(
+                        vector.getValue(type, extremes.minimumRow()),
+                        vector.getValue(type, extremes.maximumRow()),
+                        extremes.hasNull())
+                : ValueBounds.ONLY_NULL;
+    }
 }

@@ -2,10 +2,10 @@ package io.nyala.metadata.statistics;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.HashCommon;
-import org.apache.datasketches.hll.HllSketch;
-import org.jspecify.annotations.Nullable;
 import org.apache.datasketches.common.Util;
 import org.apache.datasketches.hash.MurmurHash3FFM;
+import org.apache.datasketches.hll.HllSketch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the HllSketch of a ColumnSketch. An update of the sketch allocates, and few change it. So this keeps a copy of the
@@ -28,21 +28,18 @@ final class DistinctCounter {
     private byte @Nullable [] ranks;
 
     void addValues(long[] values, boolean @Nullable [] nulls, int valueCount) {
-        if (ranks != null) {
-            raiseBuckets(values, nulls, valueCount, ranks);
-            return;
-        }
-        if (recentEntries.length < Math.min(valueCount, MAX_RECENT_COUNT)) {
+        if (ranks == null && recentEntries.length < Math.min(valueCount, MAX_RECENT_COUNT)) {
             recentEntries = new long[HashCommon.nextPowerOfTwo(Math.min(valueCount, MAX_RECENT_COUNT))];
         }
-        for (int index = 0; index < valueCount; index++) {
+        int index = 0;
+        for (; ranks == null && index < valueCount; index++) {
             if ((nulls == null || !nulls[index]) && !isRecentValue(values[index])) {
                 sketch.update(values[index]);
+                ranks = sketch.getEstimate() >= MIN_BUCKET_MODE_COUNT ? new byte[BUCKET_COUNT] : null;
             }
         }
-        if (sketch.getEstimate() >= MIN_BUCKET_MODE_COUNT) {
-            ranks = new byte[BUCKET_COUNT];
-            recentEntries = new long[0];
+        if (ranks != null) {
+            raiseBuckets(values, nulls, index, valueCount, ranks);
         }
     }
 
@@ -50,9 +47,10 @@ final class DistinctCounter {
         return ByteString.copyFrom(sketch.toCompactByteArray());
     }
 
-    private void raiseBuckets(long[] values, boolean @Nullable [] nulls, int valueCount, byte[] knownRanks) {
+    private void raiseBuckets(
+            long[] values, boolean @Nullable [] nulls, int firstIndex, int valueCount, byte[] knownRanks) {
         long[] hash = new long[2];
-        for (int index = 0; index < valueCount; index++) {
+        for (int index = firstIndex; index < valueCount; index++) {
             MurmurHash3FFM.hash(values[index], Util.DEFAULT_UPDATE_SEED, hash);
             int bucket = (int) hash[0] & (BUCKET_COUNT - 1);
             int rank = Long.numberOfLeadingZeros(hash[1]) + 1;

@@ -1,12 +1,12 @@
 package io.nyala.metadata.statistics;
 
-import io.nyala.vector.Extremes;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.column.Column;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DoubleVector;
+import io.nyala.vector.Extremes;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.NestedValues;
@@ -20,13 +20,11 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.apache.datasketches.hll.HllSketch;
 import org.jspecify.annotations.Nullable;
 
 /** Builds WriteStatistics from the vectors of a write. Confined to one thread. */
 public final class StatisticsCollector {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    
 
     private final List<ColumnCollector> collectors;
     private long contentDigest;
@@ -40,14 +38,14 @@ public final class StatisticsCollector {
     /** Adds every row of vector to the column at columnIndex. */
     public void addVector(int columnIndex, Vector vector) {
         addVector(columnIndex, vector, vector.toFlat());
-}
+    }
 
-/** @param values has each value of vector, NULL included, at least once, and no other */
-public void addVector(int columnIndex, Vector vector, FlatVector values) {
-ColumnCollector collector = collectors.get(columnIndex);
-collector.countRows(vector, values.nulls() != null);
-collector.addValues(values, null);
-}
+    /** @param values has each value of vector, NULL included, at least once, and no other */
+    public void addVector(int columnIndex, Vector vector, FlatVector values) {
+        ColumnCollector collector = collectors.get(columnIndex);
+        collector.countRows(vector, values.nulls() != null);
+        collector.addValues(values, null);
+    }
 
     /** Adds every row of batch to the columns and to both digests. A NULL affects neither, nor does ADD COLUMN. */
     public void addRows(Batch batch, List<Object> partitionValues) {
@@ -99,18 +97,18 @@ collector.addValues(values, null);
         /** Adds the hash of each value to its entry of rowHashes. */
         void addVector(FlatVector vector, long[] rowHashes) {
             countRows(vector, vector.nulls() != null);
-addValues(vector, rowHashes);
-}
+            addValues(vector, rowHashes);
+        }
 
-void countRows(Vector vector, boolean mayHaveNull) {
-rowCount += vector.size();
-boolean[] nulls = mayHaveNull ? vector.toFlat().nulls() : null;
-int count = 0;
-for (int row = 0, size = vector.size(); nulls != null && row < size; row++) {
-count += nulls[row] ? 1 : 0;
-}
-nullCount += count;
-}
+        void countRows(Vector vector, boolean mayHaveNull) {
+            rowCount += vector.size();
+            boolean[] nulls = mayHaveNull ? vector.toFlat().nulls() : null;
+            int count = 0;
+            for (int row = 0, size = vector.size(); nulls != null && row < size; row++) {
+                count += nulls[row] ? 1 : 0;
+            }
+            nullCount += count;
+        }
 
         void addValueHashes(FlatVector vector, long[] rowHashes) {
             for (int row = 0; row < vector.size(); row++) {
@@ -122,35 +120,35 @@ nullCount += count;
         }
 
         void addValues(FlatVector vector, long @Nullable [] rowHashes) {
-long[] hashes = vector instanceof LongVector longs ? longs.values() : hashRows(vector);
-boolean[] nulls = vector.nulls();
-int size = vector.size();
-sketch.addValues(hashes, nulls, size);
-for (int row = 0; rowHashes != null && row < size; row++) {
-if (nulls == null || !nulls[row]) {
-rowHashes[row] += HashCommon.murmurHash3(hashes[row] + hashSeed);
-}
-}
-if (!(vector instanceof NestedVector)) {
-extendRange(vector, Extremes.findExtremes(vector, 0, size));
-}
-}
+            long[] hashes = vector instanceof LongVector longs ? longs.values() : hashRows(vector);
+            boolean[] nulls = vector.nulls();
+            int size = vector.size();
+            sketch.addValues(hashes, nulls, size);
+            for (int row = 0; rowHashes != null && row < size; row++) {
+                if (nulls == null || !nulls[row]) {
+                    rowHashes[row] += HashCommon.murmurHash3(hashes[row] + hashSeed);
+                }
+            }
+            if (!(vector instanceof NestedVector)) {
+                extendRange(vector, Extremes.findExtremes(vector, 0, size));
+            }
+        }
 
-private long[] hashRows(FlatVector vector) {
-long[] hashes = new long[vector.size()];
-boolean[] nulls = vector.nulls();
-for (int row = 0; row < hashes.length; row++) {
-if (nulls == null || !nulls[row]) {
-hashes[row] = hashRow(vector, row);
-}
-}
-return hashes;
-}
+        private long[] hashRows(FlatVector vector) {
+            long[] hashes = new long[vector.size()];
+            boolean[] nulls = vector.nulls();
+            for (int row = 0; row < hashes.length; row++) {
+                if (nulls == null || !nulls[row]) {
+                    hashes[row] = hashRow(vector, row);
+                }
+            }
+            return hashes;
+        }
 
-private void extendRange(FlatVector vector, Extremes extremes) {
-if (extremes.hasValue()) {
-Object least = shortenBound(vector.getValue(column.type(), extremes.minimumRow()));
-Object greatest = shortenBound(vector.getValue(column.type(), extremes.maximumRow()));
+        private void extendRange(FlatVector vector, Extremes extremes) {
+            if (extremes.hasValue()) {
+                Object least = shortenBound(vector.getValue(column.type(), extremes.minimumRow()));
+                Object greatest = shortenBound(vector.getValue(column.type(), extremes.maximumRow()));
                 minimum = Values.compareValues(least, minimum) < 0 ? least : minimum;
                 maximum = maximum == null || Values.compareValues(greatest, maximum) > 0 ? greatest : maximum;
             }
@@ -169,11 +167,8 @@ Object greatest = shortenBound(vector.getValue(column.type(), extremes.maximumRo
         }
 
         ColumnSketch buildSketch() {
-            return new ColumnSketch(
-                    rowCount, nullCount, minimum, maximum, sketch.encodeSketch());
+            return new ColumnSketch(rowCount, nullCount, minimum, maximum, sketch.encodeSketch());
         }
-
-        
 
         private long hashRow(FlatVector vector, int row) {
             if (vector instanceof DoubleVector doubles) {

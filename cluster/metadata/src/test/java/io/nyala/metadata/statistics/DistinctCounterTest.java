@@ -1,10 +1,12 @@
 package io.nyala.metadata.statistics;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
+
 import java.util.Random;
 import org.apache.datasketches.hll.HllSketch;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class DistinctCounterTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 7, 90, 100, 250, 300, 5000, 10_000_000})

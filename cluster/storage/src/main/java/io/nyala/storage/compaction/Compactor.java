@@ -192,7 +192,8 @@ public final class Compactor {
                         SqlState.PROGRAM_LIMIT_EXCEEDED, "the rows of one file fill the footer of the merged file");
             }
             WrittenFile content = output.finishFile();
-            List<String> workerNames = Futures.awaitResult(store.storeFile(fileId, output.getPath(), content, layout.getPlacementGroup()));
+            List<String> workerNames =
+                    Futures.awaitResult(store.storeFile(fileId, output.getPath(), content, layout.getPlacementGroup()));
             NewFile merged = new NewFile(
                     fileId,
                     content.sizeBytes(),

@@ -92,7 +92,7 @@ final class CommitGuard {
             MembershipView initialView = initialViews.get(group.writeId());
             List<String> unchangedNames = group.names().stream()
                     .filter(name -> initialView != null && hasRunSince(initialView, view, name))
-.filter(_ -> !isOnlyCopyInDoubt(group, groupFiles))
+                    .filter(_ -> !isOnlyCopyInDoubt(group, groupFiles))
                     .toList();
             if (unchangedNames.size() < group.names().size()) {
                 confirmations.put(group, requestConfirmations(group, groupFiles, unchangedNames, view));
@@ -165,11 +165,11 @@ final class CommitGuard {
     }
 
     /** Probes take seconds to establish the failure of a disk. Only a file with a single holder would be lost by that delay. */
-private boolean isOnlyCopyInDoubt(HolderGroup group, List<FileIdentity> files) {
-return group.names().equals(List.of(services.getLocalName())) && !copier.areDisksMounted(files);
-}
+    private boolean isOnlyCopyInDoubt(HolderGroup group, List<FileIdentity> files) {
+        return group.names().equals(List.of(services.getLocalName())) && !copier.areDisksMounted(files);
+    }
 
-private int getRequiredCount(HolderGroup group) {
+    private int getRequiredCount(HolderGroup group) {
         return Math.min(group.names().size(), services.createPlacement().getMinimumCount());
     }
 

@@ -1,8 +1,5 @@
 package io.nyala.storage.importing;
 
-import java.util.function.BiConsumer;
-import io.nyala.vector.Vector;
-import io.nyala.vector.DictionaryVector;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.bounds.BoundsCollector;
@@ -25,14 +22,16 @@ import io.nyala.parquet.read.BoundsVerifier;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.storage.layout.WriteLayout;
 import io.nyala.vector.Batch;
+import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.Vector;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a whole file before it is imported, so that no later query can fail on it or be misled by its statistics. */
@@ -85,7 +84,9 @@ final class FileInspector {
                 }
             } else if (source != null) {
                 int columnIndex = layout.columns().indexOf(column);
-                readColumn(column, source, (vector, values) -> { collector.addVector(columnIndex, vector, values); bounds.addVector(columnIndex, values);
+                readColumn(column, source, (vector, values) -> {
+                    collector.addVector(columnIndex, vector, values);
+                    bounds.addVector(columnIndex, values);
                 });
                 namesByColumnId.put(column.id(), source.name());
                 String readOptions = ReadOptions.formatOptions(source, column.type(), findWriterZone(column, source));
@@ -107,7 +108,7 @@ final class FileInspector {
     }
 
     /** @param consumer receives each vector, and its values with fewer repetitions */
-private void readColumn(Column column, FileColumn.Supported source, BiConsumer<Vector, FlatVector> consumer) {
+    private void readColumn(Column column, FileColumn.Supported source, BiConsumer<Vector, FlatVector> consumer) {
         if (column.type().containsKind(kind -> kind == TypeKind.JSONB)
                 && !footer.isWrittenByNyala()
                 && source.getType().containsKind(kind -> kind == TypeKind.JSONB)) {
@@ -134,9 +135,10 @@ private void readColumn(Column column, FileColumn.Supported source, BiConsumer<V
             BatchFileReader batches = new BatchFileReader(input, List.of(rowGroup), List.of(reader));
             for (Batch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
                 Vector vector = batch.getColumn(0);
-FlatVector values = vector instanceof DictionaryVector encoded ? encoded.selectUsedEntries() : vector.toFlat();
-ValueValidator.validateValues(column, values);
-if (!verifier.verifyRows(vector, values)) {
+                FlatVector values =
+                        vector instanceof DictionaryVector encoded ? encoded.selectUsedEntries() : vector.toFlat();
+                ValueValidator.validateValues(column, values);
+                if (!verifier.verifyRows(vector, values)) {
                     throw new NyalaException(
                                     SqlState.DATA_CORRUPTED,
                                     "the statistics of column \"" + source.name() + "\" do not match its values")

@@ -1,6 +1,5 @@
 package io.nyala.storage.importing;
 
-import io.nyala.storage.local.Disk;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nyala.common.FileLookups;
@@ -20,6 +19,7 @@ import io.nyala.storage.importing.SourceTree.SourceFile;
 import io.nyala.storage.layout.WriteLayout;
 import io.nyala.storage.local.BlockChecksums;
 import io.nyala.storage.local.ChecksumFiles;
+import io.nyala.storage.local.Disk;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.Inode;
 import io.nyala.storage.local.LocalReplicas;
@@ -266,8 +266,9 @@ public final class ImportServer {
         ImportMessages.ResponseBuilder response = new ImportMessages.ResponseBuilder();
 
         try {
-            List<Disk> disks = ImportPlacement.chooseDisks(request.getLinksList(), replicas.getDisks(), layout.getPlacementGroup());
-runInParallel(request.getLinksList(), client, (link, index) -> {
+            List<Disk> disks = ImportPlacement.chooseDisks(
+                    request.getLinksList(), replicas.getDisks(), layout.getPlacementGroup());
+            runInParallel(request.getLinksList(), client, (link, index) -> {
                 try {
                     Inode inode = linkFile(link, request, disks.get(index));
                     if (link.getShouldInspect()) {

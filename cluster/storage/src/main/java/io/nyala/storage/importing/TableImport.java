@@ -317,8 +317,10 @@ public final class TableImport {
         List<FileIdentity> identities = files.stream()
                 .map(file -> new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()))
                 .toList();
-        List<String> holderNames =
-                replicator.completeReplicas(identities, files.getFirst().workerNames(), WriteLayout.of(table).getPlacementGroup());
+        List<String> holderNames = replicator.completeReplicas(
+                identities,
+                files.getFirst().workerNames(),
+                WriteLayout.of(table).getPlacementGroup());
         if (holderNames.size() < minimumCount) {
             throw new NyalaException(SqlState.SERIALIZATION_FAILURE, "a worker was removed during the import");
         }

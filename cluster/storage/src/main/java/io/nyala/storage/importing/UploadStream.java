@@ -4,13 +4,11 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.storage.importing.PartitionPath.Assignment;
-import io.nyala.storage.local.UploadFiles;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -73,13 +71,13 @@ public final class UploadStream {
     }
 
     /** As FileWriteAccess.spoolUpload. */
-@FunctionalInterface
-public interface Spooler {
-ParquetInput spoolUpload(InputStream source, long maxBytes) throws IOException;
-}
+    @FunctionalInterface
+    public interface Spooler {
+        ParquetInput spoolUpload(InputStream source, long maxBytes) throws IOException;
+    }
 
-/** Copies the bytes of entry to a file, which is deleted when the result is closed. */
-public static ParquetInput spoolFile(InputStream source, Entry entry, Spooler spooler) throws IOException {
+    /** Copies the bytes of entry to a file, which is deleted when the result is closed. */
+    public static ParquetInput spoolFile(InputStream source, Entry entry, Spooler spooler) throws IOException {
         if (entry.sizeBytes < 0) {
             throw new NyalaException(SqlState.BAD_COPY_FILE_FORMAT, "its size " + entry.sizeBytes + " is negative");
         }

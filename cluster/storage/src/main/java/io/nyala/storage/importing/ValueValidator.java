@@ -1,8 +1,5 @@
 package io.nyala.storage.importing;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nyala.common.NyalaException;
@@ -19,7 +16,10 @@ import io.nyala.vector.type.InternalChars;
 import io.nyala.vector.type.Interval;
 import io.nyala.vector.type.Names;
 import io.nyala.vector.type.TypeKind;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigInteger;
+import java.nio.ByteOrder;
 import java.time.LocalDate;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -32,13 +32,14 @@ public final class ValueValidator {
     private static final long MAX_DATE = LocalDate.of(5_874_897, 12, 31).toEpochDay();
     private static final long MAX_TIMESTAMP = LocalDate.of(294_247, 1, 1).toEpochDay() * Interval.MICROS_PER_DAY - 1;
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-private static final JsonFactory JSON_FACTORY = new JsonFactory();
+    private static final JsonFactory JSON_FACTORY = new JsonFactory();
 
     private ValueValidator() {}
 
     public static void validateValues(Column column, FlatVector vector) {
         boolean[] nulls = vector.nulls();
-for (int row = 0; nulls != null && column.notNull() && row < vector.size(); row++) { if (nulls[row]) {
+        for (int row = 0; nulls != null && column.notNull() && row < vector.size(); row++) {
+            if (nulls[row]) {
                 throw createNullError(column);
             }
         }
@@ -57,7 +58,9 @@ for (int row = 0; nulls != null && column.notNull() && row < vector.size(); row+
         } else if (vector instanceof Int128Vector numbers) {
             validateWideNumbers(name, type, numbers);
         } else if (vector instanceof BytesVector bytes && type.kind() != TypeKind.BYTEA) {
-            for (int row = 0; row < bytes.size(); row++) { if (!bytes.isNull(row)) { validateText(name, type, bytes, row);
+            for (int row = 0; row < bytes.size(); row++) {
+                if (!bytes.isNull(row)) {
+                    validateText(name, type, bytes, row);
                     if (type.kind().isJson()) {
                         validateJson(name, bytes.getString(row));
                     }
@@ -119,7 +122,7 @@ for (int row = 0; nulls != null && column.notNull() && row < vector.size(); row+
         byte[] data = vector.data();
         int start = vector.starts()[row];
         int length = vector.lengths()[row];
-        
+
         int characterCount = length;
         if (!isAsciiText(data, start, length)) {
             ByteString bytes = UnsafeByteOperations.unsafeWrap(data, start, length);
@@ -145,22 +148,22 @@ for (int row = 0; nulls != null && column.notNull() && row < vector.size(); row+
     }
 
     /** Whether every byte of the range is between 1 and 127. */
-private static boolean isAsciiText(byte[] data, int start, int length) {
-long signBits = 0;
-if (length < Long.BYTES) {
-for (int index = start; index < start + length; index++) {
-signBits |= data[index] - 1;
-}
-return signBits >= 0;
-}
-for (int offset = 0; offset < length; offset += Long.BYTES) {
-long word = (long) WORDS.get(data, start + Math.min(offset, length - Long.BYTES));
-signBits |= word | (word - 0x0101010101010101L);
-}
-return (signBits & 0x8080808080808080L) == 0;
-}
+    private static boolean isAsciiText(byte[] data, int start, int length) {
+        long signBits = 0;
+        if (length < Long.BYTES) {
+            for (int index = start; index < start + length; index++) {
+                signBits |= data[index] - 1;
+            }
+            return signBits >= 0;
+        }
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            long word = (long) WORDS.get(data, start + Math.min(offset, length - Long.BYTES));
+            signBits |= word | (word - 0x0101010101010101L);
+        }
+        return (signBits & 0x8080808080808080L) == 0;
+    }
 
-private static void validateJson(String name, String text) {
+    private static void validateJson(String name, String text) {
         String problem = "it is not a single value";
         try (JsonParser parser = JSON_FACTORY.createParser(ObjectReadContext.empty(), text)) {
             if (parser.nextToken() != null && parser.skipChildren().nextToken() == null) {

@@ -27,8 +27,8 @@ public record WriteLayout(List<Column> columns, List<Column> partitionKey, List<
         return ColumnMapping.of(columns, partitionKey);
     }
 
-/** Returns a number for DiskSet.chooseDisk. It is equal for all writes of a table, as long as its columns stay. */
-public int getPlacementGroup() {
-return columns.stream().mapToInt(column -> column.name().hashCode()).sum();
-}
+    /** Returns a number for DiskSet.chooseDisk. It is equal for all writes of a table, as long as its columns stay. */
+    public int getPlacementGroup() {
+        return columns.stream().mapToInt(column -> column.name().hashCode()).sum();
+    }
 }

@@ -5,7 +5,6 @@ import java.io.IOException;
 
 /** Waits for the disk on the calling thread. */
 record BlockingReader(ChannelInput input, Runnable beforeRead) implements RangeReader {
-    
 
     @Override
     public long getSizeBytes() {

@@ -36,7 +36,7 @@ public final class Disk {
     private final DiskExecutor executor;
     private final Executor probeExecutor;
     private final DiskHealth health;
-    private final DiskQueue readQueue = new DiskQueue();
+    private final DiskQueue readQueue;
     private final AtomicBoolean isMeasuring = new AtomicBoolean();
     private final AtomicLong reloadCount = new AtomicLong();
     private volatile boolean isOpening = true;
@@ -46,10 +46,11 @@ public final class Disk {
     private volatile long totalBytes;
     private volatile long firstOwnWriteId = Long.MAX_VALUE;
 
-    Disk(String workerName, Path path, MountCheck mountCheck, DiskExecutor executor, Executor probeExecutor) {
+    Disk(String workerName, Path path, MountCheck mountCheck, boolean isOnlyDisk, Executor probeExecutor) {
         this.path = path;
         this.mountCheck = mountCheck;
-        this.executor = executor;
+        executor = isOnlyDisk ? DiskExecutor.createDirect() : DiskExecutor.createThreaded();
+        readQueue = new DiskQueue(!isOnlyDisk);
         this.probeExecutor = probeExecutor;
         executor.addBlockListener(() -> readQueue.failPendingReads(DiskExecutor.createBlockedError()));
         directory = new ReplicaDirectory(getReplicaRoot(path));

@@ -1,6 +1,5 @@
 package io.nyala.storage.local;
 
-import java.util.concurrent.ThreadLocalRandom;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.nyala.common.ErrorKind;
@@ -25,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,13 +50,16 @@ public final class DiskSet {
     private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(30);
 
     /** The placement group of repaired, cached and temporary files. */
-public static final int NO_PLACEMENT_GROUP = 0;
+    public static final int NO_PLACEMENT_GROUP = 0;
 
-private static final int MAX_PLACEMENT_GROUP_COUNT = 2048;
+    private static final int MAX_PLACEMENT_GROUP_COUNT = 2048;
 
-private final List<Disk> disks;
+    private final List<Disk> disks;
     private final long reservedBytes;
-    private final LoadingCache<Integer, WeightedRoundRobin<Disk>> roundRobinsByGroup = Caffeine.newBuilder().maximumSize(MAX_PLACEMENT_GROUP_COUNT).executor(Runnable::run).build(_ -> new WeightedRoundRobin<>());
+    private final LoadingCache<Integer, WeightedRoundRobin<Disk>> roundRobinsByGroup = Caffeine.newBuilder()
+            .maximumSize(MAX_PLACEMENT_GROUP_COUNT)
+            .executor(Runnable::run)
+            .build(_ -> new WeightedRoundRobin<>());
     private final AtomicLong changeCount = new AtomicLong();
     private final Map<ThreadPoolExecutor, Integer> threadCountsByPool = new ConcurrentHashMap<>();
 
@@ -82,12 +85,7 @@ private final List<Disk> disks;
             Executor probeExecutor) {
         DiskSet set = new DiskSet(
                 paths.stream()
-                        .map(path -> new Disk(
-                                workerName,
-                                path,
-                                mountCheck,
-                                paths.size() == 1 ? DiskExecutor.createDirect() : DiskExecutor.createThreaded(),
-                                probeExecutor))
+                        .map(path -> new Disk(workerName, path, mountCheck, paths.size() == 1, probeExecutor))
                         .toList(),
                 reservedBytes);
         CompletableFuture<Void> opened = CompletableFuture.allOf(
@@ -159,11 +157,11 @@ private final List<Disk> disks;
 
     /** Blocks. Returns a disk for a new file: one with room for byteCount if possible, and any online one otherwise. */
     public Disk chooseDisk(long byteCount) {
-return chooseDisk(byteCount, NO_PLACEMENT_GROUP);
-}
+        return chooseDisk(byteCount, NO_PLACEMENT_GROUP);
+    }
 
-/** @param placementGroup an arbitrary number that is equal for files which scans read together, as those of one table */
-public Disk chooseDisk(long byteCount, int placementGroup) {
+    /** @param placementGroup an arbitrary number that is equal for files which scans read together, as those of one table */
+    public Disk chooseDisk(long byteCount, int placementGroup) {
         return disks.size() == 1
                 ? disks.getFirst()
                 : takeNextDisk(placementGroup)
@@ -174,18 +172,24 @@ public Disk chooseDisk(long byteCount, int placementGroup) {
     }
 
     /** Blocks. Returns disk, which chooseDisk has returned earlier, or another one if it can no longer take byteCount. */
-Disk confirmDisk(Disk disk, long byteCount) {
-return disks.size() == 1 || (disk.isOnline() && !disk.getHealth().isSuspect() && hasFreeSpace(disk, byteCount)) ? disk : chooseDisk(byteCount);
-}
+    Disk confirmDisk(Disk disk, long byteCount) {
+        return disks.size() == 1 || (disk.isOnline() && !disk.getHealth().isSuspect() && hasFreeSpace(disk, byteCount))
+                ? disk
+                : chooseDisk(byteCount);
+    }
 
-/** Blocks. Returns the result of chooseDisk, and a random other disk if one works. */
-List<Disk> chooseDiskPair() {
-Disk first = chooseDisk(0);
-List<Disk> others = streamOnlineDisks().filter(disk -> disk != first && !disk.getHealth().isSuspect()).toList();
-return others.isEmpty() ? List.of(first) : List.of(first, others.get(ThreadLocalRandom.current().nextInt(others.size())));
-}
+    /** Blocks. Returns the result of chooseDisk, and a random other disk if one works. */
+    List<Disk> chooseDiskPair() {
+        Disk first = chooseDisk(0);
+        List<Disk> others = streamOnlineDisks()
+                .filter(disk -> disk != first && !disk.getHealth().isSuspect())
+                .toList();
+        return others.isEmpty()
+                ? List.of(first)
+                : List.of(first, others.get(ThreadLocalRandom.current().nextInt(others.size())));
+    }
 
-/** Blocks. Returns the subdirectory with name of a disk that chooseDisk returns. */
+    /** Blocks. Returns the subdirectory with name of a disk that chooseDisk returns. */
     public ScratchDirectory chooseScratchDirectory(String name) {
         Disk disk = chooseDisk(0);
         return new ScratchDirectory(disk.getPath().resolve(name), disk);
@@ -199,9 +203,13 @@ return others.isEmpty() ? List.of(first) : List.of(first, others.get(ThreadLocal
     }
 
     /** Consecutive files of a group get different disks. Weights make all disks become full together. */
-    private Optional<Disk> takeNextDisk(int placementGroup) { return roundRobinsByGroup.get(placementGroup).chooseItem(streamOnlineDisks()
-                .filter(disk -> !disk.getHealth().isSuspect())
-                .collect(Collectors.toMap(disk -> disk, disk -> Math.max(1, disk.getUsableBytes() - reservedBytes))));
+    private Optional<Disk> takeNextDisk(int placementGroup) {
+        return roundRobinsByGroup
+                .get(placementGroup)
+                .chooseItem(streamOnlineDisks()
+                        .filter(disk -> !disk.getHealth().isSuspect())
+                        .collect(Collectors.toMap(
+                                disk -> disk, disk -> Math.max(1, disk.getUsableBytes() - reservedBytes))));
     }
 
     /** Tries the emptiest disk first, and suspect disks last. */

@@ -1,6 +1,5 @@
 package io.nyala.storage.local;
 
-import java.util.Comparator;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.storage.disk.DiskCall;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -8,7 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
@@ -78,11 +77,11 @@ public final class LocalReplicas {
 
     /** As ReplicaDirectory.linkFile, on a disk that has the file system of source. */
     public boolean linkFile(long fileId, Path source) throws IOException {
-return linkFile(fileId, source, disks.chooseDisk(0));
-}
+        return linkFile(fileId, source, disks.chooseDisk(0));
+    }
 
-/** Tries preferredDisk first. */
-public boolean linkFile(long fileId, Path source, Disk preferredDisk) throws IOException {
+    /** Tries preferredDisk first. */
+    public boolean linkFile(long fileId, Path source, Disk preferredDisk) throws IOException {
         List<Disk> candidates = disks.streamOnlineDisks().collect(Collectors.toCollection(ArrayList::new));
         candidates.sort(Comparator.comparing(disk -> disk != preferredDisk));
         for (Disk disk : candidates) {
@@ -96,11 +95,11 @@ public boolean linkFile(long fileId, Path source, Disk preferredDisk) throws IOE
     /** As ReplicaDirectory.copyFile. */
     public boolean copyFile(FileIdentity file, Path source) throws IOException {
         return copyFile(file, source, disks.chooseDisk(file.sizeBytes()));
-}
+    }
 
-/** Uses preferredDisk unless that has since become full or suspect. */
-public boolean copyFile(FileIdentity file, Path source, Disk preferredDisk) throws IOException {
-Disk disk = disks.confirmDisk(preferredDisk, file.sizeBytes());
+    /** Uses preferredDisk unless that has since become full or suspect. */
+    public boolean copyFile(FileIdentity file, Path source, Disk preferredDisk) throws IOException {
+        Disk disk = disks.confirmDisk(preferredDisk, file.sizeBytes());
         boolean isCopied = disk.runCall(() -> disk.getDirectory().copyFile(file, source));
         if (isCopied) {
             deleteOtherCopies(disk, file.fileId());

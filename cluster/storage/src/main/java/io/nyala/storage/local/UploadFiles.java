@@ -1,18 +1,19 @@
 package io.nyala.storage.local;
 
-import java.nio.file.Path;
 import io.nyala.common.NyalaException;
-import java.nio.channels.FileChannel;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.io.IOException;
-import io.nyala.parquet.ParquetInput;
 import io.nyala.common.SqlState;
 import io.nyala.parquet.ChannelInput;
-import java.util.concurrent.CompletableFuture;
+import io.nyala.parquet.ParquetInput;
+import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
 /** Keeps an uploaded file on disk while it is decoded. The client cannot send it again, so it is on two disks if there are several. */
 public final class UploadFiles implements RangeReader {
     private static final long RESERVED_BYTES = 256 << 20;
@@ -41,11 +42,17 @@ public final class UploadFiles implements RangeReader {
         }
 
         void openFile() throws IOException {
-            channel.complete(FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE));
+            channel.complete(FileChannel.open(
+                    path,
+                    StandardOpenOption.CREATE_NEW,
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.DELETE_ON_CLOSE));
         }
 
         void appendBytes(long position, ByteBuffer bytes) throws IOException {
-            if (position % SPACE_CHECK_BYTES == 0 && path.resolveSibling(".").toFile().getUsableSpace() < RESERVED_BYTES) {
+            if (position % SPACE_CHECK_BYTES == 0
+                    && path.resolveSibling(".").toFile().getUsableSpace() < RESERVED_BYTES) {
                 throw new NyalaException(SqlState.DISK_FULL, "the disk of the receiving worker is full");
             }
             while (bytes.hasRemaining()) {
@@ -70,7 +77,7 @@ public final class UploadFiles implements RangeReader {
     /** The copies that have had no error. */
     private final List<Copy> copies;
 
-    private long sizeBytes;
+    private BlockChecksums checksums = BlockChecksums.computeChecksums(new byte[0]);
 
     private UploadFiles(List<Copy> copies) {
         this.copies = new CopyOnWriteArrayList<>(copies);
@@ -86,13 +93,15 @@ public final class UploadFiles implements RangeReader {
 
     /** As for a path, with a copy on each of up to two of disks. */
     public static ParquetInput spoolFile(InputStream source, long maxBytes, DiskSet disks) throws IOException {
-        return new UploadFiles(disks.chooseDiskPair().stream().map(disk -> new Copy(disk.getDirectory().createTemporaryPath(), disk::runAction)).toList())
+        return new UploadFiles(disks.chooseDiskPair().stream()
+                        .map(disk -> new Copy(disk.getDirectory().createTemporaryPath(), disk::runAction))
+                        .toList())
                 .receiveBytes(source, maxBytes);
     }
 
     @Override
     public long getSizeBytes() {
-        return sizeBytes;
+        return checksums.sizeBytes();
     }
 
     @Override
@@ -100,9 +109,12 @@ public final class UploadFiles implements RangeReader {
         for (Copy copy : copies) {
             // A blocked read may complete after target has been reused.
             byte[] buffer = copies.size() == 1 ? target : new byte[length];
-            if (tryAction(copy, _ -> new ChannelInput(copy.channel.resultNow()).readBytes(position, buffer, length))) {
+            if (tryAction(copy, _ -> {
+                new ChannelInput(copy.channel.resultNow()).readBytes(position, buffer, length);
+                checksums.verifyBlocks(position, buffer, length);
+            })) {
                 if (buffer != target) {
-                System.arraycopy(buffer, 0, target, 0, length);
+                    System.arraycopy(buffer, 0, target, 0, length);
                 }
                 return;
             }
@@ -118,11 +130,18 @@ public final class UploadFiles implements RangeReader {
     private ParquetInput receiveBytes(InputStream source, long maxBytes) throws IOException {
         try {
             runOnAllCopies(Copy::openFile);
-            BlockChecksums checksums = BlockChecksums.computeChecksums(
-                    source, maxBytes, (position, bytes) -> runOnAllCopies(copy -> copy.appendBytes(position, bytes.duplicate())));
-            sizeBytes = checksums.sizeBytes();
-            return new VerifiedInput(this, checksums,
-                    error -> new NyalaException(SqlState.IO_ERROR, "could not read the upload back from disk: " + error.getMessage(), error));
+            checksums = BlockChecksums.computeChecksums(
+                    source,
+                    maxBytes,
+                    (position, bytes) -> runOnAllCopies(copy -> copy.appendBytes(position, bytes.duplicate())));
+
+            return new VerifiedInput(
+                    this,
+                    checksums,
+                    error -> new NyalaException(
+                            SqlState.IO_ERROR,
+                            "could not read the upload back from disk: " + error.getMessage(),
+                            error));
         } catch (IOException | RuntimeException e) {
             close();
             throw e;

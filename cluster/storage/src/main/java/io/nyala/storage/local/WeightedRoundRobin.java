@@ -1,10 +1,10 @@
 package io.nyala.storage.local;
 
-import java.util.concurrent.ThreadLocalRandom;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Returns items in proportion to their weights, and spreads the turns of each item evenly, from a random start. Thread-safe. */
 final class WeightedRoundRobin<T> {
@@ -15,7 +15,10 @@ final class WeightedRoundRobin<T> {
     synchronized Optional<T> chooseItem(Map<T, Long> weightsByItem) {
         double totalWeight =
                 weightsByItem.values().stream().mapToDouble(Long::doubleValue).sum();
-        weightsByItem.forEach((item, weight) -> creditsByItem.compute(item, (_, credit) -> weight / totalWeight + (credit == null ? ThreadLocalRandom.current().nextDouble() : credit)));
+        weightsByItem.forEach((item, weight) -> creditsByItem.compute(
+                item,
+                (_, credit) -> weight / totalWeight
+                        + (credit == null ? ThreadLocalRandom.current().nextDouble() : credit)));
         Optional<T> item = creditsByItem.entrySet().stream()
                 .filter(entry -> weightsByItem.containsKey(entry.getKey()))
                 .max(Map.Entry.comparingByValue())

@@ -20,8 +20,15 @@ final class DepthLimit {
     /** Bounds the effect of one outlier, such as a pause of the process. */
     private static final double MAX_LATENCY_RATIO = 4;
 
-    private double depth = INITIAL_DEPTH;
+    private final boolean isSingleDevice;
+    private double depth;
     private int remainingContendedCount;
+
+    /** @param isSingleDevice whether the disk is known to be no array. Depth then adds no throughput to a hard disk */
+    DepthLimit(boolean isSingleDevice) {
+        this.isSingleDevice = isSingleDevice;
+        depth = isSingleDevice ? MIN_DEPTH : INITIAL_DEPTH;
+    }
 
     int getDepth() {
         return (int) depth;
@@ -33,7 +40,7 @@ final class DepthLimit {
 
     /** @param runningCount the reads in progress, this one included. A fast read below the limit says nothing about it. */
     void recordRead(long elapsedNanos, int runningCount) {
-        long targetNanos = remainingContendedCount > 0 ? CONTENDED_TARGET_NANOS : TARGET_NANOS;
+        long targetNanos = isSingleDevice || remainingContendedCount > 0 ? CONTENDED_TARGET_NANOS : TARGET_NANOS;
         remainingContendedCount = Math.max(0, remainingContendedCount - 1);
         double change = GAIN * (1 - Math.min(MAX_LATENCY_RATIO, (double) elapsedNanos / targetNanos));
         if (change < 0 || runningCount >= getDepth()) {

@@ -28,15 +28,25 @@ public final class DiskQueue {
     private final Set<Request<?>> runningRequests = new HashSet<>();
 
     @GuardedBy("this")
-    private final DepthLimit depthLimit = new DepthLimit();
+    private final DepthLimit depthLimit;
 
     public DiskQueue() {
-        this(ThreadPools.createOnDemandPool("storage-read", DepthLimit.MAX_DEPTH));
+        this(false);
+    }
+
+    /** @param isSingleDevice as in DepthLimit */
+    public DiskQueue(boolean isSingleDevice) {
+        this(ThreadPools.createOnDemandPool("storage-read", DepthLimit.MAX_DEPTH), isSingleDevice);
     }
 
     /** @param executor must not run a task on the calling thread */
     public DiskQueue(Executor executor) {
+        this(executor, false);
+    }
+
+    private DiskQueue(Executor executor, boolean isSingleDevice) {
         this.executor = executor;
+        depthLimit = new DepthLimit(isSingleDevice);
     }
 
     /** Queues read, which transfers about byteCount bytes. Cancelling the future drops it unless it has started. */

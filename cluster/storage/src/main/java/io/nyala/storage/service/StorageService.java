@@ -1,8 +1,5 @@
 package io.nyala.storage.service;
 
-import io.nyala.storage.local.UploadFiles;
-import java.io.InputStream;
-import io.nyala.parquet.ParquetInput;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.ThreadPools;
@@ -11,6 +8,7 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.write.WrittenFile;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Registration;
@@ -38,6 +36,7 @@ import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.local.SuspectReplicas;
+import io.nyala.storage.local.UploadFiles;
 import io.nyala.storage.proto.DiskStatus;
 import io.nyala.storage.proto.TaskStatus;
 import io.nyala.storage.read.ReadAccount;
@@ -54,6 +53,7 @@ import io.nyala.storage.transfer.ReplicaServer;
 import io.nyala.storage.transfer.RestoreSource;
 import io.nyala.storage.write.SortingWriter;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -259,28 +259,30 @@ public final class StorageService implements FileStore, AutoCloseable {
         return replicas.createTemporaryPath();
     }
 
-@Override
-public Path createTemporaryPath(int placementGroup) {
-return disks.chooseDisk(0, placementGroup).getDirectory().createTemporaryPath();
-}
-
     @Override
-    public CompletableFuture<List<String>> storeFile(long fileId, Path temporaryPath, WrittenFile content) {
-return storeFile(fileId, temporaryPath, content, DiskSet.NO_PLACEMENT_GROUP);
-}
-
-@Override
-public CompletableFuture<List<String>> storeFile(long fileId, Path temporaryPath, WrittenFile content, int placementGroup) {
-        FileIdentity file = new FileIdentity(fileId, content.sizeBytes(), content.checksum());
-        return CompletableFuture.supplyAsync(() -> replicator.storeFile(file, temporaryPath, placementGroup), blockingExecutor);
+    public Path createTemporaryPath(int placementGroup) {
+        return disks.chooseDisk(0, placementGroup).getDirectory().createTemporaryPath();
     }
 
     @Override
-public ParquetInput spoolUpload(InputStream source, long maxBytes) throws IOException {
-return UploadFiles.spoolFile(source, maxBytes, disks);
-}
+    public CompletableFuture<List<String>> storeFile(long fileId, Path temporaryPath, WrittenFile content) {
+        return storeFile(fileId, temporaryPath, content, DiskSet.NO_PLACEMENT_GROUP);
+    }
 
-@Override
+    @Override
+    public CompletableFuture<List<String>> storeFile(
+            long fileId, Path temporaryPath, WrittenFile content, int placementGroup) {
+        FileIdentity file = new FileIdentity(fileId, content.sizeBytes(), content.checksum());
+        return CompletableFuture.supplyAsync(
+                () -> replicator.storeFile(file, temporaryPath, placementGroup), blockingExecutor);
+    }
+
+    @Override
+    public ParquetInput spoolUpload(InputStream source, long maxBytes) throws IOException {
+        return UploadFiles.spoolFile(source, maxBytes, disks);
+    }
+
+    @Override
     public CompletableFuture<ImportResult> importFiles(
             TableMetadata table, ImportOptions options, long writeId, ValueParser parser) {
         CompletableFuture<ImportResult> result = new CompletableFuture<>();

@@ -1,6 +1,5 @@
 package io.nyala.storage.transfer;
 
-import io.nyala.storage.local.DiskSet;
 import com.google.protobuf.Empty;
 import io.netty.buffer.ByteBufUtil;
 import io.nyala.common.ErrorKind;
@@ -16,6 +15,7 @@ import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.BlockChecksums;
 import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.Disk;
+import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.ReplicaFailureException;
@@ -78,7 +78,8 @@ public final class FileDownloader {
     }
 
     /** @param requestNanos when the file was requested. A source that has been found silent since then is not tried */
-    Download downloadFile(FileIdentity file, List<String> sourceNames, Throttle throttle, int placementGroup, long requestNanos) {
+    Download downloadFile(
+            FileIdentity file, List<String> sourceNames, Throttle throttle, int placementGroup, long requestNanos) {
         return tryEachSource(file, sourceNames, requestNanos, (name, shouldPostpone) -> {
             Disk disk = replicas.getDisks().chooseDisk(file.sizeBytes(), placementGroup);
             return disk.runCall(() ->
@@ -88,7 +89,8 @@ public final class FileDownloader {
 
     /** As downloadFile, and stores the block checksums beside the returned path. */
     Path downloadForReading(FileIdentity file, List<String> sourceNames, long requestNanos) {
-        Download download = downloadFile(file, sourceNames, Throttle.UNLIMITED, DiskSet.NO_PLACEMENT_GROUP, requestNanos);
+        Download download =
+                downloadFile(file, sourceNames, Throttle.UNLIMITED, DiskSet.NO_PLACEMENT_GROUP, requestNanos);
         try {
             replicas.getDisks()
                     .getDisk(download.path)

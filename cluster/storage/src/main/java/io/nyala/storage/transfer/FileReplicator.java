@@ -1,6 +1,5 @@
 package io.nyala.storage.transfer;
 
-import io.nyala.storage.local.DiskSet;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
@@ -11,6 +10,7 @@ import io.nyala.health.WorkerState;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.rpc.Registration;
 import io.nyala.storage.disk.StorageErrors;
+import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.LocalReplicas;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -74,7 +74,8 @@ public final class FileReplicator {
                     startIndex,
                     List.of(),
                     file.sizeBytes(),
-                    target -> copier.requestNewCopies(target, List.of(file), List.of(services.getLocalName()), placementGroup));
+                    target -> copier.requestNewCopies(
+                            target, List.of(file), List.of(services.getLocalName()), placementGroup));
             if (!holderNames.contains(services.getLocalName())) {
                 replicas.deleteFile(file.fileId());
             }
@@ -88,11 +89,11 @@ public final class FileReplicator {
 
     /** Copies files, all of which holderNames have fsynced, until they have enough replicas. Returns all holders. */
     public List<String> completeReplicas(List<FileIdentity> files, List<String> holderNames) {
-return completeReplicas(files, holderNames, DiskSet.NO_PLACEMENT_GROUP);
-}
+        return completeReplicas(files, holderNames, DiskSet.NO_PLACEMENT_GROUP);
+    }
 
-/** @param placementGroup as in DiskSet.chooseDisk */
-public List<String> completeReplicas(List<FileIdentity> files, List<String> holderNames, int placementGroup) {
+    /** @param placementGroup as in DiskSet.chooseDisk */
+    public List<String> completeReplicas(List<FileIdentity> files, List<String> holderNames, int placementGroup) {
         return addHolders(
                 FileIds.getWriteId(files.getFirst().fileId()),
                 services.createPlacement()

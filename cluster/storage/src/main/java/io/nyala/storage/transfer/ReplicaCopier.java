@@ -1,7 +1,5 @@
 package io.nyala.storage.transfer;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
@@ -29,8 +27,10 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -119,11 +119,15 @@ public final class ReplicaCopier {
     }
 
     /** As requestCopies with CopyMode.WRITE. targetName passes placementGroup to DiskSet.chooseDisk. */
-CompletableFuture<Acknowledgement> requestNewCopies(String targetName, List<FileIdentity> files, List<String> sourceNames, int placementGroup) {
-return sendRequest(targetName, files, createRequest(targetName, sourceNames, CopyMode.WRITE).setPlacementGroup(placementGroup));
-}
+    CompletableFuture<Acknowledgement> requestNewCopies(
+            String targetName, List<FileIdentity> files, List<String> sourceNames, int placementGroup) {
+        return sendRequest(
+                targetName,
+                files,
+                createRequest(targetName, sourceNames, CopyMode.WRITE).setPlacementGroup(placementGroup));
+    }
 
-/** As requestCopies from the members of set. Until the set changes, targetName deletes none of its files. */
+    /** As requestCopies from the members of set. Until the set changes, targetName deletes none of its files. */
     public CompletableFuture<Acknowledgement> requestSetCopies(
             String targetName, List<FileIdentity> files, ReplicaSet set, CopyMode mode) {
         CopyRequest.Builder request = createRequest(targetName, set.workerNames(), mode);
@@ -192,12 +196,13 @@ return sendRequest(targetName, files, createRequest(targetName, sourceNames, Cop
     }
 
     /** Blocks. Whether each local disk with one of files still has it. It looks up one file per disk. */
-public boolean areDisksMounted(List<FileIdentity> files) {
-Set<Disk> checkedDisks = new HashSet<>();
-return files.stream().allMatch(file -> !checkedDisks.add(replicas.getDisk(file.fileId())) || replicas.hasRightSize(file));
-}
+    public boolean areDisksMounted(List<FileIdentity> files) {
+        Set<Disk> checkedDisks = new HashSet<>();
+        return files.stream()
+                .allMatch(file -> !checkedDisks.add(replicas.getDisk(file.fileId())) || replicas.hasRightSize(file));
+    }
 
-/** Throws DISK_FULL unless byteCount more bytes leave the reserve untouched. */
+    /** Throws DISK_FULL unless byteCount more bytes leave the reserve untouched. */
     public void checkFreeSpace(long byteCount) {
         if (!replicas.getDisks().hasFreeSpace(byteCount)) {
             throw new NyalaException(SqlState.DISK_FULL, "the disk of worker " + services.getLocalName() + " is full");
@@ -347,7 +352,8 @@ return files.stream().allMatch(file -> !checkedDisks.add(replicas.getDisk(file.f
             return false;
         }
         checkFreeSpace(file.sizeBytes());
-        Download download = downloader.downloadFile(file, request.getSourceNamesList(), throttle, request.getPlacementGroup(), System.nanoTime());
+        Download download = downloader.downloadFile(
+                file, request.getSourceNamesList(), throttle, request.getPlacementGroup(), System.nanoTime());
         Disk disk = replicas.getDisks().getDisk(download.path());
         try {
             disk.runAction(() -> DurableFiles.syncPath(download.path()));

@@ -1,6 +1,5 @@
 package io.nyala.storage.write;
 
-import io.nyala.vector.Values;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -17,6 +16,7 @@ import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.layout.SortOrder;
 import io.nyala.storage.layout.WriteLayout;
 import io.nyala.vector.Batch;
+import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -182,10 +182,10 @@ public final class TableWriter implements AutoCloseable {
         synchronized (this) {
             isFinishing = true;
             taskCount++;
-// Consecutive files get different disks, and scans read consecutive partitions.
-List<Partition> sortedPartitions = new ArrayList<>(partitions.values());
-sortedPartitions.sort((left, right) -> Values.compareLists(left.values, right.values));
-for (Partition partition : sortedPartitions) {
+            // Consecutive files get different disks, and scans read consecutive partitions.
+            List<Partition> sortedPartitions = new ArrayList<>(partitions.values());
+            sortedPartitions.sort((left, right) -> Values.compareLists(left.values, right.values));
+            for (Partition partition : sortedPartitions) {
                 if (partition.buffer != null) {
                     flushBuffer(partition, partition.buffer);
                 }
@@ -367,24 +367,25 @@ for (Partition partition : sortedPartitions) {
         synchronized (this) {
             taskCount++;
         }
-        store.storeFile(fileId, file.getPath(), content, layout.getPlacementGroup()).whenComplete((workerNames, error) -> {
-            if (error != null) {
-                failWrite(error);
-                return;
-            }
-            synchronized (this) {
-                storedFiles.add(new NewFile(
-                        fileId,
-                        content.sizeBytes(),
-                        content.rowCount(),
-                        content.checksum(),
-                        workerNames,
-                        mapping,
-                        partition.values,
-                        bounds));
-            }
-            finishTask(0);
-        });
+        store.storeFile(fileId, file.getPath(), content, layout.getPlacementGroup())
+                .whenComplete((workerNames, error) -> {
+                    if (error != null) {
+                        failWrite(error);
+                        return;
+                    }
+                    synchronized (this) {
+                        storedFiles.add(new NewFile(
+                                fileId,
+                                content.sizeBytes(),
+                                content.rowCount(),
+                                content.checksum(),
+                                workerNames,
+                                mapping,
+                                partition.values,
+                                bounds));
+                    }
+                    finishTask(0);
+                });
     }
 
     /** Completes futures outside the lock, since their dependents call into the executor. */

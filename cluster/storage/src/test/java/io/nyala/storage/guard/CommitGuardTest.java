@@ -81,15 +81,17 @@ class CommitGuardTest {
     }
 
     @Test
-void refusesAnOnlyCopyWhoseDiskWasUnmountedBeforeAnyProbe() throws IOException {
-NewFile file = workers.storeFile(beginWrite(), "d");
-Path directory = workers.getWorker("d").replicas().getPath(file.fileId()).getParent();
-Files.move(directory, directory.resolveSibling("unmounted"));
+    void refusesAnOnlyCopyWhoseDiskWasUnmountedBeforeAnyProbe() throws IOException {
+        NewFile file = workers.storeFile(beginWrite(), "d");
+        Path directory =
+                workers.getWorker("d").replicas().getPath(file.fileId()).getParent();
+        Files.move(directory, directory.resolveSibling("unmounted"));
 
-assertThatThrownBy(() -> commitFile(file)).hasFieldOrPropertyWithValue("sqlState", SqlState.SERIALIZATION_FAILURE);
-}
+        assertThatThrownBy(() -> commitFile(file))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.SERIALIZATION_FAILURE);
+    }
 
-@Test
+    @Test
     void restoresLostReplicasBeforeTheCommit() {
         NewFile file = workers.storeFile(beginWrite(), "a", "b", "c");
         List.of("a", "b").forEach(workers::restartWithEmptyDisk);

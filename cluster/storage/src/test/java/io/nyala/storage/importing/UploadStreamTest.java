@@ -1,11 +1,11 @@
 package io.nyala.storage.importing;
 
-import io.nyala.storage.local.UploadFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.ParquetInput;
+import io.nyala.storage.local.UploadFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,8 +29,8 @@ class UploadStreamTest {
         byte[] content = new byte[length + 1];
         new Random(length).nextBytes(content);
         InputStream source = new ByteArrayInputStream(content);
-        try (ParquetInput file = UploadStream.spoolFile(
-                source, new UploadStream.Entry("a", length, List.of()), this::spoolUpload)) {
+        try (ParquetInput file =
+                UploadStream.spoolFile(source, new UploadStream.Entry("a", length, List.of()), this::spoolUpload)) {
             assertThat(file.getSizeBytes()).isEqualTo(length);
             file.loadWindow(new ByteWindow(), 0, length);
             assertThat(source.available()).isOne();
@@ -59,7 +59,7 @@ class UploadStreamTest {
         };
     }
 
-private ParquetInput spoolUpload(InputStream source, long maxBytes) throws IOException {
-return UploadFiles.spoolFile(source, maxBytes, directory.resolve("a"));
-}
+    private ParquetInput spoolUpload(InputStream source, long maxBytes) throws IOException {
+        return UploadFiles.spoolFile(source, maxBytes, directory.resolve("a"));
+    }
 }

@@ -1,7 +1,5 @@
 package io.nyala.storage.local;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,7 +11,9 @@ import io.nyala.storage.read.ReadAccount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -58,18 +58,18 @@ class DiskSetTest {
     }
 
     @Test
-void consecutiveFilesOfATableGetDifferentDisksBesideOtherWrites() throws IOException {
-DiskSet disks = openDisks("a", "b", "c", "d");
-Set<Disk> usedDisks = new HashSet<>();
-for (int index = 0; index < 8; index++) {
-usedDisks.add(disks.chooseDisk(0, 1));
-IntStream.rangeClosed(2, 4).forEach(otherGroup -> disks.chooseDisk(0, otherGroup));
-}
+    void consecutiveFilesOfATableGetDifferentDisksBesideOtherWrites() throws IOException {
+        DiskSet disks = openDisks("a", "b", "c", "d");
+        Set<Disk> usedDisks = new HashSet<>();
+        for (int index = 0; index < 8; index++) {
+            usedDisks.add(disks.chooseDisk(0, 1));
+            IntStream.rangeClosed(2, 4).forEach(otherGroup -> disks.chooseDisk(0, otherGroup));
+        }
 
-assertThat(usedDisks).hasSize(4);
-}
+        assertThat(usedDisks).hasSize(4);
+    }
 
-@Test
+    @Test
     void aDirectoryKeepsItsFilesWhenDisksAreAdded() throws IOException {
         FileIdentity file = storeFile(new LocalReplicas(openDisks("a")), 1);
         LocalReplicas replicas = new LocalReplicas(openDisks("b", "a", "c"));

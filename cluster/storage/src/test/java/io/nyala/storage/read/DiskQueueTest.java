@@ -83,7 +83,7 @@ class DiskQueueTest {
     @ParameterizedTest
     @CsvSource({"1, 14000, 2, 6", "12, 14000, 36, 64", "4, 500, 64, 64", "1, 500000, 2, 2"})
     void adaptsTheDepthToTheDevice(int diskCount, long serviceMicros, int minDepth, int maxDepth) {
-        DepthLimit limit = new DepthLimit();
+        DepthLimit limit = new DepthLimit(false);
         for (int index = 0; index < 1000; index++) {
             int depth = limit.getDepth();
             limit.recordRead(1000 * serviceMicros * Math.max(depth, diskCount) / diskCount, depth);
@@ -92,7 +92,7 @@ class DiskQueueTest {
     }
 
     private void occupyAllSlots() {
-        submitReads("running", createAccount(), new DepthLimit().getDepth());
+        submitReads("running", createAccount(), new DepthLimit(false).getDepth());
     }
 
     private List<CompletableFuture<Boolean>> submitReads(String name, ReadAccount account, int readCount) {

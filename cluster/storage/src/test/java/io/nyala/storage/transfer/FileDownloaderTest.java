@@ -107,7 +107,8 @@ class FileDownloaderTest {
             first.close();
             second.close();
 
-            assertThatThrownBy(() -> downloader.downloadFile(file, names, Throttle.UNLIMITED, DiskSet.NO_PLACEMENT_GROUP, requestNanos))
+            assertThatThrownBy(() -> downloader.downloadFile(
+                            file, names, Throttle.UNLIMITED, DiskSet.NO_PLACEMENT_GROUP, requestNanos))
                     .as("a download that was queued meanwhile")
                     .cause()
                     .hasFieldOrPropertyWithValue("reason", Reason.SILENCE);

@@ -9,7 +9,6 @@ import io.nyala.storage.importing.UploadStream;
 import io.nyala.vector.Batch;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
@@ -101,9 +100,7 @@ public final class ParquetUploadReader implements CopyInput {
 
     private CompletableFuture<Boolean> openNextFileAsync() {
         CompletableFuture<Boolean> result = resources.store().watchBufferedWrites(new CompletableFuture<>());
-        return result.isDone()
-                ? result
-                : result.completeAsync(this::tryOpenNextFile, Thread::startVirtualThread);
+        return result.isDone() ? result : result.completeAsync(this::tryOpenNextFile, Thread::startVirtualThread);
     }
 
     private boolean tryOpenNextFile() {
@@ -126,9 +123,14 @@ public final class ParquetUploadReader implements CopyInput {
             return false;
         }
         fileName = entry.path();
-        
+
         file = new ParquetRowConverter(
-                UploadStream.spoolFile(input, entry, resources.store()::spoolUpload), entry.assignments(), columns, options, resources, context);
+                UploadStream.spoolFile(input, entry, resources.store()::spoolUpload),
+                entry.assignments(),
+                columns,
+                options,
+                resources,
+                context);
         if (isClosed) {
             closeFile();
         }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.nyala.coordinator.copy.CopyReader;
 import io.nyala.testing.fault.query.BlockedFileCalls;
 import io.nyala.testing.harness.CommandRun;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -121,7 +120,6 @@ class SeveralDisksTest {
     }
 
     @Test
-    
     void aParquetUploadSurvivesTheFailureOfTheDiskThatReceivesIt(@TempDir Path root) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(root, 1)) {
             cluster.stopNodes("worker-1");
