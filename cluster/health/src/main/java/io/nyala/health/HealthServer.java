@@ -56,6 +56,7 @@ public final class HealthServer implements AutoCloseable {
     private final List<Registration> timers = new ArrayList<>();
     private ByteString publishedLoadCodes = ByteString.EMPTY;
     private long lastLoadReadNanos;
+    private boolean isUrgentDigestScheduled;
     private ByteString publishedCalibrationCodes = ByteString.EMPTY;
     private volatile MembershipView view = new MembershipView(List.of());
 
@@ -115,6 +116,13 @@ public final class HealthServer implements AutoCloseable {
                 if (heartbeatConnections.remove(name, connection)) {
                     detector.recordDisconnect(name);
                 }
+            });
+        }
+        if (!isUrgentDigestScheduled && WorkerFigures.isUrgentLoad(heartbeat.getLoad(), heartbeatConnections.size())) {
+            isUrgentDigestScheduled = true;
+            transport.getControlLoop().schedule(WorkerFigures.URGENT_LOAD_INTERVAL, () -> {
+                isUrgentDigestScheduled = false;
+                publishDigest();
             });
         }
     }

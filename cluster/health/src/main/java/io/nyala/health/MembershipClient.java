@@ -55,6 +55,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private final List<Consumer<MembershipView>> listeners = new CopyOnWriteArrayList<>();
 
     private Registration heartbeatTimer = () -> {};
+    private Registration loadTimer = () -> {};
     private boolean joined;
     private boolean draining;
     private boolean viewUpdateScheduled;
@@ -224,19 +225,26 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     private void sendHeartbeat() {
         Connection connection = link.checkConnection();
         if (joined) {
-            connection.send(
-                    HealthMessageTypes.HEARTBEAT,
+            sendLoad(
+                    connection,
                     Heartbeat.newBuilder()
                             .setMember(getLocalMember())
-                            .setLoad(loadSupplier.getAsInt())
                             .setCalibrationMicros(calibrationSupplier.getAsInt())
-                            .setMaxPauseMillis(pauseSupplier.getAsInt())
-                            .build());
+                            .setMaxPauseMillis(pauseSupplier.getAsInt()), HEARTBEAT_INTERVAL.dividedBy(WorkerFigures.URGENT_LOAD_INTERVAL) - 1);
             if (!link.isConnected()) {
                 peerMonitor.probeNextPeer();
             }
         }
         seedService();
+    }
+
+    /** Sends heartbeat with the current load, and repeats that up to repeatCount times while the load is urgent. */
+    private void sendLoad(Connection connection, Heartbeat.Builder heartbeat, long repeatCount) {
+        connection.send(HealthMessageTypes.HEARTBEAT, heartbeat.setLoad(loadSupplier.getAsInt()).build());
+        loadTimer.close();
+        if (repeatCount > 0 && WorkerFigures.isUrgentLoad(heartbeat.getLoad(), view.getWorkers().size())) {
+            loadTimer = controlLoop.schedule(WorkerFigures.URGENT_LOAD_INTERVAL, () -> sendLoad(connection, heartbeat, repeatCount - 1));
+        }
     }
 
     private void seedService() {

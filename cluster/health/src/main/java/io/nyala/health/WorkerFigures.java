@@ -13,6 +13,15 @@ final class WorkerFigures {
     /** Two digests of the service, and a margin. A pause of the service closes its connection only later. */
     static final Duration LOAD_LIFETIME = Duration.ofMillis(2500);
 
+    /** The interval of reports and digests for a load that is urgent. See journal/load-oscillation.md. */
+    static final Duration URGENT_LOAD_INTERVAL = Duration.ofMillis(250);
+
+    private static final int MIN_URGENT_LOAD = 100;
+    private static final int MIN_URGENT_WORKER_COUNT = 16;
+
+    /** The traffic of digests grows with the square of the workers. */
+    private static final int MAX_URGENT_WORKER_COUNT = 400;
+
     private final ControlLoop controlLoop;
     private final Runnable expiryListener;
     private ByteString loadCodes = ByteString.EMPTY;
@@ -29,6 +38,11 @@ final class WorkerFigures {
     WorkerFigures(ControlLoop controlLoop, Runnable expiryListener) {
         this.controlLoop = controlLoop;
         this.expiryListener = expiryListener;
+    }
+
+    /** Whether queries queue on a worker with load, and so many coordinators add to its queue that it changes within a second. */
+    static boolean isUrgentLoad(int load, int workerCount) {
+        return load >= MIN_URGENT_LOAD && workerCount >= MIN_URGENT_WORKER_COUNT && workerCount <= MAX_URGENT_WORKER_COUNT;
     }
 
     void applyMemberList(MemberList list) {

@@ -76,8 +76,14 @@ public final class TaskScheduler implements AutoCloseable {
             return cpuNanos.get();
         }
 
+        /** Includes the current wait, so that the worker's load shows a backlog before it is served. */
         public long getQueuedNanos() {
-            return queuedNanos.get();
+            lock.lock();
+            try {
+                return queuedNanos.get() + (runningTaskCount == 0 && !isEmpty() ? System.nanoTime() - enqueueNanos : 0);
+            } finally {
+                lock.unlock();
+            }
         }
 
         public long getStarvedNanos() {

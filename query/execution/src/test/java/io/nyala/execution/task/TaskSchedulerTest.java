@@ -99,6 +99,24 @@ class TaskSchedulerTest {
         assertThat(queue.getStarvedNanos()).isLessThan(System.nanoTime() - startNanos);
     }
 
+    @Test
+    void countsTheWaitOfAQueryThatHasNotRunYet() {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        for (int threadIndex = 0; threadIndex < 2; threadIndex++) {
+            CompletableFuture<Void> started = new CompletableFuture<>();
+            createGroup().submitAction(TaskGroup.READY, () -> {
+                started.complete(null);
+                release.join();
+            });
+            started.join();
+        }
+        TaskScheduler.QueryQueue queue = scheduler.createQueue(ShareOwner.SYSTEM, false, 0);
+        new TaskGroup(queue, reportedError::complete, () -> false).submitAction(TaskGroup.READY, () -> {});
+        long queuedNanos = queue.getQueuedNanos();
+        release.complete(null);
+        assertThat(queuedNanos).isPositive();
+    }
+
     private TaskGroup createGroup() {
         return new TaskGroup(scheduler.createQueue(ShareOwner.SYSTEM, false, 0), reportedError::complete, () -> false);
     }

@@ -1,5 +1,6 @@
 package io.nyala.testing.simulation.health;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.nyala.health.FailureDetectorConfig.DEFAULT;
 import static io.nyala.testing.simulation.MembershipCluster.HEALTH;
 import static io.nyala.testing.simulation.health.MembershipScenario.DETECTION_BOUND;
@@ -179,6 +180,23 @@ class MembershipSimulationTest {
                 .containsExactly("worker-1", "worker-2");
         scenario.simulator.runFor(Duration.ofSeconds(30));
         assertThat(observer.getView().getWorkers()).noneMatch(WorkerInfo::slow);
+    }
+
+    @Test
+    void onlyAHighLoadIsPublishedSeveralTimesASecond() {
+        MembershipScenario scenario = new MembershipScenario(0, WORKER_COUNT, DEFAULT);
+        MembershipClient observer = scenario.cluster.getClient("worker-19");
+        AtomicInteger idleReportCount = new AtomicInteger();
+        observer.setLoadSupplier(idleReportCount::incrementAndGet);
+        AtomicInteger load = new AtomicInteger(128);
+        scenario.cluster.getClient("worker-7").setLoadSupplier(load::get);
+        scenario.simulator.runFor(Duration.ofSeconds(2));
+        for (int step = 0; step < 10; step++) {
+            load.set(2 * load.get());
+            scenario.simulator.runFor(Duration.ofMillis(600));
+            assertThat(observer.getView().findWorker("worker-7").load()).isEqualTo(load.get());
+        }
+        assertThat(idleReportCount).hasValue(8);
     }
 
     @Test
