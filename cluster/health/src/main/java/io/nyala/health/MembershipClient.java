@@ -230,7 +230,8 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
                     Heartbeat.newBuilder()
                             .setMember(getLocalMember())
                             .setCalibrationMicros(calibrationSupplier.getAsInt())
-                            .setMaxPauseMillis(pauseSupplier.getAsInt()), HEARTBEAT_INTERVAL.dividedBy(WorkerFigures.URGENT_LOAD_INTERVAL) - 1);
+                            .setMaxPauseMillis(pauseSupplier.getAsInt()),
+                    HEARTBEAT_INTERVAL.dividedBy(WorkerFigures.URGENT_LOAD_INTERVAL) - 1);
             if (!link.isConnected()) {
                 peerMonitor.probeNextPeer();
             }
@@ -240,10 +241,15 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
 
     /** Sends heartbeat with the current load, and repeats that up to repeatCount times while the load is urgent. */
     private void sendLoad(Connection connection, Heartbeat.Builder heartbeat, long repeatCount) {
-        connection.send(HealthMessageTypes.HEARTBEAT, heartbeat.setLoad(loadSupplier.getAsInt()).build());
+        connection.send(
+                HealthMessageTypes.HEARTBEAT,
+                heartbeat.setLoad(loadSupplier.getAsInt()).build());
         loadTimer.close();
-        if (repeatCount > 0 && WorkerFigures.isUrgentLoad(heartbeat.getLoad(), view.getWorkers().size())) {
-            loadTimer = controlLoop.schedule(WorkerFigures.URGENT_LOAD_INTERVAL, () -> sendLoad(connection, heartbeat, repeatCount - 1));
+        if (repeatCount > 0
+                && WorkerFigures.isUrgentLoad(
+                        heartbeat.getLoad(), view.getWorkers().size())) {
+            loadTimer = controlLoop.schedule(
+                    WorkerFigures.URGENT_LOAD_INTERVAL, () -> sendLoad(connection, heartbeat, repeatCount - 1));
         }
     }
 

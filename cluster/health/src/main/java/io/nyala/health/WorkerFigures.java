@@ -42,7 +42,9 @@ final class WorkerFigures {
 
     /** Whether queries queue on a worker with load, and so many coordinators add to its queue that it changes within a second. */
     static boolean isUrgentLoad(int load, int workerCount) {
-        return load >= MIN_URGENT_LOAD && workerCount >= MIN_URGENT_WORKER_COUNT && workerCount <= MAX_URGENT_WORKER_COUNT;
+        return load >= MIN_URGENT_LOAD
+                && workerCount >= MIN_URGENT_WORKER_COUNT
+                && workerCount <= MAX_URGENT_WORKER_COUNT;
     }
 
     void applyMemberList(MemberList list) {

@@ -27,21 +27,34 @@ public final class CongestionMonitor {
 
     private static final int MIN_WORKER_COUNT = 40;
     private static final int TOLERATED_VIEW_COUNT = 5;
-    private static final long CONGESTION_RESET_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long CONGESTION_RESET_NANOS = Duration.ofSeconds(15).toNanos();
 
     /** If one in this many workers has changed its availability within RECOVERY_NANOS, the cluster is recovering. */
     private static final int CHANGED_SHARE_DIVISOR = 25;
 
     private static final long RECOVERY_NANOS = Duration.ofSeconds(30).toNanos();
 
-    /** At LoadLevels.CONGESTED, every read up to this cost per available worker is admitted. */
-    private static final double ADMITTED_COST_NANOS = 40e6;
+    /** A worker is congested if it holds the arrivals of this time, which by Little's law is their mean delay. */
+    private static final double CONGESTED_DELAY_SECONDS = 0.2;
+
+    private static final double START_RATE_WEIGHT = 0.1;
+
+    /** The multiple of the congested load from which shedding begins. */
+    private static final double TRIGGER_FACTOR = 2.5;
+
+    /** The multiple at which nearly all costly reads are refused, so that cheap ones are the cause if it lasts. */
+    private static final double BACKLOG_FACTOR = 4;
+
+    /** The probability of admission falls with these powers of the busiest worker's load and of the read's cost. */
+    private static final double LOAD_EXPONENT = 1.5;
+
+    private static final double COST_EXPONENT = 0.15;
 
     /** A read below this cost per available worker overtakes the others on a worker, so their queue says little about it. */
-    private static final double EXEMPT_COST_NANOS = 2e6;
+    private static final double EXEMPT_COST_NANOS = 6e6;
 
     /** If a backlog outlasts the shedding of the other reads by more views, each of those halves the exempt cost. */
-    private static final int TOLERATED_BACKLOG_VIEW_COUNT = 15;
+    private static final int TOLERATED_BACKLOG_VIEW_COUNT = 10;
 
     private final MonotonicClock clock;
     private final Map<String, Long> changeNanosByWorkerName = new HashMap<>();
@@ -58,16 +71,31 @@ public final class CongestionMonitor {
     @GuardedBy("this")
     private long lastCongestedNanos;
 
+    @GuardedBy("this")
+    private double lastStartCount;
+
+    /** Per second and processor. This worker's rate stands for that of all. */
+    @GuardedBy("this")
+    private double startRate;
+
     public CongestionMonitor(MonotonicClock clock) {
         this.clock = clock;
     }
 
-    /** Call it once a second. */
-    public synchronized void recordView(MembershipView view) {
+    /**
+     * Call it once a second.
+     *
+     * @param startCount the attempts that this worker has ever started, per processor
+     */
+    public synchronized void recordView(MembershipView view, double startCount) {
+        startRate += START_RATE_WEIGHT * (startCount - lastStartCount - startRate);
+        lastStartCount = startCount;
         List<WorkerInfo> workers = view.getAvailableWorkers();
-        boolean isClusterCongested = isLoadWidespread(workers, LoadLevels.CONGESTED);
+        boolean isClusterCongested =
+                isLoadWidespread(workers, (isShedding() ? 1 : TRIGGER_FACTOR) * getCongestedLoad());
         backlogViewCount = Math.clamp(
-                backlogViewCount + (isShedding() && isLoadWidespread(workers, LoadLevels.UNBOUNDED_BACKLOG) ? 1L : -1L),
+                backlogViewCount
+                        + (isShedding() && isLoadWidespread(workers, BACKLOG_FACTOR * getCongestedLoad()) ? 1L : -1L),
                 0,
                 2 * TOLERATED_BACKLOG_VIEW_COUNT);
         recordAvailability(workers);
@@ -99,20 +127,23 @@ public final class CongestionMonitor {
                 .orElse(null);
         double meanCostNanos = costNanos / availableWorkerNames.size();
         if (busiest == null
-                || !isCongested(busiest)
+                || busiest.load() < getCongestedLoad()
                 || meanCostNanos
                         < Math.scalb(EXEMPT_COST_NANOS, Math.min(0, TOLERATED_BACKLOG_VIEW_COUNT - backlogViewCount))) {
             return;
         }
-        double admittedCostNanos = ADMITTED_COST_NANOS * Math.pow((double) LoadLevels.CONGESTED / busiest.load(), 3);
-        if (random.nextDouble() >= Math.sqrt(admittedCostNanos / meanCostNanos)) {
+        double loadRatio = busiest.load() / getCongestedLoad();
+        double costRatio = Math.max(1, meanCostNanos / EXEMPT_COST_NANOS);
+        if (random.nextDouble()
+                >= Math.pow(loadRatio, -LOAD_EXPONENT)
+                        * Math.pow(costRatio, -COST_EXPONENT * Math.min(1, loadRatio - 1))) {
             throw AdmissionController.createOverloadError(
                     "the query needs %s, where %d queries per processor are waiting"
                             .formatted(busiest.name(), busiest.load() / 100));
         }
     }
 
-    private static boolean isLoadWidespread(List<WorkerInfo> workers, int minLoad) {
+    private static boolean isLoadWidespread(List<WorkerInfo> workers, double minLoad) {
         return workers.size() >= MIN_WORKER_COUNT
                 && CONGESTED_SHARE_DIVISOR
                                 * workers.stream()
@@ -135,7 +166,8 @@ public final class CongestionMonitor {
         changeNanosByWorkerName.values().removeIf(changeNanos -> nowNanos - changeNanos > RECOVERY_NANOS);
     }
 
-    private static boolean isCongested(WorkerInfo worker) {
-        return worker.load() >= LoadLevels.CONGESTED;
+    @GuardedBy("this")
+    private double getCongestedLoad() {
+        return Math.max(LoadLevels.CONGESTED, LoadMeter.LOAD_PER_QUERY * startRate * CONGESTED_DELAY_SECONDS);
     }
 }

@@ -14,7 +14,7 @@ public final class LoadMeter {
 
     private static final double MAX_TAIL_FACTOR = 6;
 
-    private static final double LOAD_PER_QUERY = 100;
+    static final double LOAD_PER_QUERY = 100;
     /** One large query fills a second, so single readings say little about the next one. */
     private static final double READING_WEIGHT = 0.3;
 

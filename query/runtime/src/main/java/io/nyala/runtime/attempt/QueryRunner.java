@@ -46,6 +46,10 @@ public final class QueryRunner {
     /** Until a worker has run this many attempts, cold code can congest a cluster at a rate that it then sustains. */
     private static final int COLD_START_COUNT = 200;
 
+    /** A busy worker reports its load several times a second, but the trends count one view a second. */
+    private static final long MIN_VIEW_INTERVAL_NANOS = 900_000_000;
+
+    private final int processorCount = Runtime.getRuntime().availableProcessors();
     private final MembershipService membership;
     private final MetadataService metadata;
     private final LoadMeter loadMeter;
@@ -58,6 +62,9 @@ public final class QueryRunner {
     private final AdmittedQuery.Services admissionServices;
     private final CongestionMonitor congestion = new CongestionMonitor(MonotonicClock.SYSTEM);
 
+    /** Confined to the control loop. */
+    private long lastViewNanos = System.nanoTime() - MIN_VIEW_INTERVAL_NANOS;
+
     /** Registers its message handlers with transport, and the worker's load figure with membership. */
     public QueryRunner(
             RpcTransport transport,
@@ -67,7 +74,6 @@ public final class QueryRunner {
             WorkerMemory memory,
             FileWriteAccess fileStore,
             SpoolDirectory spools) {
-        int processorCount = Runtime.getRuntime().availableProcessors();
         this.membership = membership;
         this.metadata = metadata;
         this.loadMeter = new LoadMeter(MonotonicClock.SYSTEM, processorCount);
@@ -188,13 +194,16 @@ public final class QueryRunner {
                 resources.getSpillLimitBytes() == 0 ? Long.MAX_VALUE : resources.getSpillLimitBytes());
     }
 
-    /** Takes in the peers' loads, whose changes call no listener, and returns this worker's. Runs with each heartbeat. */
+    /** Takes in the peers' loads, whose changes call no listener, and returns this worker's. Runs with each load report. */
     private int updateLoads() {
-        MembershipView view = membership.getView();
-        if (isWarm()) {
-            congestion.recordView(view);
+        if (System.nanoTime() - lastViewNanos >= MIN_VIEW_INTERVAL_NANOS) {
+            lastViewNanos = System.nanoTime();
+            MembershipView view = membership.getView();
+            if (isWarm()) {
+                congestion.recordView(view, (double) host.getReceivedStartCount() / processorCount);
+            }
+            runtime.recordLoads(view);
         }
-        runtime.recordLoads(view);
         host.meterDemand();
         return loadMeter.readLoad();
     }

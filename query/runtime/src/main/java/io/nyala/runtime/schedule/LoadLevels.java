@@ -23,7 +23,7 @@ public final class LoadLevels {
     /** Short queries overtake long ones, so any number of long ones overloads a worker but does not congest it. */
     public static final int MAX_OF_LONG_QUERIES = 200;
 
-    /** The load at which arrivals outrun a worker, so that its queue only grows. */
+    /** The least load at which a worker is congested. CongestionMonitor raises it with the arrival rate. */
     public static final int CONGESTED = 600;
 
     /**
@@ -31,9 +31,6 @@ public final class LoadLevels {
      * lower value makes them oscillate. See journal/load-oscillation.md.
      */
     public static final double BACKLOG = 1000;
-
-    /** The load at which nearly all costly reads are refused, so that cheap ones are the cause if it lasts. */
-    public static final int UNBOUNDED_BACKLOG = 5000;
 
     private LoadLevels() {}
 }

@@ -41,6 +41,7 @@ final class ReplicaChooser {
     private static final double MAX_NOISE_DEVIATION = 0.6;
 
     private static final double NOISE_DEVIATION_PER_LOAD = 0.015;
+    private static final int MAX_NOISY_FILES_PER_WORKER = 4;
 
     /** With this many files, shares follow the workers' speeds, and jitter would only unbalance them. */
     private static final int PROPORTIONAL_FILES_PER_WORKER = 16;
@@ -91,9 +92,9 @@ final class ReplicaChooser {
         int workerCount = input.view().getWorkers().size();
         isLargeCluster = workerCount >= LARGE_CLUSTER_WORKER_COUNT;
         occupyingWorkNanos = isLargeCluster ? Double.POSITIVE_INFINITY : workerCount * MIN_OCCUPYING_NANOS;
-        noiseDeviation = isLargeCluster && fileCount < workerCount
+        noiseDeviation = isLargeCluster && fileCount < MAX_NOISY_FILES_PER_WORKER * workerCount
                 ? Math.min(
-                        NOISE_DEVIATION_PER_LOAD * input.history().loadTrends().getMeanLoad(), MAX_NOISE_DEVIATION)
+                        NOISE_DEVIATION_PER_LOAD * input.history().loadTrends().getMedianLoad(), MAX_NOISE_DEVIATION)
                 : 0;
         jitter = isLargeCluster && fileCount >= PROPORTIONAL_FILES_PER_WORKER * workerCount ? 0 : JITTER;
         openingNanos = input.nodeOpeningNanos()
@@ -335,7 +336,7 @@ final class ReplicaChooser {
     /** Loads are a second old and equal on every coordinator. The jitter keeps them from all choosing alike. */
     private double estimateLoadSlowdown(WorkerInfo worker) {
         double slowdown = isLargeCluster
-                ? input.history().loadTrends().getSlowdown(worker.name()) * (1 + worker.load() / LoadLevels.BACKLOG)
+                ? input.history().loadTrends().getSlowdown(worker)
                 : 1 + worker.load() / LoadLevels.HALF_SPEED;
         return Math.min(slowdown, MAX_LOAD_PENALTY)
                 * (1 + jitter * input.random().nextDouble())

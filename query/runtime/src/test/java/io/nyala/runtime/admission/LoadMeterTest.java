@@ -19,6 +19,8 @@ class LoadMeterTest {
     private static final int WORKER_COUNT = 100;
 
     private final AtomicLong nowNanos = new AtomicLong();
+    private int startsPerSecond;
+    private int startCount;
 
     @Test
     void longQueriesSaturateTheClusterButDoNotCongestIt() {
@@ -55,7 +57,7 @@ class LoadMeterTest {
         recordViews(monitor, createView(0, 0), 3);
         assertThat(monitor.isShedding()).isTrue();
 
-        recordViews(monitor, createView(0, 0), 3);
+        recordViews(monitor, createView(0, 0), 13);
         recordViews(monitor, congested, 1);
         assertThat(monitor.isShedding()).isFalse();
     }
@@ -74,6 +76,16 @@ class LoadMeterTest {
         recordViews(monitor, congested, 5);
         assertThat(monitor.isShedding()).isTrue();
         recordViews(monitor, withoutRack, 1);
+        assertThat(monitor.isShedding()).isTrue();
+    }
+
+    @Test
+    void aQueueThatHoldsTheArrivalsOfAFifthOfASecondIsNoCongestion() {
+        startsPerSecond = 100;
+        CongestionMonitor monitor = createMonitor(createView(0, 0), 30);
+        recordViews(monitor, createView(WORKER_COUNT, 2000), 60);
+        assertThat(monitor.isShedding()).isFalse();
+        recordViews(monitor, createView(WORKER_COUNT, 6000), 6);
         assertThat(monitor.isShedding()).isTrue();
     }
 
@@ -102,8 +114,8 @@ class LoadMeterTest {
         MembershipView view = createView(WORKER_COUNT, 1500);
         CongestionMonitor monitor = createMonitor(view, 60);
         assertThat(countAdmittedReads(monitor, view, 100e6)).isEqualTo(1000);
-        assertThat(countAdmittedReads(monitor, view, 1e9)).isBetween(450L, 550L);
-        assertThat(countAdmittedReads(monitor, view, 4e9)).isBetween(200L, 300L);
+        assertThat(countAdmittedReads(monitor, view, 1e9)).isBetween(200L, 270L);
+        assertThat(countAdmittedReads(monitor, view, 40e9)).isBetween(100L, 170L);
     }
 
     @Test
@@ -133,7 +145,8 @@ class LoadMeterTest {
     private void recordViews(CongestionMonitor monitor, MembershipView view, int seconds) {
         for (int second = 0; second < seconds; second++) {
             nowNanos.addAndGet(SECOND_NANOS);
-            monitor.recordView(view);
+            startCount += startsPerSecond;
+            monitor.recordView(view, startCount);
         }
     }
 

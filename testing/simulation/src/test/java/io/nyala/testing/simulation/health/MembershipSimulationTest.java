@@ -1,6 +1,5 @@
 package io.nyala.testing.simulation.health;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.nyala.health.FailureDetectorConfig.DEFAULT;
 import static io.nyala.testing.simulation.MembershipCluster.HEALTH;
 import static io.nyala.testing.simulation.health.MembershipScenario.DETECTION_BOUND;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
