@@ -134,6 +134,9 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Logins that leak nothing](logins.md)
 - [A token for the counters of work](metrics-token.md)
 - [Pruning below a security barrier](barrier-pruning.md)
+- [Row policies and column grants](row-policies.md)
+- [An audit record that commits with its change](audit-log.md)
+- [Logins through LDAP and OIDC, and delegated role administration](single-sign-on.md)
 - [A durable query history](durable-query-history.md)
 
 ## Measurements
