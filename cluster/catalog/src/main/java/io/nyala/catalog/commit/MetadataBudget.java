@@ -36,6 +36,9 @@ final class MetadataBudget {
     /** A node holds the definitions once as objects, and up to three more times while it writes or sends a root. */
     private static final int HEAP_DIVISOR = 16;
 
+    /** The audit record of one statement fits. */
+    private static final int MAX_EXEMPT_AUDIT_BYTES = 8 << 10;
+
     private final Supplier<MetadataState> stateSource;
 
     /** The growth of the commits that have passed and are not applied yet. */
@@ -119,7 +122,7 @@ final class MetadataBudget {
                         : 0)
                 .sum();
         // A drop must pass at the limit, although its audit record may be larger than what it frees.
-        return growthBytes < auditBytes ? 0 : growthBytes;
+        return growthBytes <= Math.min(auditBytes, MAX_EXEMPT_AUDIT_BYTES) ? 0 : growthBytes;
     }
 
     private static void checkTables(MetadataState base, MetadataState state, long limitBytes) {

@@ -14,6 +14,8 @@ import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.state.DefinitionSizes;
@@ -26,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +68,23 @@ class MetadataBudgetTest {
         commit(createView(30_000, 5 * MIB));
         commit(new Change.DropRelation(30_001, false), createView(30_002, 10));
         commit(createView(30_003, 4 * MIB));
+    }
+
+    @Test
+    void auditRecordOfADropPassesAboveTheLimit() {
+        applyChanges(List.of(createView(30_000, 12 * MIB), createView(30_001, 10)));
+        IntFunction<Change> createRecord = byteCount -> new Change.CreateObject(new CatalogObject(
+                30_002,
+                ObjectKind.AUDIT_RECORDS,
+                0,
+                "30002",
+                ADMINISTRATOR_ID,
+                List.of(),
+                ByteString.copyFrom(new byte[byteCount])));
+
+        assertRefused(createView(30_003, 10), createRecord.apply(2000));
+        assertRefused(new Change.DropRelation(30_001, false), createRecord.apply(MIB));
+        commit(new Change.DropRelation(30_001, false), createRecord.apply(2000));
     }
 
     /** The types take about 25 MB of heap, and a sixteenth of that when encoded. */
