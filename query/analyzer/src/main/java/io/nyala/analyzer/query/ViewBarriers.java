@@ -1,20 +1,52 @@
 package io.nyala.analyzer.query;
 
 import io.nyala.analyzer.scope.PlanErrors;
+import io.nyala.function.EvaluationContext;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.SecurityBarrier.Pruning;
 import io.nyala.plan.PlanTraversal;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Decides from the plan of a view what its security barrier must stop. */
-final class ViewBarriers {
+public final class ViewBarriers {
     private ViewBarriers() {}
 
     static SecurityBarrier createBarrier(PlanNode view, String viewName, PlanErrors errors) {
         return new SecurityBarrier(
                 view, viewName, choosePruning(view, errors), PlanTraversal.containsNode(view, errors::canFailOnRow));
+    }
+
+    /**
+     * Permits pruning below each barrier of root that forbids it only because of scalar subqueries, if all of these pass
+     * isSingleRow. Returns root itself if there is no such barrier.
+     */
+    public static PlanNode permitPruning(PlanNode root, EvaluationContext context, Predicate<PlanNode> isSingleRow) {
+        return permitPruning(root, context, isSingleRow, new IdentityHashMap<>());
+    }
+
+    /** @param results keeps one node object for all references of a WITH query */
+    private static PlanNode permitPruning(
+            PlanNode node,
+            EvaluationContext context,
+            Predicate<PlanNode> isSingleRow,
+            IdentityHashMap<PlanNode, PlanNode> results) {
+        PlanNode result = results.get(node);
+        if (result == null) {
+            result = PlanTraversal.rewriteInputs(node, input -> permitPruning(input, context, isSingleRow, results));
+            if (result instanceof SecurityBarrier barrier
+                    && !barrier.permitsPruning()
+                    && choosePruning(barrier, new PlanErrors(context, _ -> false)) == Pruning.NONE
+                    && choosePruning(barrier, new PlanErrors(context, _ -> true)) != Pruning.NONE
+                    && choosePruning(barrier, new PlanErrors(context, isSingleRow)) != Pruning.NONE) {
+                result = new SecurityBarrier(barrier.input(), barrier.viewName(), Pruning.DEFERRED, barrier.canFail());
+            }
+            results.put(node, result);
+        }
+        return result;
     }
 
     /** The operators above the last one that excludes rows see only rows that contribute to the view's result. */

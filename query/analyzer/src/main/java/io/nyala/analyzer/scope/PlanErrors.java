@@ -18,6 +18,7 @@ import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Which operators of the analyzer's plans can raise an error that depends on their rows. */
 public final class PlanErrors {
@@ -41,9 +42,16 @@ public final class PlanErrors {
     private static final int MAX_SAFE_SUM_PRECISION = 24;
 
     private final EvaluationContext context;
+    private final Predicate<PlanNode> isSingleRow;
 
     public PlanErrors(Scope scope) {
-        context = scope.state().getContext().evaluationContext();
+        this(scope.state().getContext().evaluationContext(), _ -> false);
+    }
+
+    /** @param isSingleRow whether a scalar subquery is known to return at most one row, although its plan could return more */
+    public PlanErrors(EvaluationContext context, Predicate<PlanNode> isSingleRow) {
+        this.context = context;
+        this.isSingleRow = isSingleRow;
     }
 
     /** Whether any operator of root can fail, or never end. */
@@ -57,7 +65,8 @@ public final class PlanErrors {
             case PlanNode.Unnest unnest
             when unnest.calls().stream().anyMatch(call -> !call.name().equals("unnest")) -> true;
             case PlanNode.DependentJoin join
-            when join.kind() == JoinKind.SINGLE && !hasAtMostOneRow(join.right()) -> true;
+            when join.kind() == JoinKind.SINGLE && !hasAtMostOneRow(join.right()) && !isSingleRow.test(join.right()) ->
+                true;
             case Aggregate aggregate ->
                 aggregate.calls().stream().anyMatch(call -> !isSafeCall(call.name(), call.arguments()));
             case PlanNode.Window window ->

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.analyzer.query.ViewBarriers;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.conflict.ReadSet;
@@ -18,6 +19,7 @@ import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.planner.AdaptivePlanner;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.planner.SecurityBarriers;
+import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
@@ -114,6 +116,35 @@ public final class PlanRunner implements SourceQuery.Runner {
                 record.setPlanFingerprint(fingerprint);
             }
         });
+        return runAdaptively(barrierCount == 0 ? plan : permitPruning(plan), options);
+    }
+
+    /** Plans again if the scalar subqueries that keep a security barrier from pruning cannot fail on this snapshot. */
+    @SuppressWarnings("ReferenceEquality")
+    private Plan permitPruning(Plan plan) {
+        AdaptivePlanner planner = plan.planner();
+        if (planner == null) {
+            return plan;
+        }
+        PlanNode root = ViewBarriers.permitPruning(
+                plan.analyzedRoot(), plan.scope().evaluationContext(), subquery -> returnsAtMostOneRow(subquery, plan));
+        return root == plan.analyzedRoot() ? plan : createPlan(plan.scope(), root, planner.getResultColumns());
+    }
+
+    /** Runs subquery, unless the statement could see other rows of it. */
+    private boolean returnsAtMostOneRow(PlanNode subquery, Plan plan) {
+        if (!PlanProperties.isSelfContained(subquery)
+                || !PlanProperties.isDeterministic(subquery)
+                || PlanTraversal.containsNode(subquery, PlanNode.VirtualScan.class::isInstance)) {
+            return false;
+        }
+        PlannedQuery query = QueryPlanner.planQuery(
+                new PlanNode.Limit(subquery, 0, 2), subquery.getOutputColumns(), createPlanningContext(plan.scope()));
+        List<List<Object>> rows = fetchRows(query, plan);
+        return rows != null && rows.size() <= 1;
+    }
+
+    private QueryResult runAdaptively(Plan plan, RunOptions options) {
         AdaptivePlanner planner = plan.planner();
         if (planner == null || options.maxAttemptCount() == 1) {
             return runRestricted(plan.query().withChecks(PlanChecks.NONE), plan, options);

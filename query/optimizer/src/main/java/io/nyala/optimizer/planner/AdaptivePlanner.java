@@ -39,6 +39,10 @@ public final class AdaptivePlanner {
         this.context = context.withAllocator(context.columnAllocator().createCopy());
     }
 
+    public List<Column> getResultColumns() {
+        return resultColumns;
+    }
+
     /** Returns a new plan if samples contradict the estimates of the first one, and otherwise null. */
     public @Nullable PlannedQuery reviseBySamples(SampleRunner runner) {
         return getLatestPlan().applySamples(0, runner) ? addRevision(planAgain().getQuery()) : null;

@@ -72,6 +72,29 @@ class RowPolicyTest extends ClientTestBase {
     }
 
     @Test
+    void scalarSubqueryPermitsPruningOnlyWhileItCannotFail() throws SQLException {
+        execute(
+                "CREATE TABLE codes AS SELECT '1' AS allowed",
+                "GRANT SELECT ON codes TO PUBLIC",
+                "INSERT INTO t VALUES (7, 2, '1')",
+                "ALTER POLICY even ON t USING (code = (SELECT allowed FROM codes))");
+        String sql = "SELECT id FROM t WHERE id > 6";
+        String counterSql = "SELECT scanned_row_count FROM system.queries WHERE user_name = '" + readerName
+                + "' AND text = '" + sql + "' ORDER BY start_time";
+        query(reader, "SET query_cache = off");
+        assertThat(query(reader, sql)).containsExactly("7");
+        execute("INSERT INTO t SELECT -n, 3, '1' FROM generate_series(1, 1000) n");
+        assertThat(query(reader, sql)).containsExactly("7");
+        assertThat(query(counterSql))
+                .hasSize(2)
+                .allSatisfy(rowCount -> assertThat(Long.parseLong(rowCount)).isBetween(1L, 100L));
+
+        execute("INSERT INTO codes VALUES ('2')");
+        assertFails(reader, "SELECT id FROM t WHERE id = 5", "21000");
+        assertFails(reader, "SELECT id FROM t WHERE id = 99", "21000");
+    }
+
+    @Test
     void statementsThatCannotApplyAPolicyAreRefused() throws SQLException {
         assertFails(reader, "INSERT OVERWRITE t VALUES (8, 0, '1')", "42501");
         assertFails(reader, "SHOW PARTITIONS t", "42501");
