@@ -24,6 +24,7 @@
     <module>cluster/health</module>
     <module>cluster/metadata</module>
     <module>cluster/storage</module>
+    <module>cluster/external</module>
     <module>cluster/catalog</module>
     <module>query/function</module>
     <module>query/plan</module>
@@ -40,6 +41,7 @@
     <module>testing/harness</module>
     <module>testing/sql</module>
     <module>testing/client</module>
+    <module>testing/lake</module>
     <module>testing/simulation</module>
     <module>testing/fault</module>
     <module>benchmark</module>
@@ -51,6 +53,8 @@
     <!-- The profile coverage puts its agent here. -->
     <argLine/>
     <nyala.testHeap>3g</nyala.testHeap>
+    <aws.version>2.59.7</aws.version>
+    <iceberg.version>1.12.0</iceberg.version>
     <parquet.version>1.18.2</parquet.version>
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
@@ -112,6 +116,27 @@
         <groupId>org.apache.parquet</groupId>
         <artifactId>parquet-format-structures</artifactId>
         <version>${parquet.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.iceberg</groupId>
+        <artifactId>iceberg-core</artifactId>
+        <version>${iceberg.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>s3</artifactId>
+        <version>${aws.version}</version>
+        <exclusions>
+          <exclusion>
+            <groupId>software.amazon.awssdk</groupId>
+            <artifactId>netty-nio-client</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>apache5-client</artifactId>
+        <version>${aws.version}</version>
       </dependency>
       <dependency>
         <groupId>org.apache.arrow</groupId>

@@ -14,6 +14,11 @@ public enum HeapBudget {
     UNSPILLED_BLOBS(16, 0, 64 << 20),
     FOOTER_CACHE(24),
     IMPORT_CHECKSUM_CACHE(32),
+    EXTERNAL_FOOTER_CACHE(48),
+    /** The index of the cached ranges of external files. */
+    EXTERNAL_CACHE_INDEX(48),
+    /** The keys of the equality deletes that one refresh of an Iceberg table applies at a time. */
+    EXTERNAL_REFRESH(8),
     /** The records of a system log that are not yet on disk, and as much for those that one commit loads. */
     SYSTEM_LOG(32, 0, 128 << 20),
     /** One row of COPY, which is in the heap several times while it is decoded. */

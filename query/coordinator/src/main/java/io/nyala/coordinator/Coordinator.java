@@ -13,6 +13,7 @@ import io.nyala.coordinator.system.CatalogView;
 import io.nyala.execution.ExecutionConfig;
 import io.nyala.execution.ExecutionEngine;
 import io.nyala.execution.spill.DiskLimit;
+import io.nyala.external.cache.ExternalFiles;
 import io.nyala.health.MembershipService;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.access.Role;
@@ -29,6 +30,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the sessions of the clients of one worker. */
 public final class Coordinator implements SessionProvider {
@@ -46,7 +48,8 @@ public final class Coordinator implements SessionProvider {
             ExecutionEngine engine,
             ExecutionConfig executionConfig,
             Path spoolDirectory,
-            DiskLimit spoolLimit) {
+            DiskLimit spoolLimit,
+            @Nullable ExternalFiles externalFiles) {
         WorkerMemory memory = WorkerMemory.createQuotas(engine.getMemoryPool());
         services = new SessionServices(
                 metadata,
@@ -64,7 +67,8 @@ public final class Coordinator implements SessionProvider {
                 new QueryHistory(transport, membership),
                 new AuditLog(),
                 memory,
-                executionConfig.queryMemoryLimitBytes());
+                executionConfig.queryMemoryLimitBytes(),
+                externalFiles);
     }
 
     public SessionServices getServices() {

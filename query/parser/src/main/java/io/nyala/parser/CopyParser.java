@@ -87,7 +87,7 @@ final class CopyParser {
         return tokens.acceptToken("*") ? "*" : String.join(",", tokens.parseList(SessionParser::parseSettingValue));
     }
 
-    private static void putOption(TokenStream tokens, Map<String, String> options, String name, String value) {
+    static void putOption(TokenStream tokens, Map<String, String> options, String name, String value) {
         if (options.put(name, value) != null) {
             throw tokens.createError(SqlState.SYNTAX_ERROR, "option \"" + name + "\" is specified more than once");
         }

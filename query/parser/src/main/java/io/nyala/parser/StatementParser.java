@@ -29,6 +29,9 @@ final class StatementParser {
     }
 
     private static Statement parseStatement(TokenStream tokens) {
+        if (ExternalParser.isAtStatement(tokens)) {
+            return ExternalParser.parseStatement(tokens);
+        }
         if (ResourceGroupParser.isAtStatement(tokens)) {
             return ResourceGroupParser.parseStatement(tokens);
         }

@@ -39,7 +39,7 @@ public final class FileListCodec {
     }
 
     static List<ScanFile> decodeFiles(ByteString bytes) {
-        return decodeList(bytes, FileListCodec::readDataFile);
+        return decodeList(bytes, input -> readDataFile(input, ByteString.EMPTY));
     }
 
     static ByteString encodeList(List<ScanFile> files, FileWriter writer) {
@@ -79,7 +79,7 @@ public final class FileListCodec {
         ValueCodec.writeValue(output, file.partitionValues());
     }
 
-    static DataFile readDataFile(CodedInputStream input) throws IOException {
+    static DataFile readDataFile(CodedInputStream input, ByteString externalSource) throws IOException {
         return new DataFile(
                 input.readFixed64(),
                 input.readUInt64(),
@@ -87,6 +87,7 @@ public final class FileListCodec {
                 input.readFixed32(),
                 input.readUInt32(),
                 input.readUInt32(),
-                new ArrayList<>((List<?>) Objects.requireNonNull(ValueCodec.readValue(input))));
+                new ArrayList<>((List<?>) Objects.requireNonNull(ValueCodec.readValue(input))),
+                externalSource);
     }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 /** The encoding of ScanSpec.tagged_files: for each file, the tag of its variant and then its fields. Tags are never reused. */
 public final class ScanFileCodec {
     private static final int DATA_FILE_TAG = 1;
+    private static final int EXTERNAL_FILE_TAG = 8;
 
     private ScanFileCodec() {}
 
@@ -25,7 +26,10 @@ public final class ScanFileCodec {
     private static void writeFile(CodedOutputStream output, ScanFile file) throws IOException {
         switch (file) {
             case DataFile dataFile -> {
-                output.writeUInt32NoTag(DATA_FILE_TAG);
+                output.writeUInt32NoTag(dataFile.isExternal() ? EXTERNAL_FILE_TAG : DATA_FILE_TAG);
+                if (dataFile.isExternal()) {
+                    output.writeBytesNoTag(dataFile.externalSource());
+                }
                 FileListCodec.writeDataFile(output, dataFile);
             }
         }
@@ -34,7 +38,8 @@ public final class ScanFileCodec {
     private static ScanFile readFile(CodedInputStream input) throws IOException {
         int tag = input.readUInt32();
         return switch (tag) {
-            case DATA_FILE_TAG -> FileListCodec.readDataFile(input);
+            case DATA_FILE_TAG -> FileListCodec.readDataFile(input, ByteString.EMPTY);
+            case EXTERNAL_FILE_TAG -> FileListCodec.readDataFile(input, ByteString.copyFrom(input.readByteArray()));
             default -> throw new IOException("unknown scan file tag " + tag);
         };
     }

@@ -85,6 +85,7 @@ final class WorkerNode implements Node {
     private final Authenticator authenticator;
     private final DiskSet disks;
     private final StorageService storage;
+    private final ExternalTables externalTables;
     private final QueryMetrics queryMetrics = new QueryMetrics();
     private final CountDownLatch metadataLoaded = new CountDownLatch(1);
     private volatile Instant metadataAppliedAt = Instant.EPOCH;
@@ -126,6 +127,8 @@ final class WorkerNode implements Node {
                 membership,
                 metadata,
                 settings.getValue(DaemonSetting.CATALOG_ADDRESSES)));
+        externalTables = new ExternalTables(settings, disks);
+        storage.setExternalFiles(externalTables.getFiles());
         ExecutionConfig executionConfig = createExecutionConfig(settings, disks);
         engine = context.addResource(new ExecutionEngine(executionConfig, new FileTableAccess(storage)));
         membership.setPauseSupplier(
@@ -141,7 +144,9 @@ final class WorkerNode implements Node {
                 dataDirectory.resolve("spool"),
                 settings.findValue(DaemonSetting.SPOOL_LIMIT)
                         .map(DiskLimit::ofBytes)
-                        .orElse(DiskLimit.ofFreeSpace(dataDirectory, 4)));
+                        .orElse(DiskLimit.ofFreeSpace(dataDirectory, 4)),
+                externalTables.getFiles());
+        externalTables.startRefreshes(context, coordinator.getServices());
         storage.startWatchdog(engine.getSpillWatchdog());
         if (spillsToStorageDirectories(settings)) {
             // A blocked disk fails only its own spill files while another one works.
@@ -288,6 +293,7 @@ final class WorkerNode implements Node {
                 "Storage directories that have failed or are blocked",
                 disks.listAlerts().size());
         queryMetrics.addTo(metrics);
+        externalTables.addMetrics(metrics);
         WorkerMetrics.addLoad(metrics, coordinator, engine);
         WorkerMetrics.addStorage(metrics, storage.getStatistics());
     }

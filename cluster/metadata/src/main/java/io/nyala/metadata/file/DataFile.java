@@ -35,6 +35,7 @@ public record DataFile(
         this(fileId, sizeBytes, rowCount, checksum, replicaSetId, columnMappingId, partitionValues, ByteString.EMPTY);
     }
 
+    @Override
     public boolean isExternal() {
         return !externalSource.isEmpty();
     }

@@ -13,6 +13,9 @@ public sealed interface ScanFile permits DataFile {
 
     long sizeBytes();
 
+    /** Whether any worker can read the file from an external store. */
+    boolean isExternal();
+
     /** An argument for TableMetadata.getColumnMapping. */
     int columnMappingId();
 

@@ -39,6 +39,8 @@ public enum Extension implements Tagged {
 
     /** Where the files of an external table are. */
     TABLE_EXTERNAL_DEFINITION(80),
+    /** What the last refresh of an external table has seen. */
+    TABLE_EXTERNAL_STATE(81),
     /** Present while the table may have rows of imports that are missing from its ImportedFiles. */
     TABLE_UNRECORDED_IMPORTS(12);
 

@@ -10,7 +10,8 @@ public enum ObjectKind implements Tagged {
     /** The audit records of one commit, until the table of system.audit_log has them. */
     AUDIT_RECORDS(9, "audit records", Parent.CLUSTER),
     FUNCTION(3, "function", Parent.SCHEMA),
-    RESOURCE_GROUP(4, "resource group", Parent.CLUSTER);
+    RESOURCE_GROUP(4, "resource group", Parent.CLUSTER),
+    EXTERNAL_NAMESPACE(8, "external namespace", Parent.SCHEMA);
 
     /** What contains an object. It is the scope of the object's name, and its drop removes the object. */
     public enum Parent {

@@ -1,5 +1,7 @@
 package io.nyala.metadata.relation;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
@@ -20,6 +22,15 @@ public non-sealed interface TableMetadata extends Relation {
     /** Whether another system owns the table's files. */
     default boolean isExternal() {
         return !getExtensions().getValue(Extension.TABLE_EXTERNAL_DEFINITION).isEmpty();
+    }
+
+    default void checkNotExternal() {
+        if (isExternal()) {
+            throw new NyalaException(
+                            SqlState.WRONG_OBJECT_TYPE,
+                            "cannot change the rows or columns of external table \"" + getName() + "\"")
+                    .withHint("Change its files, and run REFRESH TABLE.");
+        }
     }
 
     TableStatistics getStatistics();

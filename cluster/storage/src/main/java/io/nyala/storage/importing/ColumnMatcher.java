@@ -5,7 +5,11 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.column.Column;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
+import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.vector.type.Names;
+import io.nyala.vector.type.TypeKind;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -51,6 +55,34 @@ public final class ColumnMatcher {
         matches.forEach((column, source) -> coverage.checkFields(column.name(), source, column.type()));
         coverage.checkSchema(schema, new HashSet<>(matches.values()));
         return matches;
+    }
+
+    /** Returns the names of new columns for those in a file. Names that differ only in case keep their spelling. */
+    public static List<String> chooseColumnNames(List<String> fileNames) {
+        List<String> normalized = fileNames.stream().map(Names::normalizeName).toList();
+        List<String> names = new ArrayList<>();
+        for (int index = 0; index < fileNames.size(); index++) {
+            String name = Collections.frequency(normalized, normalized.get(index)) > 1
+                    ? fileNames.get(index)
+                    : normalized.get(index);
+            if (names.contains(name)) {
+                throw new NyalaException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" occurs twice");
+            }
+            names.add(name);
+        }
+        return names;
+    }
+
+    /** Throws if source is marked as jsonb, but may not be in its normal form. */
+    public static void checkJsonbWriter(Column column, FileColumn.Supported source, ParquetFooter footer) {
+        if (column.type().containsKind(kind -> kind == TypeKind.JSONB)
+                && !footer.isWrittenByNyala()
+                && source.getType().containsKind(kind -> kind == TypeKind.JSONB)) {
+            throw new NyalaException(
+                            SqlState.DATATYPE_MISMATCH,
+                            "column \"" + source.name() + "\" is marked as jsonb, but another program has rewritten it")
+                    .withHint(FileInspector.REWRITE_HINT);
+        }
     }
 
     public static NyalaException addColumnName(String name, NyalaException error) {

@@ -25,7 +25,6 @@ import io.nyala.vector.Batch;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Vector;
-import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a whole file before it is imported, so that no later query can fail on it or be misled by its statistics. */
 final class FileInspector {
-    private static final String REWRITE_HINT = "nyala load converts and rewrites such a file.";
+    static final String REWRITE_HINT = "nyala load converts and rewrites such a file.";
 
     /** @param keyValues the one nullable value of each partition key column that the file contains */
     record Inspection(
@@ -109,14 +108,7 @@ final class FileInspector {
 
     /** @param consumer receives each vector, and its values with fewer repetitions */
     private void readColumn(Column column, FileColumn.Supported source, BiConsumer<Vector, FlatVector> consumer) {
-        if (column.type().containsKind(kind -> kind == TypeKind.JSONB)
-                && !footer.isWrittenByNyala()
-                && source.getType().containsKind(kind -> kind == TypeKind.JSONB)) {
-            throw new NyalaException(
-                            SqlState.DATATYPE_MISMATCH,
-                            "column \"" + source.name() + "\" is marked as jsonb, but another program has rewritten it")
-                    .withHint(REWRITE_HINT);
-        }
+        ColumnMatcher.checkJsonbWriter(column, source, footer);
         WriterZone zone = findWriterZone(column, source);
         if (zone != null && !Feature.WRITER_ZONES.isEnabledAt(featureLevel)) {
             throw new NyalaException(

@@ -142,7 +142,13 @@ public final class SourceTree {
                             .formatted(
                                     relativePath,
                                     attributes.isSymbolicLink() ? "a symbolic link" : "not a regular file"));
-        } else if (fileCount == MAX_FILE_COUNT) {
+        }
+        checkFileCount(fileCount);
+    }
+
+    /** Throws if a tree that has fileCount files may not have another. */
+    public static void checkFileCount(int fileCount) {
+        if (fileCount == MAX_FILE_COUNT) {
             throw new NyalaException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "the tree has more than " + MAX_FILE_COUNT + " files");
         }
@@ -152,6 +158,10 @@ public final class SourceTree {
         return new NyalaException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "\"%s\" %s".formatted(relativePath, reason))
                 .withHint(remedy + " To leave it out, add --skip-hidden-files or the option SKIP_HIDDEN_FILES.");
+    }
+
+    static boolean isMarkerOrHidden(String name, boolean isDirectory) {
+        return MARKER_NAME.matcher(name).matches() || describeHiddenName(name, isDirectory) != null;
     }
 
     /** Returns why a name in relativePath hides the file, or null if none does. */

@@ -36,6 +36,19 @@ public final class TableFormats {
     private static final Pattern HIVE_DIRECTORY = Pattern.compile(
             "(?<=^|/)(base|(?:delete_)?delta" + WRITE_ID + ")" + WRITE_ID + "(?:_\\d{4,})?(?:_v\\d+)?/");
 
+    private static final Pattern PAIMON_SCHEMA_NAME = Pattern.compile("schema-0");
+    private static final Pattern ICEBERG_METADATA_NAME =
+            Pattern.compile(".*\\.metadata\\.json(\\.gz)?|version-hint\\.text");
+
+    /** The content of one directory, of a file system or of a flat listing. */
+    interface Entries {
+        boolean hasEntry(String name) throws IOException;
+
+        boolean hasDirectory(String name) throws IOException;
+
+        boolean hasFile(String directoryName, Pattern namePattern) throws IOException;
+    }
+
     private TableFormats() {}
 
     /** Throws if path, as written or with its symbolic links resolved, is such a tree or lies inside one. */
@@ -115,42 +128,62 @@ public final class TableFormats {
 
     /** Throws if directory is the root of such a tree. */
     static void checkDirectory(Path directory) throws IOException {
-        String description = describeFormat(directory);
+        checkDirectory(directory.toString(), new Entries() {
+            @Override
+            public boolean hasEntry(String name) throws IOException {
+                return FileLookups.exists(directory.resolve(name));
+            }
+
+            @Override
+            public boolean hasDirectory(String name) throws IOException {
+                return FileLookups.isDirectory(directory.resolve(name));
+            }
+
+            @Override
+            public boolean hasFile(String directoryName, Pattern namePattern) throws IOException {
+                return containsFile(directory.resolve(directoryName), namePattern);
+            }
+        });
+    }
+
+    static void checkDirectory(String directory, Entries entries) throws IOException {
+        String description = describeFormat(directory, entries);
         if (description != null) {
             throw new NyalaException(
                             SqlState.FEATURE_NOT_SUPPORTED,
                             "directory \"%s\" holds %s, whose data files may contain deleted, replaced or uncommitted rows"
                                     .formatted(directory, description))
-                    .withHint("Export its current rows as plain Parquet files, and load those.");
+                    .withHint(
+                            description.contains("Iceberg")
+                                    ? "Use CREATE EXTERNAL TABLE ... STORED AS ICEBERG, and CREATE TABLE AS to copy its rows."
+                                    : "Export its current rows as plain Parquet files, and load those.");
         }
     }
 
-    private static @Nullable String describeFormat(Path directory) throws IOException {
-        if (FileLookups.exists(directory.resolve("_delta_log"))) {
+    private static @Nullable String describeFormat(String directory, Entries entries) throws IOException {
+        if (entries.hasEntry("_delta_log")) {
             return "a Delta Lake table";
-        } else if (FileLookups.exists(directory.resolve(".hoodie"))
-                || FileLookups.exists(directory.resolve(".hoodie_partition_metadata"))) {
+        } else if (entries.hasEntry(".hoodie") || entries.hasEntry(".hoodie_partition_metadata")) {
             return "an Apache Hudi table";
-        } else if (FileLookups.exists(directory.resolve("_spark_metadata"))) {
+        } else if (entries.hasEntry("_spark_metadata")) {
             return "the output of Spark Structured Streaming";
-        } else if (directory.endsWith("_temporary")
-                && (FileLookups.isDirectory(directory.resolve("0"))
-                        || FileLookups.isDirectory(directory.resolve("1")))) {
+        } else if (("/" + directory).endsWith("/_temporary")
+                && (entries.hasDirectory("0") || entries.hasDirectory("1"))) {
             // The subdirectory is the number of the job's attempt, which is 0 in Spark and starts at 1 in MapReduce.
             return "the output of an unfinished Spark or Hadoop job";
-        } else if (hasEntry(directory.resolve("schema"), "schema-0")) {
+        } else if (entries.hasFile("schema", PAIMON_SCHEMA_NAME)) {
             return "an Apache Paimon table";
         }
-        return hasEntry(directory.resolve("metadata"), "{*.metadata.json,*.metadata.json.gz,version-hint.text}")
-                ? "an Apache Iceberg table"
-                : null;
+        return entries.hasFile("metadata", ICEBERG_METADATA_NAME) ? "an Apache Iceberg table" : null;
     }
 
-    private static boolean hasEntry(Path directory, String glob) throws IOException {
+    private static boolean containsFile(Path directory, Pattern namePattern) throws IOException {
         if (!FileLookups.isDirectory(directory)) {
             return false;
         }
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, glob)) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(
+                directory,
+                file -> namePattern.matcher(file.getFileName().toString()).matches())) {
             return files.iterator().hasNext();
         } catch (AccessDeniedException _) {
             // A directory of this name beside an ancestor of the tree may belong to another user.

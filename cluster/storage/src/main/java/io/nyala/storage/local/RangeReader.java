@@ -1,12 +1,25 @@
 package io.nyala.storage.local;
 
 import io.nyala.parquet.ByteRange;
+import io.nyala.parquet.ChannelInput;
+import io.nyala.storage.read.DiskQueue;
+import io.nyala.storage.read.ReadAccount;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Unverified positional reads of one open file. */
-interface RangeReader extends AutoCloseable {
+public interface RangeReader extends AutoCloseable {
+    /** Unless mayBlock, it returns a nonblocking reader, or null if path cannot be opened without waiting for the disk. */
+    static @Nullable RangeReader tryOpen(Path path, boolean mayBlock, DiskQueue queue, ReadAccount account)
+            throws IOException {
+        return mayBlock || !LinuxFiles.IS_AVAILABLE
+                ? new BlockingReader(new ChannelInput(path), () -> {})
+                : NonblockingReader.tryOpen(path, false, queue, account);
+    }
+
     long getSizeBytes();
 
     /** Fills the first length bytes of target. A nonblocking reader may throw UncachedRangeException. */

@@ -20,6 +20,7 @@ public final class DiskQueue {
     private record Request<T>(ReadAccount account, Callable<T> read, CompletableFuture<T> future) {}
 
     private final Executor executor;
+    private final int minDepth;
 
     @GuardedBy("this")
     private final ReadOrder<Request<?>> waitingRequests = new ReadOrder<>();
@@ -44,8 +45,18 @@ public final class DiskQueue {
         this(executor, false);
     }
 
+    /** @param minDepth the reads that may run at once however long they take, as in an object store */
+    public DiskQueue(Executor executor, int minDepth) {
+        this(executor, false, minDepth);
+    }
+
     private DiskQueue(Executor executor, boolean isSingleDevice) {
+        this(executor, isSingleDevice, 0);
+    }
+
+    private DiskQueue(Executor executor, boolean isSingleDevice, int minDepth) {
         this.executor = executor;
+        this.minDepth = minDepth;
         depthLimit = new DepthLimit(isSingleDevice);
     }
 
@@ -98,7 +109,7 @@ public final class DiskQueue {
 
     private synchronized List<Request<?>> takeStartableRequests() {
         List<Request<?>> requests = new ArrayList<>(1);
-        while (runningRequests.size() < depthLimit.getDepth()) {
+        while (runningRequests.size() < Math.max(minDepth, depthLimit.getDepth())) {
             Request<?> request = waitingRequests.pollRequest();
             if (request == null) {
                 break;

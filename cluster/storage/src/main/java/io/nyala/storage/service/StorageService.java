@@ -13,6 +13,7 @@ import io.nyala.parquet.write.WrittenFile;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.ExternalFileAccess;
 import io.nyala.storage.FileStore;
 import io.nyala.storage.HandoverEstimate;
 import io.nyala.storage.backup.BackupServer;
@@ -60,6 +61,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -69,6 +71,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The file store of a worker in a cluster: the entry class of this module. */
 public final class StorageService implements FileStore, AutoCloseable {
@@ -95,6 +98,7 @@ public final class StorageService implements FileStore, AutoCloseable {
     private final DiskReporter reporter;
     private final MovedSources movedSources;
     private final ImportServer importServer;
+    private volatile @Nullable ExternalFileAccess externalFiles;
 
     private StorageService(
             StorageConfig config, LocalReplicas replicas, ClusterServices services, RestoreSource restoreSource)
@@ -186,14 +190,22 @@ public final class StorageService implements FileStore, AutoCloseable {
         return guardedMetadata;
     }
 
+    /** Call it before the worker runs queries. */
+    public void setExternalFiles(ExternalFileAccess access) {
+        externalFiles = access;
+    }
+
     @Override
     public boolean isReplicaConfirmed(WorkerInfo worker, DataFile file) {
-        return reports.isReplicaConfirmed(worker, file.fileId());
+        return file.isExternal() || reports.isReplicaConfirmed(worker, file.fileId());
     }
 
     /** Throws ReplicaFailureException if the replica is on a blocked disk. */
     @Override
     public OpenFile openLocalFile(DataFile file) {
+        if (file.isExternal()) {
+            return Objects.requireNonNull(externalFiles).openBlocking(file);
+        }
         Disk disk = replicas.getDisk(file.fileId());
         return opener.openForMaintenance(
                 disk.getDirectory().getPath(file.fileId()),
@@ -204,6 +216,9 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     @Override
     public CompletableFuture<OpenFile> openNonblocking(DataFile file, ReadAccount account) {
+        if (file.isExternal()) {
+            return Objects.requireNonNull(externalFiles).openNonblocking(file, account);
+        }
         Disk disk = replicas.getDisk(file.fileId());
         return opener.openNonblocking(
                 disk.getDirectory().getPath(file.fileId()),

@@ -56,20 +56,30 @@ final class ColumnParser {
 
     private final List<SchemaElement> elements;
     private final Map<String, String> metadata;
+    private final Map<List<String>, Integer> fieldIdsByPath;
     private int position;
     private int nextChunkIndex;
 
-    private ColumnParser(List<SchemaElement> elements, int firstChunkIndex, Map<String, String> metadata) {
+    private ColumnParser(
+            List<SchemaElement> elements,
+            int firstChunkIndex,
+            Map<String, String> metadata,
+            Map<List<String>, Integer> fieldIdsByPath) {
         this.elements = elements;
         this.metadata = metadata;
+        this.fieldIdsByPath = fieldIdsByPath;
         nextChunkIndex = firstChunkIndex;
     }
 
     /** @param elements one complete subtree in depth-first order */
-    static FileColumn parseColumn(List<SchemaElement> elements, int firstChunkIndex, Map<String, String> metadata) {
+    static FileColumn parseColumn(
+            List<SchemaElement> elements,
+            int firstChunkIndex,
+            Map<String, String> metadata,
+            Map<List<String>, Integer> fieldIdsByPath) {
         String name = elements.getFirst().getName();
         try {
-            return new ColumnParser(elements, firstChunkIndex, metadata)
+            return new ColumnParser(elements, firstChunkIndex, metadata, fieldIdsByPath)
                     .readField(new Ancestry(List.of(name), 0, 0, 0));
         } catch (UnsupportedColumnException e) {
             return new FileColumn.Unsupported(name, String.valueOf(e.getMessage()));
@@ -83,6 +93,9 @@ final class ColumnParser {
     /** A repeated field outside a LIST or MAP is a list that is never NULL. */
     private Supported readField(Ancestry ancestry) throws UnsupportedColumnException {
         SchemaElement element = elements.get(position);
+        if (element.isSetField_id() && element.getField_id() >= 0) {
+            fieldIdsByPath.putIfAbsent(ancestry.fieldPath, element.getField_id());
+        }
         if (isRepeated(element)) {
             return new Repeated(element.getName(), ancestry.definitionLevel, false, readValue(ancestry.enterList()));
         }

@@ -3,6 +3,7 @@ package io.nyala.parquet.footer;
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.parquet.format.SchemaElement;
@@ -22,13 +23,15 @@ final class SchemaParser {
         checkFormat(!elements.isEmpty(), "the schema is empty");
         SchemaParser parser = new SchemaParser(elements);
         List<FileColumn> columns = new ArrayList<>();
+        Map<List<String>, Integer> fieldIdsByPath = new HashMap<>();
         for (int index = 0; index < elements.getFirst().getNum_children(); index++) {
             int chunkIndex = parser.chunkCount;
-            columns.add(ColumnParser.parseColumn(parser.readSubtree(), chunkIndex, metadata));
+            columns.add(ColumnParser.parseColumn(parser.readSubtree(), chunkIndex, metadata, fieldIdsByPath));
         }
         List<FileColumn> markedColumns =
                 SparkIntervals.markIntervals(ArrowDurations.markDurations(List.copyOf(columns), metadata), metadata);
-        return new FileSchema(PandasIndexes.addRangeIndexes(markedColumns, metadata), parser.chunkCount);
+        return new FileSchema(
+                PandasIndexes.addRangeIndexes(markedColumns, metadata), parser.chunkCount, Map.copyOf(fieldIdsByPath));
     }
 
     /** Returns the elements of the next column in depth-first order. */

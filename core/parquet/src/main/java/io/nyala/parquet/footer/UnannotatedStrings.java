@@ -25,7 +25,8 @@ public final class UnannotatedStrings {
                                 ? supported.replaceScalars(leaf -> isString(leaf, footer) ? TEXT : leaf.scalar())
                                 : column)
                         .toList(),
-                schema.chunkCount());
+                schema.chunkCount(),
+                schema.fieldIdsByPath());
     }
 
     private static boolean isString(FileColumn.Leaf leaf, ParquetFooter footer) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.parquet.format.ConvertedType;
@@ -64,7 +65,7 @@ class ColumnParserTest {
                     .setType(words[2].equals("0") ? Type.INT32 : null)
                     .setConverted_type(words.length > 3 ? ConvertedType.valueOf(words[3]) : null));
         }
-        return switch (ColumnParser.parseColumn(elements, 0, Map.of())) {
+        return switch (ColumnParser.parseColumn(elements, 0, Map.of(), new HashMap<>())) {
             case FileColumn.Supported column -> column.getType().toString();
             case FileColumn.Unsupported column -> column.description();
         };

@@ -10,6 +10,7 @@ import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.plan.PlanNode;
 import java.util.ArrayList;
@@ -38,6 +39,9 @@ public final class RelationPrivileges {
             if (grantedIds.isEmpty() || !grantedIds.containsAll(columnIds)) {
                 throw createDeniedError();
             }
+        }
+        if (privilege != Privilege.SELECT && relation instanceof TableMetadata table) {
+            table.checkNotExternal();
         }
         if (privilege != Privilege.SELECT && !context.revocationCheck().isWritable(roleId, relation.getId())) {
             throw new NyalaException(

@@ -8,14 +8,15 @@ import io.nyala.function.expression.Expression;
 import io.nyala.metadata.column.Column;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
+import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.importing.ColumnCoverage;
 import io.nyala.storage.importing.ColumnMatcher;
 import io.nyala.storage.importing.PartitionPath;
+import io.nyala.storage.importing.TreeDescription;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.Names;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +39,19 @@ public final class TableInference {
     public TableInference(TextNotation notation, ColumnCoverage coverage) {
         this.notation = notation;
         this.coverage = coverage;
+    }
+
+    public static TableInference ofTree(TreeDescription tree, ColumnCoverage coverage) {
+        TableInference inference = new TableInference(TextNotation.DEFAULT, coverage);
+        tree.schemasByPath().forEach((path, schema) -> {
+            try {
+                inference.addParquetSchema(schema);
+            } catch (NyalaException e) {
+                throw StorageErrors.addFileName(path, e);
+            }
+        });
+        tree.pathsInTree().forEach(inference::addDirectories);
+        return inference;
     }
 
     /** @param pathInTree a file's path below the root of the tree, separated by slashes */
@@ -180,21 +194,9 @@ public final class TableInference {
         return textTypes.computeIfAbsent(name, _ -> new TextTypeInference(notation));
     }
 
-    /** Names that differ only in case keep their spelling. */
     private List<String> getColumnNames(List<String> fileNames) {
         fileNames.forEach(fileName -> checkTruncation("", fileName));
-        List<String> normalized = fileNames.stream().map(Names::normalizeName).toList();
-        List<String> names = new ArrayList<>();
-        for (int index = 0; index < fileNames.size(); index++) {
-            String name = Collections.frequency(normalized, normalized.get(index)) > 1
-                    ? fileNames.get(index)
-                    : normalized.get(index);
-            if (names.contains(name)) {
-                throw new NyalaException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" occurs twice");
-            }
-            names.add(name);
-        }
-        return names;
+        return ColumnMatcher.chooseColumnNames(fileNames);
     }
 
     /** @param prefix the dotted path of a value of type, with a dot at its end */

@@ -1,6 +1,7 @@
 package io.nyala.coordinator.session;
 
 import io.nyala.coordinator.security.AuditLog;
+import io.nyala.external.cache.ExternalFiles;
 import io.nyala.health.MembershipService;
 import io.nyala.metadata.MetadataService;
 import io.nyala.runtime.admission.WorkerMemory;
@@ -8,11 +9,13 @@ import io.nyala.runtime.attempt.QueryRunner;
 import io.nyala.runtime.cache.PreparedPlans;
 import io.nyala.runtime.history.QueryHistory;
 import io.nyala.storage.FileStore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of a worker that its sessions share.
  *
  * @param queryMemoryBytes the memory that one query may use on one worker
+ * @param externalFiles null during the warm-up
  */
 public record SessionServices(
         MetadataService metadata,
@@ -23,4 +26,5 @@ public record SessionServices(
         QueryHistory history,
         AuditLog auditLog,
         WorkerMemory memory,
-        long queryMemoryBytes) {}
+        long queryMemoryBytes,
+        @Nullable ExternalFiles externalFiles) {}

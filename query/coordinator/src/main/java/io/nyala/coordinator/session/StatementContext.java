@@ -4,6 +4,7 @@ import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.change.ChangeTargets;
+import io.nyala.coordinator.change.ExternalTargets;
 import io.nyala.coordinator.conflict.ActingRoles;
 import io.nyala.coordinator.label.WriteStatement;
 import io.nyala.coordinator.security.AccessDependencies;
@@ -166,6 +167,14 @@ public final class StatementContext {
 
     /** Validates changes and adds them to the transaction. A later getScope includes them. */
     public void addChanges(List<? extends Change> changes) {
+        scopes.findScope()
+                .ifPresent(
+                        scope -> changes.forEach(change -> ExternalTargets.checkChange(scope.getSnapshot(), change)));
+        addRefreshChanges(changes);
+    }
+
+    /** Like addChanges, and may also change the files and columns of an external table. */
+    public void addRefreshChanges(List<? extends Change> changes) {
         MetadataSnapshot snapshot =
                 scopes.findScope().map(SnapshotScope::committedSnapshot).orElseGet(scopes::getUnfencedSnapshot);
         Supplier<MetadataSnapshot> changedSnapshot =

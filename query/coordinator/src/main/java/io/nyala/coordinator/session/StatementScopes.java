@@ -107,7 +107,7 @@ public final class StatementScopes {
     }
 
     /** Makes the scope include the changes that the statement has added. */
-    void refreshScope() {
+    public void refreshScope() {
         if (scope != null) {
             scope = createScope(scope.committedSnapshot());
         }

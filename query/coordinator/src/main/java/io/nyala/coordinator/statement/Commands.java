@@ -24,6 +24,7 @@ import io.nyala.coordinator.statement.definition.DropCommand;
 import io.nyala.coordinator.statement.definition.OnCommitCommand;
 import io.nyala.coordinator.statement.definition.ResourceGroupCommand;
 import io.nyala.coordinator.statement.definition.UndropCommand;
+import io.nyala.coordinator.statement.external.ExternalCommand;
 import io.nyala.coordinator.statement.query.CopyToCommand;
 import io.nyala.coordinator.statement.query.DeclareCursorCommand;
 import io.nyala.coordinator.statement.query.FetchCommand;
@@ -58,6 +59,7 @@ public final class Commands {
             case Statement.CreateTable create -> new CreateTableCommand(create);
             case Statement.CreateTableAs create -> new CreateTableAsCommand(create);
             case Statement.CreateTableFromFiles create -> new CreateTableFromFilesCommand(create);
+            case Statement.External external -> new ExternalCommand(external);
             case Statement.CreateTableLike create -> new CreateTableLikeCommand(create);
             case Statement.OnCommit onCommit -> new OnCommitCommand(onCommit, createCommand(onCommit.creation()));
             case Statement.Comment comment -> new CommentCommand(comment);

@@ -257,6 +257,9 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
 
     /** Requires privilege on relation or on each of columns. It ignores policies, so it does not authorize the use of rows. */
     public void checkColumnPrivilege(Relation relation, Privilege privilege, List<Column> columns) {
+        if (privilege != Privilege.SELECT && relation instanceof TableMetadata table) {
+            table.checkNotExternal();
+        }
         checkAllowed(
                 snapshot.hasPrivilege(role.id(), relation.getId(), privilege)
                         || (!columns.isEmpty()

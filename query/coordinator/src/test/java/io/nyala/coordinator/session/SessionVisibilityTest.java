@@ -266,7 +266,8 @@ class SessionVisibilityTest {
                 new QueryHistory(transport, null),
                 new AuditLog(),
                 WorkerMemory.createQuotas(new MemoryPool(1 << 20)),
-                0);
+                0,
+                null);
         return new ProtocolSession(services, Commands::createCommand, ADMINISTRATOR, Map.of(), channel);
     }
 

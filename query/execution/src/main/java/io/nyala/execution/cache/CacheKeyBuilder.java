@@ -43,6 +43,9 @@ public final class CacheKeyBuilder {
                                 (long) data.checksum(),
                                 data.partitionValues());
                 });
+        if (file instanceof DataFile data && data.isExternal()) {
+            values.add(data.externalSource());
+        }
         boolean isMappingRepeated = scan == lastScan && mapping == lastMapping;
         List<@Nullable String> names = isMappingRepeated ? lastNames : listStoredNames(scan, mapping);
         values.add(names.equals(lastNames) ? true : names);

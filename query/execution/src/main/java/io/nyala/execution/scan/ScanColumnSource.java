@@ -1,6 +1,7 @@
 package io.nyala.execution.scan;
 
-import io.nyala.parquet.ParquetFormatException;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.manifest.ExternalSource;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
@@ -59,23 +60,26 @@ final class ScanColumnSource {
             return;
         }
         String name = split.mapping().findName(column.tableColumnId());
-        if (name == null) {
-            setConstant(null);
+        String options = split.mapping().findReadOptions(column.tableColumnId());
+        FileColumn.Supported stored =
+                name == null ? null : ReadOptions.resolveColumn(Objects.requireNonNull(schema), name, options);
+        if (stored == null) {
+            setConstant(
+                    name != null && split.file() instanceof DataFile file
+                            ? ExternalSource.decodeSource(file.externalSource())
+                                    .defaultsByColumnId()
+                                    .get(column.tableColumnId())
+                            : null);
             return;
         }
-        if (!(Objects.requireNonNull(schema).findColumn(name) instanceof FileColumn.Supported whole)) {
-            throw new ParquetFormatException("it has no column \"" + name + "\"");
-        }
         constant = null;
-        FileColumn.Supported stored =
-                ReadOptions.applyOptions(whole, split.mapping().findReadOptions(column.tableColumnId()));
         if (stored != readerColumn && !stored.equals(readerColumn)) {
             formerReadByteCount = getReadByteCount();
             FileColumn.Supported selected = stored;
             for (String fieldName : column.fieldPath()) {
                 selected = selected.selectField(fieldName);
             }
-            reader = new ColumnReader(selected, type);
+            reader = new ColumnReader(selected, type, ReadOptions.requiresExactValues(options));
             readerColumn = stored;
         }
     }

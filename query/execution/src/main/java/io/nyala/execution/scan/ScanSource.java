@@ -115,7 +115,7 @@ final class ScanSource implements Source {
             return parts == null ? null : readParts(current, parts);
         } catch (NyalaException e) {
             if (!current.isAhead) {
-                throw e;
+                throw current.cursor.split.describeError(e);
             }
             // Earlier pieces may satisfy the query. If they do not, this one is tried again.
             parkBehindEarlierPieces(current);

@@ -1,9 +1,14 @@
 package io.nyala.execution.scan;
 
+import io.nyala.common.NyalaException;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ScanFile;
+import io.nyala.metadata.manifest.ExternalSource;
+import io.nyala.parquet.ParquetFormatException;
+import io.nyala.parquet.read.InexactValueException;
 import io.nyala.storage.FileReadAccess;
+import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.storage.read.ReadAccount;
 import java.util.List;
@@ -29,5 +34,18 @@ public record ScanSplit(ScanFile file, ColumnMapping mapping, List<String> remot
         if (file instanceof DataFile data && !remoteWorkerNames.isEmpty()) {
             store.prefetchFile(data, remoteWorkerNames);
         }
+    }
+
+    /** Returns error, which a read of the file has thrown, with the URL of an external file. */
+    NyalaException describeError(NyalaException error) {
+        if (!(file instanceof DataFile data && data.isExternal())) {
+            return error;
+        }
+        String url = ExternalSource.decodeSource(data.externalSource()).url();
+        if (error instanceof InexactValueException) {
+            return StorageErrors.addFileName(url, error)
+                    .withHint("To accept the loss, run ALTER EXTERNAL TABLE ... SET (allow_rounding = true).");
+        }
+        return error instanceof ParquetFormatException ? StorageErrors.addFileName(url, error) : error;
     }
 }

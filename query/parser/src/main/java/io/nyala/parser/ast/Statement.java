@@ -6,6 +6,34 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed statement. The parser refuses PostgreSQL statements and clauses that have no node here with 0A000. */
 public sealed interface Statement {
+    /** The statements of external tables and schemas. */
+    sealed interface External extends Statement {
+        /**
+         * @param columns empty if the statement lists none
+         * @param partitionColumns null without PARTITIONED BY
+         * @param source the format, and the location or else the catalog, namespace and table, by these words
+         */
+        record CreateTable(
+                QualifiedName name,
+                boolean ifNotExists,
+                List<ColumnDefinition> columns,
+                @Nullable List<String> partitionColumns,
+                Map<String, String> source,
+                Map<String, String> options)
+                implements External {}
+
+        record AlterTable(QualifiedName name, @Nullable String location, Map<String, String> options)
+                implements External {}
+
+        record RefreshTable(QualifiedName name) implements External {}
+
+        record CreateSchema(
+                String name, boolean ifNotExists, String catalogName, String namespace, Map<String, String> options)
+                implements External {}
+
+        record RefreshSchema(String name) implements External {}
+    }
+
     /** SELECT, VALUES, TABLE or WITH. */
     record Select(Query query) implements Statement {}
 

@@ -5,8 +5,10 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.file.ScanFile;
+import io.nyala.runtime.schedule.CacheHolders;
 import io.nyala.runtime.schedule.ReplicaSets;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves files to their holders in the query's snapshot, which keep them for as long as it is retained. If all of those are
@@ -27,6 +30,9 @@ final class HolderResolver implements ReplicaSets {
     /** The sets in latest of the files of lost sets, which a split may have changed. Their keys are the complements of these ids. */
     private final Map<Long, Integer> splitSetIdsByFileId = new HashMap<>();
 
+    /** Created on first use. */
+    private volatile @Nullable CacheHolders cacheHolders;
+
     HolderResolver(QueryRequest request, MembershipView view) {
         this.view = view;
         snapshot = request.snapshot();
@@ -39,12 +45,20 @@ final class HolderResolver implements ReplicaSets {
 
     @Override
     public int getSetKey(ScanFile file) {
+        if (file instanceof DataFile data && data.isExternal()) {
+            return CacheHolders.getSetKey(data);
+        }
         Integer splitSetId = splitSetIdsByFileId.isEmpty() ? null : splitSetIdsByFileId.get(file.fileId());
         return splitSetId == null ? ReplicaSets.getReplicaSetId(file) : ~splitSetId;
     }
 
     @Override
     public List<String> listHolders(int setKey) {
+        if (CacheHolders.isSetKey(setKey)) {
+            CacheHolders holders = cacheHolders == null ? new CacheHolders(view) : cacheHolders;
+            cacheHolders = holders;
+            return holders.listHolders(setKey);
+        }
         return setKey < 0
                 ? latest.getReplicaSet(~setKey).workerNames()
                 : (isLost(setKey) ? latest : snapshot).getReplicaSet(setKey).workerNames();
@@ -61,7 +75,8 @@ final class HolderResolver implements ReplicaSets {
             }
         }
         // The sets of uncommitted and temporary files have ids that latest lacks, or uses for others.
-        return set.modifiedVersion() <= snapshot.getVersion()
+        return set != ReplicaSet.NONE
+                && set.modifiedVersion() <= snapshot.getVersion()
                 && setId < latest.getReplicaSets().size();
     }
 

@@ -132,6 +132,11 @@ final class ReplicaChooser {
         if (best == null) {
             throw createUnavailableError(tableName, file);
         }
+        if (file.isExternal()) {
+            Participant holder = CacheHolders.chooseHolder(getReplicaCandidates(file), workNanos, evenShareNanos);
+            addWork(holder, workNanos);
+            return holder;
+        }
         Participant preferred = isWide ? findPreferredReplica(file) : null;
         if (preferred != null
                 && isWithinEvenShare(preferred, best, workNanos)
@@ -174,6 +179,9 @@ final class ReplicaChooser {
 
     /** Returns the workers that may supply a copy of file, best first. */
     List<String> rankReplicas(String tableName, ScanFile file) {
+        if (file.isExternal()) {
+            return List.of();
+        }
         List<String> names = getReplicaCandidates(file).stream()
                 .filter(candidate -> !input.exclusions().isReplicaExcluded(candidate.worker.name(), file.fileId()))
                 .sorted(Comparator.comparingDouble(

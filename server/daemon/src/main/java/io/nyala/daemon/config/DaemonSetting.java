@@ -4,6 +4,7 @@ import static io.nyala.daemon.config.NodeRole.CATALOG;
 import static io.nyala.daemon.config.NodeRole.HEALTH;
 import static io.nyala.daemon.config.NodeRole.WORKER;
 
+import io.nyala.external.store.ObjectUrl;
 import io.nyala.rpc.NodeAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -304,6 +305,27 @@ public record DaemonSetting<T>(
             "2g",
             EnumSet.of(WORKER),
             "The disk space for copies of other workers' files, such as those of small joined tables.");
+    public static final DaemonSetting<List<ObjectUrl>> EXTERNAL_LOCATIONS = define(
+            "external-locations",
+            "URL,...",
+            ObjectUrl::parseUrls,
+            null,
+            EnumSet.of(WORKER),
+            "The s3:// and file:// directories that external tables may read. Default: none.");
+    public static final DaemonSetting<Path> EXTERNAL_CONNECTIONS_FILE = define(
+            "external-connections-file",
+            "FILE",
+            Path::of,
+            null,
+            EnumSet.of(WORKER),
+            "A file with the endpoints and credentials of S3 stores and Iceberg catalogs. Default: none.");
+    public static final DaemonSetting<Long> EXTERNAL_CACHE_SIZE = define(
+            "external-cache-size",
+            "SIZE",
+            ValueParsers::parseSize,
+            "20g",
+            EnumSet.of(WORKER),
+            "The disk space for cached ranges of external files, in all storage directories together.");
     public static final DaemonSetting<Long> DISK_RESERVE = define(
             "disk-reserve",
             "SIZE",

@@ -153,7 +153,8 @@ public final class WarmUp implements AutoCloseable {
                     engines.getLast(),
                     EXECUTION_CONFIG,
                     directory.resolve(worker.name()),
-                    DiskLimit.ofBytes(Long.MAX_VALUE));
+                    DiskLimit.ofBytes(Long.MAX_VALUE),
+                    null);
             sessions.add(new LocalSession(coordinator, "admin"));
         }
     }

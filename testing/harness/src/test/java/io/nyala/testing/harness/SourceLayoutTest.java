@@ -40,6 +40,7 @@ class SourceLayoutTest {
             "plan",
             "function",
             "catalog",
+            "external",
             "storage",
             "metadata",
             "health",

@@ -19,6 +19,11 @@ public record CreateSchemaCommand(Statement.CreateSchema create) implements Comm
     @Override
     public CommandResult execute(StatementContext context) {
         context.checkWritable("CREATE SCHEMA");
+        createSchema(context, create);
+        return CommandResult.ofTag("CREATE SCHEMA");
+    }
+
+    public static void createSchema(StatementContext context, Statement.CreateSchema create) {
         CatalogView catalog = context.getScope().catalog();
         catalog.checkSuperuser("create schemas");
         checkSchemaName(create.name());
@@ -40,7 +45,6 @@ public record CreateSchemaCommand(Statement.CreateSchema create) implements Comm
                     DefaultPrivilege.ALL_SCHEMAS,
                     CatalogView.SCHEMA_PRIVILEGES));
         }
-        return CommandResult.ofTag("CREATE SCHEMA");
     }
 
     static void checkSchemaName(String name) {

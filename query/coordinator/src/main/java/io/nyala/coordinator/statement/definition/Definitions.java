@@ -36,7 +36,7 @@ public final class Definitions {
 
     private Definitions() {}
 
-    static Column createColumn(int columnId, Statement.ColumnDefinition definition) {
+    public static Column createColumn(int columnId, Statement.ColumnDefinition definition) {
         return new Column(
                 columnId,
                 definition.name(),
@@ -71,7 +71,7 @@ public final class Definitions {
     }
 
     /** Returns whether name is taken and ifNotExists allows that. Throws if it is taken otherwise. */
-    static boolean skipExisting(StatementContext context, QualifiedName name, boolean ifNotExists) {
+    public static boolean skipExisting(StatementContext context, QualifiedName name, boolean ifNotExists) {
         CatalogView catalog = context.getScope().catalog();
         Schema schema = catalog.getCreationSchema(name);
         if (catalog.getSnapshot().findRelation(schema.id(), name.getName()).isEmpty()) {
@@ -134,7 +134,7 @@ public final class Definitions {
     }
 
     /** Adds a table to the transaction and returns it. */
-    static TableMetadata createTable(
+    public static TableMetadata createTable(
             StatementContext context,
             QualifiedName name,
             List<Column> columns,

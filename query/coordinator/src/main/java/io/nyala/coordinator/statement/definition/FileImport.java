@@ -7,7 +7,6 @@ import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.copy.ExactText;
 import io.nyala.coordinator.copy.LoadWarnings;
 import io.nyala.coordinator.inference.TableInference;
-import io.nyala.coordinator.inference.TextNotation;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.file.ImportedFiles;
@@ -16,7 +15,6 @@ import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parser.ast.AlterAction;
 import io.nyala.storage.FileImporter;
-import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.importing.ColumnCoverage;
 import io.nyala.storage.importing.ImportOptions;
 import io.nyala.storage.importing.ImportResult;
@@ -69,16 +67,7 @@ final class FileImport {
     TableInference inferTable() {
         ImportOptions options = createOptions(null);
         TreeDescription tree = context.awaitResult(getFileStore().describeTree(options));
-        TableInference inference = new TableInference(TextNotation.DEFAULT, options.coverage());
-        tree.schemasByPath().forEach((path, schema) -> {
-            try {
-                inference.addParquetSchema(schema);
-            } catch (NyalaException e) {
-                throw StorageErrors.addFileName(path, e);
-            }
-        });
-        tree.pathsInTree().forEach(inference::addDirectories);
-        return inference;
+        return TableInference.ofTree(tree, options.coverage());
     }
 
     void importFiles(TableMetadata table) {

@@ -4,8 +4,10 @@ import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.statement.external.ExternalOptions;
 import io.nyala.coordinator.system.CatalogRelation;
 import io.nyala.coordinator.system.CatalogView;
+import io.nyala.external.table.ExternalDefinition;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.Relation;
@@ -36,15 +38,27 @@ public record ShowCreateCommand(Statement.ShowCreate show) implements Command {
             case ViewMetadata view ->
                 "CREATE VIEW " + name + " " + formatNames(view.getColumns()) + " AS\n"
                         + CatalogRelation.of(catalog.getSnapshot(), view).formatViewQuery(catalog);
+            case TableMetadata table when table.isExternal() -> formatExternalTable(name, table);
             case TableMetadata table ->
-                "CREATE TABLE " + name
-                        + table.getColumns().stream()
-                                .map(ShowCreateCommand::formatColumn)
-                                .collect(Collectors.joining(",\n    ", " (\n    ", "\n)"))
+                "CREATE TABLE " + name + formatColumns(table)
                         + formatClause(" PARTITIONED BY ", table.getPartitionKey())
                         + formatClause(" SORT BY ", SortOrder.of(table).findColumns(table.getColumns()));
         };
         return CommandResult.ofRows("SHOW", COLUMNS, List.of(List.of(statement)));
+    }
+
+    private static String formatExternalTable(String name, TableMetadata table) {
+        ExternalDefinition definition = ExternalDefinition.of(table);
+        return "CREATE EXTERNAL TABLE " + name
+                + (definition.isEnabled(ExternalDefinition.HAS_DECLARED_COLUMNS) ? formatColumns(table) : "")
+                + (definition.isIceberg() ? "" : " PARTITIONED BY " + formatNames(table.getPartitionKey()))
+                + ExternalOptions.formatClauses(definition);
+    }
+
+    private static String formatColumns(TableMetadata table) {
+        return table.getColumns().stream()
+                .map(ShowCreateCommand::formatColumn)
+                .collect(Collectors.joining(",\n    ", " (\n    ", "\n)"));
     }
 
     private static String formatClause(String keywords, List<Column> columns) {

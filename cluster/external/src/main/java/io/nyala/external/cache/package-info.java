@@ -1,0 +1,2 @@
+/** Reads external files through a persistent cache on the worker's disks. */
+package io.nyala.external.cache;

@@ -1,0 +1,133 @@
+package io.nyala.external.iceberg;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.external.store.ConnectionsFile;
+import io.nyala.external.store.ObjectStores;
+import io.nyala.external.store.ObjectUrl;
+import io.nyala.external.table.ExternalDefinition;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.SessionCatalog;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.rest.HTTPClient;
+import org.apache.iceberg.rest.RESTSessionCatalog;
+import org.apache.iceberg.rest.RESTUtil;
+
+/** Finds the current metadata of Iceberg tables. Only a refresh calls it, so queries do not depend on a catalog. Its methods block. */
+public final class IcebergCatalogs {
+    private static final Map<String, String> DEFAULT_PROPERTIES = Map.of(
+            "rest.client.connection-timeout-ms", "5000",
+            "rest.client.socket-timeout-ms", "20000",
+            "rest.client.max-retries", "2",
+            "rest-metrics-reporting-enabled", "false",
+            "token-refresh-enabled", "false");
+
+    private IcebergCatalogs() {}
+
+    public static List<String> listTables(ObjectStores stores, ExternalDefinition definition) {
+        return callCatalog(
+                stores,
+                definition,
+                catalog -> catalog.listTables(getNamespace(definition)).stream()
+                        .map(TableIdentifier::name)
+                        .toList());
+    }
+
+    static TableMetadata loadMetadata(ObjectStores stores, ExternalDefinition definition) {
+        if (!definition.getText(ExternalDefinition.CATALOG).isEmpty()) {
+            return callCatalog(
+                    stores,
+                    definition,
+                    catalog -> ((BaseTable) catalog.loadTable(TableIdentifier.of(
+                                    getNamespace(definition), definition.getText(ExternalDefinition.TABLE))))
+                            .operations()
+                            .current());
+        }
+        String location = (definition.namesMetadataFile()
+                        ? definition.getLocation()
+                        : findHintedFile(stores, definition.getLocation()))
+                .toString();
+        return IcebergErrors.readMetadata(location, () -> TableMetadataParser.read(new StoreFileIo(stores), location));
+    }
+
+    /** In a table without a catalog, the file vN.metadata.json is the commit, and the hint may lag behind it. */
+    private static ObjectUrl findHintedFile(ObjectStores stores, ObjectUrl directory) {
+        ObjectUrl hintUrl = directory.resolvePath("metadata/version-hint.text");
+        String hint = stores.findObject(hintUrl).isEmpty()
+                ? ""
+                : new String(StoreFileIo.readFile(stores, hintUrl), StandardCharsets.UTF_8).strip();
+        Stream<Long> versions = hint.matches("\\d{1,18}")
+                ? Stream.iterate(Long.parseLong(hint), version -> version + 1)
+                : Stream.empty();
+        return versions.map(
+                        version -> stores.findObject(directory.resolvePath("metadata/v" + version + ".metadata.json"))
+                                .or(() -> stores.findObject(
+                                        directory.resolvePath("metadata/v" + version + ".gz.metadata.json"))))
+                .takeWhile(Optional::isPresent)
+                .map(file -> file.orElseThrow().url())
+                .reduce((_, later) -> later)
+                .orElseThrow(
+                        () -> new NyalaException(
+                                        SqlState.UNDEFINED_FILE,
+                                        "\"" + hintUrl + "\" does not exist, or names no metadata file")
+                                .withHint(
+                                        "Only the table's catalog knows which metadata file is current. Name that file or the catalog."));
+    }
+
+    /** The errors omit the library's messages, which may name the endpoint or quote a token. */
+    private static <T> T callCatalog(ObjectStores stores, ExternalDefinition definition, Function<Catalog, T> call) {
+        String name = definition.getText(ExternalDefinition.CATALOG);
+        Map<String, String> properties = new HashMap<>(DEFAULT_PROPERTIES);
+        properties.putAll(stores.getConnections().readSection("catalog." + name + "."));
+        if (!properties.containsKey("uri")) {
+            throw ConnectionsFile.createMissingKeyError("catalog." + name + ".uri");
+        }
+        try (RESTSessionCatalog catalog = new RESTSessionCatalog(
+                config -> HTTPClient.builder(config)
+                        .uri(config.get("uri"))
+                        .withHeaders(RESTUtil.configHeaders(config))
+                        .build(),
+                (_, _) -> new StoreFileIo(stores))) {
+            catalog.initialize(name, properties);
+            return call.apply(catalog.asCatalog(SessionCatalog.SessionContext.createEmpty()));
+        } catch (NoSuchNamespaceException | NoSuchTableException e) {
+            throw new NyalaException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "Iceberg catalog \"%s\" has no %snamespace \"%s\""
+                            .formatted(
+                                    name,
+                                    e instanceof NoSuchTableException
+                                            ? "table \"" + definition.getText(ExternalDefinition.TABLE) + "\" in "
+                                            : "",
+                                    definition.getText(ExternalDefinition.NAMESPACE)));
+        } catch (IOException | RuntimeException e) {
+            throw new NyalaException(
+                    SqlState.SYSTEM_ERROR,
+                    "the request to Iceberg catalog \"%s\" failed with %s"
+                            .formatted(
+                                    name,
+                                    Objects.requireNonNullElse(e.getCause(), e)
+                                            .getClass()
+                                            .getSimpleName()));
+        }
+    }
+
+    private static Namespace getNamespace(ExternalDefinition definition) {
+        return Namespace.of(definition.getText(ExternalDefinition.NAMESPACE).split("\\.", -1));
+    }
+}

@@ -1,0 +1,112 @@
+package io.nyala.external.iceberg;
+
+import com.google.protobuf.ByteString;
+import io.nyala.parquet.footer.FieldProjection;
+import io.nyala.parquet.footer.ReadOptions;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.UUIDUtil;
+
+/** Converts Iceberg's types and values. */
+final class IcebergTypes {
+    private static final int NANOS_PER_MICRO = 1000;
+
+    private IcebergTypes() {}
+
+    static DataType convertType(Types.NestedField field) {
+        Type type = field.type();
+        return switch (type.typeId()) {
+            case BOOLEAN -> DataType.BOOLEAN;
+            case INTEGER -> DataType.INTEGER;
+            case LONG -> DataType.BIGINT;
+            case FLOAT -> DataType.REAL;
+            case DOUBLE -> DataType.DOUBLE;
+            case DATE -> DataType.DATE;
+            case TIME -> DataType.TIME;
+            case TIMESTAMP ->
+                ((Types.TimestampType) type).shouldAdjustToUTC() ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP;
+            case TIMESTAMP_NANO ->
+                ((Types.TimestampNanoType) type).shouldAdjustToUTC() ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP;
+            case STRING, UNKNOWN -> DataType.TEXT;
+            case UUID -> DataType.of(TypeKind.UUID);
+            case FIXED, BINARY -> DataType.BYTEA;
+            case DECIMAL ->
+                DataType.ofNumeric(((Types.DecimalType) type).precision(), ((Types.DecimalType) type).scale());
+            case STRUCT -> convertFields(type.asNestedType());
+            case LIST -> DataType.ofArray(convertType(type.asListType().fields().getFirst()));
+            case MAP -> {
+                DataType entry = convertFields(type.asNestedType());
+                yield entry.getChildType(0).canBeMapKey()
+                        ? DataType.ofMap(entry.getChildType(0), entry.getChildType(1))
+                        : DataType.ofArray(entry);
+            }
+            default ->
+                throw IcebergErrors.createUnsupportedError("Iceberg type %s, of \"%s\",".formatted(type, field.name()))
+                        .withHint("The option exclude_columns omits its column.");
+        };
+    }
+
+    /** Returns the boxed value for a value in Iceberg's internal representation. Nanoseconds are truncated. */
+    static Object convertValue(Type type, Object value) {
+        return switch (value) {
+            case Long nanos when type.typeId() == Type.TypeID.TIMESTAMP_NANO -> Math.floorDiv(nanos, NANOS_PER_MICRO);
+            case Integer number -> number.longValue();
+            case Float number -> number.doubleValue();
+            case CharSequence text -> text.toString();
+            case ByteBuffer bytes -> ByteString.copyFrom(bytes.duplicate());
+            case byte[] bytes -> ByteString.copyFrom(bytes);
+            case UUID uuid -> ByteString.copyFrom(UUIDUtil.convert(uuid));
+            default -> value;
+        };
+    }
+
+    /** Returns the read options that find column in any data file. They omit its name, so that a rename changes no mapping. */
+    static String formatReadOptions(Types.NestedField column, NameMapping nameMapping) {
+        List<FieldProjection.Field> fields = new ArrayList<>();
+        addField(-1, column, "", nameMapping, fields);
+        return ReadOptions.formatProjection(new FieldProjection(fields));
+    }
+
+    private static void addField(
+            int parentId,
+            Types.NestedField field,
+            String name,
+            NameMapping nameMapping,
+            List<FieldProjection.Field> fields) {
+        MappedField mapped = nameMapping.find(field.fieldId());
+        fields.add(new FieldProjection.Field(
+                parentId,
+                field.fieldId(),
+                name,
+                mapped == null ? List.of() : mapped.names().stream().sorted().toList()));
+        Type type = field.type();
+        while (type.isListType()) {
+            type = type.asListType().elementType();
+        }
+        if (type.isNestedType()) {
+            type.asNestedType()
+                    .fields()
+                    .forEach(child -> addField(field.fieldId(), child, child.name(), nameMapping, fields));
+        }
+    }
+
+    private static DataType convertFields(Type.NestedType type) {
+        for (Types.NestedField field : type.fields()) {
+            if (field.initialDefault() != null) {
+                throw IcebergErrors.createUnsupportedError(
+                        "the initial default of nested Iceberg field \"" + field.name() + "\"");
+            }
+        }
+        return DataType.ofStruct(
+                type.fields().stream().map(Types.NestedField::name).toList(),
+                type.fields().stream().map(IcebergTypes::convertType).toList());
+    }
+}

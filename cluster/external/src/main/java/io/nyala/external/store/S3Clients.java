@@ -1,0 +1,74 @@
+package io.nyala.external.store;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** Creates S3 clients from explicit settings alone, so that none reads a profile or asks an instance metadata service. */
+public final class S3Clients {
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(6);
+    private static final int MAX_CONNECTION_COUNT = 256;
+
+    /** All clients share its connections, so a client needs no closing. */
+    private static final SdkHttpClient HTTP_CLIENT = Apache5HttpClient.builder()
+            .maxConnections(MAX_CONNECTION_COUNT)
+            .connectionTimeout(SILENCE_TIMEOUT)
+            .socketTimeout(SILENCE_TIMEOUT)
+            .proxyConfiguration(ProxyConfiguration.builder()
+                    .useEnvironmentVariableValues(false)
+                    .build())
+            .build();
+
+    private S3Clients() {}
+
+    /** @param settings the keys of external-connections-file, without "s3." */
+    public static S3Client createClient(Map<String, String> settings) {
+        UnaryOperator<String> requireValue = key -> Optional.ofNullable(settings.get(key))
+                .filter(value -> !value.isEmpty())
+                .orElseThrow(() -> ConnectionsFile.createMissingKeyError("s3." + key));
+        String endpoint = requireValue.apply("endpoint");
+        if (!endpoint.matches("https?://[\\w.:\\[\\]-]+(/[\\w./-]*)?")) {
+            throw new NyalaException(
+                    SqlState.CONFIG_FILE_ERROR,
+                    "s3.endpoint in external-connections-file must have the form https://host[:port]");
+        }
+        String keyId = requireValue.apply("access-key-id");
+        String secret = requireValue.apply("secret-access-key");
+        String token = settings.get("session-token");
+        return S3Client.builder()
+                .endpointOverride(URI.create(endpoint))
+                .region(Region.of(requireValue.apply("region")))
+                .credentialsProvider(StaticCredentialsProvider.create(
+                        token == null
+                                ? AwsBasicCredentials.create(keyId, secret)
+                                : AwsSessionCredentials.create(keyId, secret, token)))
+                .forcePathStyle(Boolean.parseBoolean(settings.getOrDefault("path-style-access", "true")))
+                .defaultsMode(DefaultsMode.STANDARD)
+                .dualstackEnabled(false)
+                .fipsEnabled(false)
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .httpClient(HTTP_CLIENT)
+                .overrideConfiguration(overrides -> overrides
+                        .defaultProfileFile(ProfileFile.aggregator().build())
+                        .retryStrategy(AwsRetryStrategy.doNotRetry()))
+                .build();
+    }
+}

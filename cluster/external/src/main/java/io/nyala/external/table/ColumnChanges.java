@@ -1,0 +1,47 @@
+package io.nyala.external.table;
+
+import io.nyala.metadata.Change;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.TableMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Derives the changes that give a table other columns. Columns correspond by id. */
+public final class ColumnChanges {
+    private ColumnChanges() {}
+
+    public static List<Change> listChanges(TableMetadata table, List<Column> newColumns) {
+        int tableId = table.getId();
+        Map<Integer, Column> newColumnsById =
+                newColumns.stream().collect(Collectors.toMap(Column::id, column -> column));
+        Set<String> newNames = newColumns.stream().map(Column::name).collect(Collectors.toSet());
+        List<Change> changes = new ArrayList<>();
+        List<Change> lastChanges = new ArrayList<>();
+        for (Column column : table.getColumns()) {
+            Column newColumn = newColumnsById.remove(column.id());
+            boolean losesName = newColumn == null || !newColumn.name().equals(column.name());
+            if (losesName && newNames.contains(column.name())) {
+                changes.add(new Change.RenameColumn(tableId, column.id(), "former column " + column.id()));
+            }
+            if (newColumn == null) {
+                lastChanges.add(new Change.DropColumn(tableId, column.id(), false));
+                continue;
+            }
+            if (losesName) {
+                lastChanges.add(new Change.RenameColumn(tableId, column.id(), newColumn.name()));
+            }
+            if (!newColumn.type().equals(column.type())) {
+                lastChanges.add(new Change.AlterColumnType(tableId, column.id(), newColumn.type()));
+            }
+        }
+        newColumns.stream()
+                .filter(column -> newColumnsById.containsKey(column.id()))
+                .forEach(column ->
+                        changes.add(new Change.AddColumn(tableId, column.id(), column.name(), column.type(), false)));
+        changes.addAll(lastChanges);
+        return changes;
+    }
+}

@@ -1,0 +1,61 @@
+package io.nyala.external.table;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.external.store.ObjectInfo;
+import io.nyala.external.store.ObjectStores;
+import io.nyala.external.store.ObjectUrl;
+import io.nyala.parquet.ByteRange;
+import io.nyala.storage.importing.ListedTree;
+import io.nyala.storage.importing.SourceTree;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Lists the data files of a tree in a store, by the rules of an import. */
+final class DataObjects {
+    /** The entries of a directory beside the tree that are searched for the log of a table format. */
+    private static final int MAX_PROBED_COUNT = 1000;
+
+    private DataObjects() {}
+
+    /** Blocks. Returns the objects in key order. root may be a single file. */
+    static List<ObjectInfo> listObjects(RefreshContext context, ObjectUrl root, boolean areAllFilesCurrent) {
+        ObjectStores stores = context.getStores();
+        NavigableMap<String, ObjectInfo> objectsByUrl = new TreeMap<>();
+        stores.listObjects(root).forEach(object -> {
+            context.cancellationCheck().run();
+            SourceTree.checkFileCount(objectsByUrl.size());
+            objectsByUrl.put(object.url().toString(), object);
+        });
+        if (objectsByUrl.isEmpty()) {
+            stores.findObject(root).ifPresent(object -> objectsByUrl.put(root.toString(), object));
+        }
+        if (objectsByUrl.isEmpty() && root.isFile() && !Files.isDirectory(Path.of("/", root.key()))) {
+            throw new NyalaException(SqlState.UNDEFINED_FILE, "location \"" + root + "\" does not exist");
+        }
+        for (ObjectUrl url = root.findParent(); url != null && stores.isAllowed(url); url = url.findParent()) {
+            ObjectUrl ancestor = url;
+            ListedTree.checkDirectory(
+                    ancestor.toString(),
+                    name -> stores.listObjects(ancestor.resolvePath(name))
+                            .limit(MAX_PROBED_COUNT)
+                            .map(object -> object.url()
+                                    .key()
+                                    .substring(ancestor.resolvePath(name)
+                                            .getDirectoryPrefix()
+                                            .length())));
+        }
+        return ListedTree.selectDataFiles(root.toString(), objectsByUrl.navigableKeySet(), areAllFilesCurrent, url -> {
+                    ObjectInfo marker = Objects.requireNonNull(objectsByUrl.get(url));
+                    return stores.readBytes(marker, new ByteRange(0, marker.sizeBytes()));
+                })
+                .stream()
+                .map(objectsByUrl::get)
+                .filter(object -> object.sizeBytes() > 0)
+                .toList();
+    }
+}

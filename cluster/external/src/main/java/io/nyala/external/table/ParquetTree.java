@@ -1,0 +1,274 @@
+package io.nyala.external.table;
+
+import com.github.benmanes.caffeine.cache.Interner;
+import com.google.protobuf.ByteString;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.external.store.ObjectInfo;
+import io.nyala.external.store.ObjectUrl;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.column.TypeWidening;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.manifest.ExternalSource;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.footer.FileSchema;
+import io.nyala.parquet.footer.ParquetFooter;
+import io.nyala.parquet.footer.ReadOptions;
+import io.nyala.parquet.footer.UnannotatedStrings;
+import io.nyala.parquet.read.ColumnReader;
+import io.nyala.storage.importing.ColumnCoverage;
+import io.nyala.storage.importing.ColumnMatcher;
+import io.nyala.storage.importing.PartitionPath;
+import io.nyala.storage.importing.TableFormats;
+import io.nyala.storage.importing.TreeDescription;
+import io.nyala.storage.layout.WriteLayout;
+import io.nyala.vector.ValueBounds;
+import io.nyala.vector.Values;
+import io.nyala.vector.type.DataType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** A tree of Parquet files with column=value directories. It reads the footers of only the files that the table lacks. */
+public final class ParquetTree implements TableSource {
+    private static final ColumnCoverage ANY_COLUMNS = new ColumnCoverage(List.of(ColumnCoverage.ALL_NAMES), _ -> {});
+
+    private record FileKey(ByteString source, long sizeBytes) {}
+
+    private final RefreshContext context;
+    private final ExternalDefinition definition;
+    private final ObjectUrl root;
+    private final Function<TreeDescription, Shape> inference;
+    private final PartitionPath.ValueParser valueParser;
+    private final Map<FileKey, ObjectInfo> objectsByKey = new LinkedHashMap<>();
+    private final Interner<ColumnMapping> mappings = Interner.newStrongInterner();
+
+    /** Blocks while it lists the tree. */
+    public ParquetTree(
+            RefreshContext context,
+            ExternalDefinition definition,
+            Function<TreeDescription, Shape> inference,
+            PartitionPath.ValueParser valueParser) {
+        this.context = context;
+        this.definition = definition;
+        this.inference = inference;
+        this.valueParser = valueParser;
+        root = definition.getLocation();
+        for (ObjectInfo object :
+                DataObjects.listObjects(context, root, definition.isEnabled(ExternalDefinition.ALL_FILES_CURRENT))) {
+            objectsByKey.put(new FileKey(encodeSource(object), object.sizeBytes()), object);
+        }
+    }
+
+    /** Returns those of columns that directories name, in the order of the directories. */
+    public List<String> findPartitionKey(List<Column> columns) {
+        List<String> names = objectsByKey.values().stream()
+                .flatMap(object -> PartitionPath.parseAssignments(getPathInTree(object)).stream())
+                .map(PartitionPath.Assignment::name)
+                .distinct()
+                .toList();
+        return ColumnMatcher.matchNames(names, columns).entrySet().stream()
+                .sorted(Map.Entry.comparingByValue())
+                .map(entry -> entry.getKey().name())
+                .toList();
+    }
+
+    /** New files may add columns, and widen their types. */
+    @Override
+    public Shape describeShape(@Nullable TableMetadata table) {
+        if (table == null) {
+            if (objectsByKey.isEmpty()) {
+                throw new NyalaException(SqlState.UNDEFINED_FILE, "location \"" + root + "\" has no data files");
+            }
+            return inference.apply(new TreeDescription(
+                    readSchemas(objectsByKey.values()),
+                    objectsByKey.values().stream().map(this::getPathInTree).toList()));
+        }
+        List<Column> columns = new ArrayList<>(table.getColumns());
+        Collection<ObjectInfo> newObjects = listNewObjects(table);
+        if (!newObjects.isEmpty() && !definition.isEnabled(ExternalDefinition.HAS_DECLARED_COLUMNS)) {
+            List<Column> inferred = inference
+                    .apply(new TreeDescription(readSchemas(newObjects), List.of()))
+                    .columns();
+            Map<Column, Integer> indexes =
+                    ColumnMatcher.matchNames(inferred.stream().map(Column::name).toList(), columns);
+            indexes.forEach((column, index) -> {
+                DataType type = inferred.get(index).type();
+                if (!table.getPartitionKey().contains(column)
+                        && !TypeWidening.isWidening(type, column.type())
+                        && TypeWidening.isWidening(column.type(), type)) {
+                    columns.set(columns.indexOf(column), new Column(column.id(), column.name(), type, false));
+                }
+            });
+            int nextId = table.getNextColumnId();
+            for (int index = 0; index < inferred.size(); index++) {
+                if (!indexes.containsValue(index)) {
+                    columns.add(new Column(
+                            nextId++,
+                            inferred.get(index).name(),
+                            inferred.get(index).type(),
+                            false));
+                }
+            }
+        }
+        return new Shape(
+                columns, table.getPartitionKey().stream().map(Column::name).toList());
+    }
+
+    @Override
+    public Difference compareFiles(TableMetadata table, SourceStatistics statistics) {
+        WriteLayout layout = WriteLayout.of(table);
+        return new Difference(
+                table.streamFiles()
+                        .filter(file -> !objectsByKey.containsKey(getKey(file)))
+                        .map(DataFile::fileId)
+                        .toList(),
+                context.mapConcurrently(
+                        listNewObjects(table),
+                        object -> readFooter(object, footer -> describeFile(object, footer, layout, statistics))),
+                ByteString.EMPTY);
+    }
+
+    private Collection<ObjectInfo> listNewObjects(TableMetadata table) {
+        Map<FileKey, ObjectInfo> newObjects = new LinkedHashMap<>(objectsByKey);
+        table.streamFiles().map(ParquetTree::getKey).forEach(newObjects::remove);
+        return newObjects.values();
+    }
+
+    private SortedMap<String, FileSchema> readSchemas(Collection<ObjectInfo> objects) {
+        Map<FileSchema, String> urlsBySchema = new ConcurrentHashMap<>();
+        context.mapConcurrently(
+                objects,
+                object -> readFooter(
+                        object,
+                        footer -> urlsBySchema.merge(
+                                UnannotatedStrings.inferSchema(footer),
+                                object.url().toString(),
+                                BinaryOperator.minBy(Comparator.<String>naturalOrder()))));
+        SortedMap<String, FileSchema> schemasByUrl = new TreeMap<>();
+        urlsBySchema.forEach((schema, url) -> schemasByUrl.put(url, schema));
+        return schemasByUrl;
+    }
+
+    private <T> T readFooter(ObjectInfo object, Function<ParquetFooter, T> reader) {
+        return context.readFile(object, file -> {
+            if (!definition.isEnabled(ExternalDefinition.ALL_FILES_CURRENT)) {
+                TableFormats.checkDataFile(object.url().key(), file.footer().origin());
+            }
+            return reader.apply(file.footer());
+        });
+    }
+
+    private AddedFile describeFile(
+            ObjectInfo object, ParquetFooter footer, WriteLayout layout, SourceStatistics statistics) {
+        Map<Column, FileColumn.Supported> matches =
+                ColumnMatcher.matchColumns(footer.schema(), layout.columns(), ANY_COLUMNS);
+        Map<Column, SourceStatistics.ColumnSummary> summaries = new HashMap<>();
+        Map<Integer, String> names = new HashMap<>();
+        matches.forEach((column, stored) -> {
+            ColumnMatcher.checkJsonbWriter(column, stored, footer);
+            summaries.put(column, summarizeColumn(footer, stored, column.type()));
+            if (!layout.partitionKey().contains(column)) {
+                names.put(column.id(), stored.name());
+                String options = ReadOptions.formatOptions(
+                        stored, stored.getType(), footer.origin().findWriterZone(stored, column.type()));
+                options = definition.isEnabled(ExternalDefinition.ALLOW_ROUNDING)
+                        ? options
+                        : ReadOptions.addExactOption(options);
+                if (options != null) {
+                    names.put(ColumnMapping.getReadOptionsKey(column.id()), options);
+                }
+            }
+        });
+        long rowCount = footer.getRowCount();
+        SourceStatistics.ColumnSummary absent = new SourceStatistics.ColumnSummary(ValueBounds.ONLY_NULL, rowCount);
+        return new AddedFile(
+                encodeSource(object),
+                object.sizeBytes(),
+                rowCount,
+                mappings.intern(new ColumnMapping(names)),
+                parsePartitionValues(object, layout, summaries),
+                statistics.addFile(rowCount, layout.boundColumnIds(), column -> summaries.getOrDefault(column, absent)),
+                new RoaringBitmap());
+    }
+
+    private List<Object> parsePartitionValues(
+            ObjectInfo object, WriteLayout layout, Map<Column, SourceStatistics.ColumnSummary> summaries) {
+        Map<Column, Object> values = PartitionPath.parseValues(
+                PartitionPath.parseAssignments(getPathInTree(object)), layout.columns(), valueParser);
+        for (Column column : layout.columns()) {
+            SourceStatistics.ColumnSummary summary = summaries.get(column);
+            boolean isKey = layout.partitionKey().contains(column);
+            if (isKey && !values.containsKey(column)) {
+                throw createLayoutError("no directory of its path gives partition key column \"%s\"", column);
+            } else if (isKey && summary != null && hasOtherValue(summary, values.get(column))) {
+                throw createLayoutError(
+                        "its values of partition key column \"%s\" differ from that of its directory", column);
+            } else if (!isKey && summary == null && values.containsKey(column)) {
+                throw createLayoutError(
+                        "only a directory gives its column \"%s\", which is not in the partition key", column);
+            }
+        }
+        return Arrays.asList(layout.partitionKey().stream().map(values::get).toArray());
+    }
+
+    private static NyalaException createLayoutError(String problem, Column column) {
+        return new NyalaException(SqlState.DATA_EXCEPTION, problem.replace("%s", column.name()))
+                .withHint(
+                        "Move the file, or create the table with a column list and another PARTITIONED BY, which may be empty.");
+    }
+
+    private static boolean hasOtherValue(SourceStatistics.ColumnSummary summary, @Nullable Object value) {
+        Object expected = ValueBounds.ofValue(value).minimum();
+        return (value != null && summary.nullCount() > 0)
+                || Stream.of(summary.bounds().minimum(), summary.bounds().maximum())
+                        .anyMatch(bound -> bound != null && Values.compareValues(bound, expected) != 0);
+    }
+
+    /** Throws unless type can hold the values of stored. */
+    private static SourceStatistics.ColumnSummary summarizeColumn(
+            ParquetFooter footer, FileColumn.Supported stored, DataType type) {
+        ColumnReader reader = new ColumnReader(stored, type);
+        return new SourceStatistics.ColumnSummary(
+                footer.rowGroups().stream()
+                        .map(reader::getBounds)
+                        .reduce(ValueBounds::mergeBounds)
+                        .orElse(ValueBounds.ONLY_NULL),
+                stored instanceof FileColumn.Leaf leaf
+                        ? footer.rowGroups().stream()
+                                .mapToLong(rowGroup -> Math.max(
+                                        0,
+                                        rowGroup.chunks().get(leaf.chunkIndex()).nullCount()))
+                                .sum()
+                        : 0);
+    }
+
+    private String getPathInTree(ObjectInfo object) {
+        return PartitionPath.extendToTableRoot(
+                object.url().key(), object.url().key().substring(root.key().length()));
+    }
+
+    private ByteString encodeSource(ObjectInfo object) {
+        int revision = definition.isEnabled(ExternalDefinition.ALLOW_ROUNDING) ? 1 : 0;
+        return new ExternalSource(object.url().toString(), object.version(), revision, Map.of()).encodeSource();
+    }
+
+    private static FileKey getKey(DataFile file) {
+        return new FileKey(file.externalSource(), file.sizeBytes());
+    }
+}

@@ -1,0 +1,128 @@
+package io.nyala.parquet.footer;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.parquet.ParquetFormatException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a column and its nested fields by their Parquet field ids, as Iceberg does, and gives them their current names.
+ *
+ * @param fields the column, and then the fields of its structs and the keys and values of its maps
+ */
+public record FieldProjection(List<Field> fields) {
+    /**
+     * @param parentId the enclosing field; the element of a list is no field
+     * @param fileNames the names that identify the field in a file without field ids
+     */
+    public record Field(int parentId, int id, String name, List<String> fileNames) {}
+
+    static FieldProjection parseProjection(String text) {
+        List<Field> fields = new ArrayList<>();
+        for (String fieldText : text.split(";", -1)) {
+            List<String> parts = Arrays.stream(fieldText.split(":", -1))
+                    .map(part -> URLDecoder.decode(part, StandardCharsets.UTF_8))
+                    .toList();
+            fields.add(new Field(
+                    Integer.parseInt(parts.get(0)),
+                    Integer.parseInt(parts.get(1)),
+                    parts.get(2),
+                    parts.subList(3, parts.size())));
+        }
+        return new FieldProjection(fields);
+    }
+
+    String formatProjection() {
+        return fields.stream()
+                .map(field -> Stream.concat(
+                                Stream.of(Integer.toString(field.parentId), Integer.toString(field.id), field.name),
+                                field.fileNames.stream())
+                        .map(part -> URLEncoder.encode(part, StandardCharsets.UTF_8))
+                        .collect(Collectors.joining(":")))
+                .collect(Collectors.joining(";"));
+    }
+
+    /** Returns null if the file lacks the column. */
+    FileColumn.@Nullable Supported findColumn(FileSchema schema) {
+        return switch (findChild(schema, List.of(), schema.columns(), fields.getFirst())) {
+            case null -> null;
+            case FileColumn.Supported column ->
+                projectColumn(schema, List.of(column.name()), column, fields.getFirst().id);
+            case FileColumn.Unsupported column ->
+                throw new NyalaException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "column \"" + column.name() + "\" is " + column.description() + ", which is not supported");
+        };
+    }
+
+    private FileColumn.Supported projectColumn(
+            FileSchema schema, List<String> path, FileColumn.Supported column, int fieldId) {
+        if (column instanceof FileColumn.Repeated list) {
+            return new FileColumn.Repeated(
+                    list.name(),
+                    list.presentLevel(),
+                    list.isMap(),
+                    projectColumn(schema, path, list.element(), fieldId));
+        } else if (column instanceof FileColumn.Struct struct) {
+            List<Field> children =
+                    fields.stream().filter(field -> field.parentId == fieldId).toList();
+            List<FileColumn.Supported> projected = new ArrayList<>();
+            for (Field child : children) {
+                int index = findIndex(schema, path, struct.fieldNames(), child);
+                projected.add(
+                        index < 0
+                                ? new FileColumn.Absent(
+                                        child.name, struct.listLeaves().getFirst())
+                                : projectColumn(
+                                        schema,
+                                        appendName(path, struct.fieldNames().get(index)),
+                                        struct.fields().get(index),
+                                        child.id));
+            }
+            return new FileColumn.Struct(
+                    struct.name(),
+                    struct.presentLevel(),
+                    children.stream().map(Field::name).toList(),
+                    projected);
+        }
+        return column;
+    }
+
+    private static @Nullable FileColumn findChild(
+            FileSchema schema, List<String> path, List<FileColumn> columns, Field field) {
+        int index =
+                findIndex(schema, path, columns.stream().map(FileColumn::name).toList(), field);
+        return index < 0 ? null : columns.get(index);
+    }
+
+    /** Returns the index of field among the children of path, which have names, or -1. */
+    private static int findIndex(FileSchema schema, List<String> path, List<String> names, Field field) {
+        boolean hasIds = !schema.fieldIdsByPath().isEmpty();
+        ParquetFormatException.checkFormat(
+                hasIds || !field.fileNames.isEmpty(),
+                "it has no field ids, and its table has no name mapping for field " + field.id);
+        for (int index = 0; index < names.size(); index++) {
+            if (hasIds
+                    ? Objects.equals(schema.fieldIdsByPath().get(appendName(path, names.get(index))), field.id)
+                    : field.fileNames.contains(names.get(index))) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    private static List<String> appendName(List<String> path, String name) {
+        List<String> result = new ArrayList<>(path);
+        result.add(name);
+        return result;
+    }
+}

@@ -1,0 +1,160 @@
+package io.nyala.coordinator.statement.external;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.copy.ExactText;
+import io.nyala.coordinator.copy.LoadWarnings;
+import io.nyala.coordinator.inference.TableInference;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.statement.definition.Definitions;
+import io.nyala.external.iceberg.IcebergCatalogs;
+import io.nyala.external.iceberg.IcebergSource;
+import io.nyala.external.table.AddedFile;
+import io.nyala.external.table.ColumnChanges;
+import io.nyala.external.table.ExternalDefinition;
+import io.nyala.external.table.ParquetTree;
+import io.nyala.external.table.RefreshContext;
+import io.nyala.external.table.RefreshState;
+import io.nyala.external.table.SourceStatistics;
+import io.nyala.external.table.TableSource;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.statistics.WriteStatistics;
+import io.nyala.parser.ast.QualifiedName;
+import io.nyala.storage.importing.ColumnCoverage;
+import io.nyala.storage.importing.TreeDescription;
+import io.nyala.storage.write.FileIdRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the changes that make an external table equal to its source to a transaction. Confined to the session's thread. */
+final class TableRefresher implements AutoCloseable {
+    private final StatementContext context;
+    private final ExternalDefinition definition;
+    private final LoadWarnings warnings = new LoadWarnings();
+    private final AtomicBoolean isClosed = new AtomicBoolean();
+    private final RefreshContext refresh;
+
+    TableRefresher(StatementContext context, ExternalDefinition definition) {
+        this.context = context;
+        this.definition = definition;
+        refresh = new RefreshContext(
+                Objects.requireNonNull(context.getSession().getServices().externalFiles()),
+                warnings::addWarning,
+                () -> {
+                    if (isClosed.get()) {
+                        throw new CancellationException("the statement has ended");
+                    }
+                });
+    }
+
+    /**
+     * @param declaredColumns empty if the source determines the columns
+     * @param declaredKey null if the source determines the partition key
+     */
+    void createTable(QualifiedName name, List<Column> declaredColumns, @Nullable List<String> declaredKey) {
+        TableSource source = runCancellable(this::openSource);
+        TableSource.Shape shape = runCancellable(() -> source instanceof ParquetTree tree && !declaredColumns.isEmpty()
+                ? new TableSource.Shape(declaredColumns, tree.findPartitionKey(declaredColumns))
+                : source.describeShape(null));
+        int tableId = Definitions.createTable(
+                        context,
+                        name,
+                        shape.columns(),
+                        declaredKey == null ? shape.partitionKey() : declaredKey,
+                        List.of())
+                .getId();
+        context.addChange(
+                new Change.SetExtension(tableId, Extension.TABLE_EXTERNAL_DEFINITION, definition.encodeDefinition()));
+        refreshFiles(tableId, source, true);
+    }
+
+    /** Returns whether it has added any change. */
+    boolean refreshTable(TableMetadata table) {
+        TableSource source = runCancellable(this::openSource);
+        List<Change> changes = ColumnChanges.listChanges(
+                table, runCancellable(() -> source.describeShape(table)).columns());
+        if (!changes.isEmpty()) {
+            context.addRefreshChanges(changes);
+        }
+        return refreshFiles(table.getId(), source, !changes.isEmpty());
+    }
+
+    List<String> listNamespaceTables() {
+        return runCancellable(() -> IcebergCatalogs.listTables(refresh.getStores(), definition));
+    }
+
+    @Override
+    public void close() {
+        isClosed.set(true);
+        warnings.sendWarnings(context.getSession());
+    }
+
+    private boolean refreshFiles(int tableId, TableSource source, boolean hasOtherChanges) {
+        TableMetadata table =
+                context.getScope().getSnapshot().findTable(tableId).orElseThrow();
+        SourceStatistics statistics = new SourceStatistics(table);
+        TableSource.Difference difference = runCancellable(() -> source.compareFiles(table, statistics));
+        List<Change> changes = new ArrayList<>();
+        if (!difference.removedFileIds().isEmpty()) {
+            changes.add(new Change.DeleteFiles(tableId, difference.removedFileIds()));
+        }
+        if (!difference.addedFiles().isEmpty()) {
+            changes.addAll(addFiles(
+                    tableId,
+                    difference.addedFiles(),
+                    runCancellable(() -> statistics.buildStatistics(refresh, difference.addedFiles()))));
+        }
+        if (changes.isEmpty()
+                && !hasOtherChanges
+                && difference.state().equals(RefreshState.readState(table).sourceState())) {
+            return false;
+        }
+        changes.addFirst(RefreshState.createUpdate(table, difference.state()));
+        context.addRefreshChanges(changes);
+        return true;
+    }
+
+    private List<Change> addFiles(int tableId, List<AddedFile> addedFiles, WriteStatistics statistics) {
+        if (addedFiles.stream().anyMatch(file -> !file.deletedRows().isEmpty())) {
+            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "Iceberg delete files are not supported");
+        }
+        long writeId = context.getSession().getCatalogCalls().beginWrite();
+        context.getTransaction().getOpenWrites().addWrite(writeId);
+        FileIdRange fileIds = new FileIdRange(writeId);
+        List<NewFile> files = addedFiles.stream()
+                .map(file -> file.toNewFile(fileIds.allocateFileId()))
+                .toList();
+        return List.of(new Change.AddFiles(tableId, files, statistics));
+    }
+
+    private TableSource openSource() {
+        return definition.isIceberg()
+                ? new IcebergSource(refresh, definition)
+                : new ParquetTree(refresh, definition, this::inferShape, ExactText::parseValue);
+    }
+
+    private TableSource.Shape inferShape(TreeDescription tree) {
+        TableInference inference = TableInference.ofTree(
+                tree,
+                ColumnCoverage.parseOption(
+                        definition.getText(ExternalDefinition.EXCLUDE_COLUMNS), warnings::addWarning));
+        return new TableSource.Shape(inference.getColumns(), inference.getPartitionKey());
+    }
+
+    private <T> T runCancellable(Supplier<T> task) {
+        return context.awaitResult(CompletableFuture.supplyAsync(
+                task,
+                runnable ->
+                        Thread.ofPlatform().daemon().name("external-refresh").start(runnable)));
+    }
+}

@@ -1,0 +1,280 @@
+package io.nyala.testing.lake;
+
+import static io.nyala.testing.lake.IcebergTables.appendRow;
+import static io.nyala.testing.lake.IcebergTables.createRecord;
+import static org.apache.iceberg.types.Types.NestedField.optional;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.common.PortReservation;
+import io.nyala.testing.harness.Await;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableUtil;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.Literal;
+import org.apache.iceberg.jdbc.JdbcCatalog;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.rest.RESTCatalogAdapter;
+import org.apache.iceberg.rest.RESTCatalogServlet;
+import org.apache.iceberg.types.Types;
+import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
+import org.eclipse.jetty.ee10.servlet.ServletHolder;
+import org.eclipse.jetty.server.Server;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Tables that Iceberg's own library has written, by their metadata files and through its REST catalog server. */
+class IcebergTest extends LakeTestBase {
+    private static final Schema SCHEMA = new Schema(
+            optional(1, "id", Types.IntegerType.get()),
+            optional(2, "code", Types.StringType.get()),
+            optional(3, "region", Types.StringType.get()));
+    private static final PartitionSpec BY_REGION =
+            PartitionSpec.builderFor(SCHEMA).identity("region").build();
+
+    private static JdbcCatalog catalog;
+    private static PortReservation ports;
+    private static Server server;
+
+    @BeforeAll
+    static void startServers() throws Exception {
+        catalog = new JdbcCatalog();
+        catalog.initialize(
+                "backend",
+                Map.of(
+                        "uri",
+                        "jdbc:sqlite:" + root.resolve("catalog.db"),
+                        "jdbc.schema-version",
+                        "V1",
+                        "clients",
+                        "1",
+                        "warehouse",
+                        root.resolve("lake").toString(),
+                        "io-impl",
+                        IcebergTables.LocalFileIo.class.getName()));
+        ServletContextHandler handler = new ServletContextHandler();
+        handler.addServlet(new ServletHolder(new RESTCatalogServlet(new RESTCatalogAdapter(catalog))), "/*");
+        ports = PortReservation.reservePorts(1);
+        server = new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getBasePort()));
+        server.setHandler(handler);
+        server.start();
+        startCluster(2, "catalog.rest.uri=http://127.0.0.1:" + ports.getBasePort(), Map.of());
+    }
+
+    @AfterAll
+    static void stopServers() throws Exception {
+        server.stop();
+        ports.close();
+        catalog.close();
+    }
+
+    @Test
+    void followsSchemaAndPartitionEvolutionByFieldId() throws Exception {
+        Table table = createTable("t", SCHEMA, BY_REGION, 3);
+        DataFile firstFile = appendRow(table, 1, "a", "north");
+        execute(formatCreate("t"));
+        table.updateSpec()
+                .removeField("region")
+                .addField(Expressions.truncate("id", 10))
+                .commit();
+        appendRow(table, 12, "b", "south");
+        table.updateSchema()
+                .renameColumn("code", "old_code")
+                .updateColumn("id", Types.LongType.get())
+                .commit();
+        table.updateSchema()
+                .addColumn("code", Types.StringType.get())
+                .addColumn("depot", Types.IntegerType.get(), Literal.of(9))
+                .commit();
+        appendRow(table, 5_000_000_000L, "c", "north", "new", 1);
+        execute("REFRESH TABLE t");
+        assertThat(queryRows("SELECT id, old_code, region, code, depot FROM t ORDER BY id"))
+                .containsExactly("1|a|north|null|9", "12|b|south|null|9", "5000000000|c|north|new|1");
+        assertThat(queryRows("SELECT id FROM t WHERE depot = 9 AND region = 'north'"))
+                .containsExactly("1");
+
+        table.updateSchema().deleteColumn("code").commit();
+        table.updateSchema().addColumn("code", Types.StringType.get()).commit();
+        assertRefreshMatches(table, 3);
+        table.newDelete().deleteFile(firstFile).commit();
+        assertRefreshMatches(table, 2);
+        assertThat(queryRows("EXPLAIN SELECT * FROM t WHERE region = 'south'").toString())
+                .contains("files: 1 of 2");
+    }
+
+    @Test
+    void readsEveryTypeAndRenamedNestedFields() throws Exception {
+        List<Types.NestedField> columns = new ArrayList<>();
+        for (String type :
+                "boolean long float double decimal(30,2) date time timestamp timestamptz uuid binary fixed[1]"
+                        .split(" ", -1)) {
+            columns.add(optional(columns.size() + 1, "c" + columns.size(), Types.fromPrimitiveString(type)));
+        }
+        Types.StructType stop = Types.StructType.of(
+                optional(31, "a", Types.IntegerType.get()), optional(32, "b", Types.IntegerType.get()));
+        columns.add(optional(20, "stops", Types.ListType.ofOptional(30, stop)));
+        columns.add(optional(
+                21, "tags", Types.MapType.ofOptional(40, 41, Types.StringType.get(), Types.IntegerType.get())));
+        Table table = createTable("t", new Schema(columns), PartitionSpec.unpartitioned(), 2);
+        appendRow(
+                table,
+                true,
+                -1L,
+                0.5f,
+                Double.NaN,
+                new BigDecimal("-12.34"),
+                LocalDate.of(1500, 1, 2),
+                LocalTime.of(3, 4),
+                LocalDateTime.of(2026, 1, 2, 3, 4),
+                OffsetDateTime.parse("2026-01-02T03:04:00+01:00"),
+                new UUID(-1, 1),
+                ByteBuffer.wrap(new byte[] {0}),
+                new byte[] {1},
+                List.of(createRecord(stop, 1, 2)),
+                Map.of("k", 3));
+        execute("SET TimeZone = 'UTC'; " + formatCreate("t"));
+        assertThat(
+                        queryRows(
+                                "SELECT c0, c1, c2, c3, c4, c5::text, c6, c7, c8::text, c9, c10, c11, (stops[1]).a, tags['k'] FROM t WHERE c3 > 1 AND c4 = -12.34 AND c5 = '1500-01-02' AND c8 = '2026-01-02 02:04'"))
+                .containsExactly(
+                        "t|-1|0.5|NaN|-12.34|1500-01-02|03:04:00|2026-01-02 03:04:00|2026-01-02 02:04:00+00|ffffffff-ffff-ffff-0000-000000000001|\\x00|\\x01|1|3");
+
+        table.updateSchema().deleteColumn("stops.a").commit();
+        table.updateSchema().renameColumn("stops.b", "a").commit();
+        table.updateSchema().addColumn("stops", "b", Types.IntegerType.get()).commit();
+        execute("REFRESH TABLE t");
+        assertThat(queryRows("SELECT (stops[1]).a, (stops[1]).b FROM t")).containsExactly("2|null");
+        table.updateSchema().renameColumn("stops.a", "z").commit();
+        execute("REFRESH TABLE t");
+        assertThat(queryRows("SELECT (stops[1]).z FROM t")).containsExactly("2");
+    }
+
+    @Test
+    void migratedHiveFilesUseTheNameMappingAndPartitionValues() throws Exception {
+        Table table = createTable("t", SCHEMA, BY_REGION, 1);
+        addFile(table, writeParquet(directory.resolve("hive/a.parquet"), "SELECT 'a' AS code, 1 AS id"));
+        assertThatThrownBy(() -> execute(formatCreate("t") + "; TABLE t")).hasMessageContaining("no name mapping");
+        table.updateProperties()
+                .set("schema.name-mapping.default", NameMappingParser.toJson(MappingUtil.create(table.schema())))
+                .commit();
+        table.updateSchema().renameColumn("code", "label").commit();
+        execute(formatCreate("t"));
+        assertThat(queryRows("SELECT id, label, region FROM t WHERE region = 'west'"))
+                .containsExactly("1|a|west");
+    }
+
+    @Test
+    void metadataFileIsOneVersionAndAHintIsFollowed() throws Exception {
+        Table table = createTable("t", SCHEMA, BY_REGION, 2);
+        String create = "CREATE EXTERNAL TABLE %s STORED AS ICEBERG LOCATION 'file://%s'";
+        assertFails(create.formatted("hinted", table.location()), "58P01").hasMessageContaining("version-hint.text");
+        Path first = Path.of(TableUtil.metadataFileLocation(table));
+        Files.copy(first, first.resolveSibling("v1.metadata.json"));
+        Files.writeString(first.resolveSibling("version-hint.text"), "1");
+        execute(create.formatted("hinted", table.location()) + "; " + create.formatted("t", first));
+
+        appendRow(table, 1, "a", "north");
+        Files.copy(Path.of(TableUtil.metadataFileLocation(table)), first.resolveSibling("v2.metadata.json"));
+        assertThat(execute("REFRESH TABLE t; REFRESH TABLE hinted"))
+                .singleElement()
+                .asString()
+                .contains("SET LOCATION");
+        assertThat(queryRows("TABLE t")).isEmpty();
+        execute("ALTER EXTERNAL TABLE t SET LOCATION 'file://" + TableUtil.metadataFileLocation(table) + "'");
+        assertThat(queryRows("TABLE t UNION ALL TABLE hinted")).containsExactly("1|a|north", "1|a|north");
+    }
+
+    @Test
+    void schemaMirrorsANamespaceAndIsReadWithoutTheCatalog() throws Exception {
+        appendRow(createTable("first", SCHEMA, BY_REGION, 2), 1, "a", "north");
+        createTable(
+                "variants", new Schema(optional(1, "v", Types.VariantType.get())), PartitionSpec.unpartitioned(), 3);
+        addFile(createTable("orc", SCHEMA, BY_REGION, 2), Files.writeString(directory.resolve("a.orc"), "ORC"));
+        addFile(
+                createTable("outside", SCHEMA, BY_REGION, 2),
+                writeParquet(root.resolve("private/a.parquet"), "SELECT 1 AS id"));
+        assertThat(execute("CREATE EXTERNAL SCHEMA lake FROM ICEBERG CATALOG rest NAMESPACE '" + schemaName + "'"))
+                .satisfiesExactly(
+                        warning -> assertThat(warning).contains("\"orc\"", "format ORC"),
+                        warning -> assertThat(warning).contains("\"outside\"", "not in external-locations"),
+                        warning -> assertThat(warning).contains("\"variants\"", "type variant"));
+        server.stop();
+        try {
+            assertFails("REFRESH TABLE lake.first", "58000")
+                    .hasMessageContaining("catalog \"rest\"")
+                    .hasMessageNotContaining("127.0.0.1");
+            assertThat(queryRows("TABLE lake.first")).containsExactly("1|a|north");
+        } finally {
+            server.start();
+        }
+        catalog.renameTable(TableIdentifier.of(schemaName, "first"), TableIdentifier.of(schemaName, "Second"));
+        execute("REFRESH SCHEMA lake");
+        assertThat(queryRows("SELECT table_name FROM information_schema.tables WHERE table_schema = 'lake'"))
+                .containsExactly("second");
+        execute("DROP SCHEMA lake CASCADE");
+
+        execute("CREATE EXTERNAL SCHEMA lake FROM ICEBERG CATALOG rest NAMESPACE '" + schemaName
+                + "' WITH (refresh_interval = '1 s')");
+        appendRow(createTable("third", SCHEMA, BY_REGION, 2), 3, "c", "north");
+        Await.waitUntil(
+                "the new table",
+                () -> queryRows("SELECT to_regclass('lake.third') IS NOT NULL").contains("t")
+                        && !queryRows("TABLE lake.third").isEmpty());
+        execute("DROP SCHEMA lake CASCADE");
+        assertFails("CREATE EXTERNAL SCHEMA lake FROM ICEBERG CATALOG other NAMESPACE 'a'", "F0000")
+                .hasMessageContaining("catalog.other.uri");
+    }
+
+    private void assertRefreshMatches(Table table, int expectedRowCount) throws Exception {
+        execute("REFRESH TABLE t");
+        assertThat(queryRows("SELECT count(*) FROM t")).containsExactly(Integer.toString(expectedRowCount));
+        assertThat(queryRows("TABLE t").stream().sorted().toList())
+                .isEqualTo(IcebergTables.readRows(table).stream().sorted().toList());
+    }
+
+    private Table createTable(String name, Schema schema, PartitionSpec spec, int formatVersion) {
+        return catalog.createTable(
+                TableIdentifier.of(schemaName, name),
+                schema,
+                spec,
+                Map.of("format-version", Integer.toString(formatVersion)));
+    }
+
+    private static void addFile(Table table, Path file) throws IOException {
+        table.newAppend()
+                .appendFile(DataFiles.builder(table.spec())
+                        .withPath(file.toString())
+                        .withFileSizeInBytes(Files.size(file))
+                        .withRecordCount(1)
+                        .withPartitionPath("region=west")
+                        .build())
+                .commit();
+    }
+
+    private String formatCreate(String name) {
+        return "CREATE EXTERNAL TABLE %s STORED AS ICEBERG CATALOG rest NAMESPACE '%s' TABLE '%s'"
+                .formatted(name, schemaName, name);
+    }
+}
