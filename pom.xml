@@ -422,7 +422,7 @@
             <artifactId>maven-surefire-plugin</artifactId>
             <configuration>
               <excludes>
-                <exclude>%regex[io/nyala/(benchmark|testing/(client|fault|simulation))/.*]</exclude>
+                <exclude>%regex[io/nyala/(benchmark|testing/(client|fault|lake|simulation))/.*]</exclude>
                 <exclude>%regex[io/nyala/testing/sql/(benchmark|cache|function|random|synthetic|tpcds|tpch)/.*]</exclude>
                 <exclude>%regex[io/nyala/(catalog|testing/sql)/[^/]*]</exclude>
                 <exclude>%regex[.*/harness/(CommandLine|LoginGuess|RollingRestart|Web\w+)Test.*]</exclude>
