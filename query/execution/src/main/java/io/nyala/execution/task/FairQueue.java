@@ -21,6 +21,8 @@ final class FairQueue<T> {
     /** A role that uses less than this part of one thread keeps its credit, however many roles are busy. */
     private static final int FREE_SHARE_DIVISOR = 20;
 
+    private static final int FULL_LEAD_QUERY_COUNT = 4;
+
     private record Entry<T>(T query, Priority priority, long cpuNanos, long enqueueNanos) {}
 
     private static final class Share<T> {
@@ -36,6 +38,11 @@ final class FairQueue<T> {
         int weight = 1;
 
         private boolean isThrottledTurn;
+
+        /** A role with many waiting queries would use all of MAX_LEAD_NANOS before a newer query of another role runs. */
+        boolean isWithinLead(long minUsedNanos) {
+            return usedNanos - minUsedNanos <= MAX_LEAD_NANOS / Math.ceilDiv(waitingCount, FULL_LEAD_QUERY_COUNT);
+        }
 
         /** Returns false at every second call while the role has queries in commonQueue too, which would otherwise starve. */
         boolean takeThrottledTurn() {
@@ -58,6 +65,9 @@ final class FairQueue<T> {
     private long lastPollNanos;
     private boolean hasIdleThread = true;
 
+    /** The processor time of the slices since the last poll. Threads that the operating system starves repay no more than that. */
+    private long busyNanos;
+
     FairQueue(long nowNanos) {
         lastPollNanos = nowNanos;
     }
@@ -77,7 +87,10 @@ final class FairQueue<T> {
     T pollQuery(long nowNanos) {
         // Time that nobody wanted repays every role's use.
         long elapsedNanos = nowNanos - lastPollNanos;
-        virtualNanos += hasIdleThread ? elapsedNanos : elapsedNanos * minWeight / maxWeight / FREE_SHARE_DIVISOR;
+        virtualNanos += hasIdleThread
+                ? elapsedNanos
+                : Math.min(elapsedNanos, busyNanos) * minWeight / maxWeight / FREE_SHARE_DIVISOR;
+        busyNanos = 0;
         minWeight = Integer.MAX_VALUE;
         maxWeight = 1;
         lastPollNanos = nowNanos;
@@ -102,8 +115,8 @@ final class FairQueue<T> {
             return null;
         }
         virtualNanos = Math.max(virtualNanos, minUsedNanos);
-        long maxUsedNanos = minUsedNanos + MAX_LEAD_NANOS;
-        if (firstThrottled != null && firstThrottled.usedNanos <= maxUsedNanos && firstThrottled.takeThrottledTurn()) {
+
+        if (firstThrottled != null && firstThrottled.isWithinLead(minUsedNanos) && firstThrottled.takeThrottledTurn()) {
             firstThrottled.throttledCount--;
             firstThrottled.waitingCount--;
             return Objects.requireNonNull(firstThrottled.throttledQueue.pollQuery())
@@ -113,7 +126,7 @@ final class FairQueue<T> {
         while (true) {
             Entry<T> entry = Objects.requireNonNull(commonQueue.pollQuery());
             Share<T> share = getShare(entry.priority().roleId());
-            if (share.usedNanos <= maxUsedNanos) {
+            if (share.isWithinLead(minUsedNanos)) {
                 share.waitingCount--;
                 return entry.query();
             }
@@ -133,6 +146,7 @@ final class FairQueue<T> {
     void recordSlice(int roleId, int weight, long sliceNanos) {
         Share<T> share = getShare(roleId);
         share.weight = weight;
+        busyNanos += sliceNanos;
         share.usedNanos += sliceNanos * Math.min(minWeight, weight) / weight;
         commonQueue.recordSlice(roleId, sliceNanos);
     }

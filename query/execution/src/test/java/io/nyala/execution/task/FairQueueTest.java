@@ -37,6 +37,30 @@ class FairQueueTest {
     }
 
     @Test
+    void aLightRoleOvertakesAFloodThatHasJustBegun() {
+        addQueries(200, new Query(1, Lane.SHORT));
+        nowNanos++;
+        Query light = new Query(2, Lane.SHORT);
+        addQueries(1, light);
+
+        assertThat(runSlices(3)).contains(light);
+    }
+
+    @Test
+    void aFloodIsThrottledOnAThreadThatGetsLittleProcessorTime() {
+        addQueries(200, new Query(1, Lane.SHORT));
+        Query light = new Query(2, Lane.SHORT);
+        addQueries(1, light);
+        int lightCount = 0;
+        for (int sliceIndex = 0; sliceIndex < 100; sliceIndex++) {
+            nowNanos += 50 * SLICE_NANOS;
+            lightCount += Collections.frequency(runSlices(1), light);
+        }
+
+        assertThat(lightCount).isBetween(45, 55);
+    }
+
+    @Test
     void threeRolesInDifferentLanesGetEqualShares() {
         List<Query> queries = List.of(new Query(1, Lane.SHORT), new Query(2, Lane.BATCH), new Query(3, Lane.LONG));
         queries.forEach(query -> addQueries(100 / query.roleId(), query));
