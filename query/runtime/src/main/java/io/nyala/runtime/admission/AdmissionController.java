@@ -37,14 +37,16 @@ public final class AdmissionController {
         private final ShareOwner owner;
         private final long roleLimit;
         private final boolean isShort;
+        private final boolean isShortWrite;
         private final CompletableFuture<Void> grantFuture = new CompletableFuture<>();
         /** When it was granted, or else when its role was last at its limit. */
         private long startNanos = clock.getNanos();
 
-        private Slot(ShareOwner owner, long roleLimit, boolean isShort) {
+        private Slot(ShareOwner owner, long roleLimit, boolean isShort, boolean isWrite) {
             this.owner = owner;
             this.roleLimit = roleLimit;
             this.isShort = isShort;
+            isShortWrite = isShort && isWrite;
         }
 
         /** Completes when the query may run, or fails with 53000. Its callbacks must not block. */
@@ -52,12 +54,24 @@ public final class AdmissionController {
             return grantFuture;
         }
 
+        /** @param delayNanos the longest time for which the finished query has waited for a processor on one worker */
+        public void recordDelay(long delayNanos) {
+            if (isShort && !isShortWrite && delayNanos > WriteThrottle.MAX_READ_DELAY_NANOS) {
+                synchronized (AdmissionController.this) {
+                    writeThrottle.recordDelayedRead(owner, clock.getNanos());
+                }
+            }
+        }
+
         /** Returns why the query waits. */
         public String getQueueReason() {
             synchronized (AdmissionController.this) {
-                return isWithinRoleLimit(this)
+                if (!isWithinRoleLimit(this)) {
+                    return "the role is at max_concurrent_queries = " + roleLimit;
+                }
+                return isEligible(this)
                         ? "the coordinator is at its limit of short queries"
-                        : "the role is at max_concurrent_queries = " + roleLimit;
+                        : "the role's writes yield to the reads of other roles";
             }
         }
 
@@ -69,6 +83,7 @@ public final class AdmissionController {
 
     private final MonotonicClock clock;
     private final int processorCount;
+    private final WriteThrottle<Slot> writeThrottle;
     private final BooleanSupplier isClusterSaturated;
     /** In arrival order. */
     private final Set<Slot> waiters = new LinkedHashSet<>();
@@ -81,15 +96,16 @@ public final class AdmissionController {
     public AdmissionController(MonotonicClock clock, int processorCount, BooleanSupplier isClusterSaturated) {
         this.clock = clock;
         this.processorCount = processorCount;
+        writeThrottle = new WriteThrottle<>(processorCount);
         this.isClusterSaturated = isClusterSaturated;
     }
 
     /** @param roleLimit the most queries of owner's role that may run at a time */
-    public synchronized Slot requestSlot(ShareOwner owner, long roleLimit, boolean isShort) {
+    public synchronized Slot requestSlot(ShareOwner owner, long roleLimit, boolean isShort, boolean isWrite) {
         if (isShort && waiters.size() >= MAX_QUEUED_QUERY_COUNT && isQueueFull(owner.roleId())) {
             throw createOverloadError("%d queries are already queued on this worker".formatted(waiters.size()));
         }
-        Slot slot = new Slot(owner, roleLimit, isShort);
+        Slot slot = new Slot(owner, roleLimit, isShort, isWrite);
         waiters.add(slot);
         admitWaiters();
         return slot;
@@ -108,6 +124,9 @@ public final class AdmissionController {
             if (slot.isShort) {
                 laneSlots.add(slot);
             }
+            if (slot.isShortWrite) {
+                writeThrottle.addWrite(slot, slot.owner, nowNanos);
+            }
             slot.grantFuture.complete(null);
         }
     }
@@ -120,6 +139,7 @@ public final class AdmissionController {
     private synchronized void releaseSlot(Slot slot) {
         if (!waiters.remove(slot) && !slot.grantFuture.isCompletedExceptionally()) {
             laneSlots.remove(slot);
+            writeThrottle.removeWrite(slot);
             runningCounts.addAmount(slot.owner, -1);
             admitWaiters();
         }
@@ -137,7 +157,7 @@ public final class AdmissionController {
         Slot next = null;
         for (Iterator<Slot> iterator = waiters.iterator(); iterator.hasNext(); ) {
             Slot slot = iterator.next();
-            if (!isWithinRoleLimit(slot)) {
+            if (!isEligible(slot)) {
                 slot.startNanos = nowNanos;
             } else if (hasCapacity || !slot.isShort || (admitsIdleRole && getRunningCount(slot) == 0)) {
                 next = next == null || runningCounts.compare(slot.owner, next.owner) < 0 ? slot : next;
@@ -158,7 +178,7 @@ public final class AdmissionController {
     /** Beyond its bound, the queue still takes the queries of a role that has less than an equal part of it, up to twice the bound. */
     private boolean isQueueFull(int roleId) {
         List<Integer> roleIds = waiters.stream()
-                .filter(this::isWithinRoleLimit)
+                .filter(this::isEligible)
                 .map(slot -> slot.owner.roleId())
                 .toList();
         return roleIds.size() >= 2 * MAX_QUEUED_QUERY_COUNT
@@ -166,6 +186,11 @@ public final class AdmissionController {
                         && Collections.frequency(roleIds, roleId)
                                         * Set.copyOf(roleIds).size()
                                 >= MAX_QUEUED_QUERY_COUNT);
+    }
+
+    private boolean isEligible(Slot slot) {
+        return isWithinRoleLimit(slot)
+                && (!slot.isShortWrite || writeThrottle.admitsWrite(slot.owner, clock.getNanos()));
     }
 
     private boolean isWithinRoleLimit(Slot slot) {

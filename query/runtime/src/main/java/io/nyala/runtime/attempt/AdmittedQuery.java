@@ -87,7 +87,8 @@ final class AdmittedQuery {
                         .requestSlot(
                                 group.createOwner(role.id()),
                                 RoleLimit.CONCURRENT_QUERIES.getValue(role),
-                                admission == Admission.NONE)) {
+                                admission == Admission.NONE,
+                                request.isWrite())) {
             // Any waiter's poll admits the others, so each polls less often in a long queue.
             waiter.awaitGrant(
                     slot.getGrantFuture(),
@@ -95,8 +96,10 @@ final class AdmittedQuery {
                     Math.min(QUEUE_POLL_NANOS * (1 + services.queuedCount().get()), MAX_QUEUE_POLL_NANOS));
             for (int restartCount = 0; ; restartCount++) {
                 try {
-                    return runAttempts(request.withResources(
+                    QueryResult result = runAttempts(request.withResources(
                             GroupRequests.addGroup(cost.createRequest(role, admission, isRestartable), group)));
+                    slot.recordDelay(result.profile().getMaxStarvedNanos());
+                    return result;
                 } catch (MemoryContentionException e) {
                     if (!isRestartable || restartCount == MAX_RESTART_COUNT) {
                         throw e;

@@ -53,6 +53,13 @@ public record AttemptProfile(
     /** The profile of a statement that ran no attempt. */
     public static final AttemptProfile EMPTY = new AttemptProfile(0, 0, 0, List.of(), 0, 0, 0, 0, Set.of());
 
+    public long getMaxStarvedNanos() {
+        return nodes.stream()
+                .mapToLong(node -> node.statistics().getStarvedNanos())
+                .max()
+                .orElse(0);
+    }
+
     public long sumCpuNanos() {
         return backupCpuNanos
                 + nodes.stream()

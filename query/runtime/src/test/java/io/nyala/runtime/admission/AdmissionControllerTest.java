@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,26 @@ class AdmissionControllerTest {
     private final AtomicLong nowNanos = new AtomicLong();
     private final AtomicBoolean isSaturated = new AtomicBoolean(true);
     private final AdmissionController controller = new AdmissionController(nowNanos::get, 1, isSaturated::get);
+
+    @Test
+    void shortWritesYieldWhileTheReadsOfAnotherRoleAreDelayed() {
+        try (Slot read = requestSlots(1, 1, UNLIMITED, true).getFirst()) {
+            read.recordDelay(WriteThrottle.MAX_READ_DELAY_NANOS + 1);
+        }
+        isSaturated.set(false);
+        List<Slot> writes = IntStream.range(0, 10)
+                .mapToObj(index -> controller.requestSlot(ShareOwner.ofRole(index < 3 ? 1 : 2), UNLIMITED, true, true))
+                .toList();
+        assertThat(writes.subList(0, 4)).allMatch(AdmissionControllerTest::isGranted);
+        assertThat(writes.subList(4, 10)).noneMatch(AdmissionControllerTest::isGranted);
+        assertThat(writes.get(4).getQueueReason()).contains("writes yield");
+
+        writes.get(3).close();
+        assertThat(writes).filteredOn(AdmissionControllerTest::isGranted).hasSize(5);
+        nowNanos.addAndGet(2 * WriteThrottle.INTERVAL_NANOS);
+        controller.admitWaiters();
+        assertThat(writes).filteredOn(AdmissionControllerTest::isGranted).hasSize(9);
+    }
 
     @Test
     void queuesInOrderWhileTheClusterIsSaturated() {
@@ -49,7 +70,7 @@ class AdmissionControllerTest {
     @Test
     void theRoleWithFewerQueriesGoesFirst() {
         List<Slot> slots = requestSlots(50, 1, UNLIMITED, true);
-        Slot other = controller.requestSlot(ShareOwner.ofRole(2), UNLIMITED, true);
+        Slot other = controller.requestSlot(ShareOwner.ofRole(2), UNLIMITED, true, false);
 
         slots.getFirst().close();
         assertThat(isGranted(other)).isTrue();
@@ -61,7 +82,7 @@ class AdmissionControllerTest {
         List<Slot> slots = requestSlots(2 * AdmissionController.MAX_QUEUED_QUERY_COUNT, 1, 1, true);
         nowNanos.addAndGet(2 * AdmissionController.MAX_QUEUE_TIME.toNanos());
 
-        assertThat(isGranted(controller.requestSlot(ShareOwner.ofRole(2), UNLIMITED, true)))
+        assertThat(isGranted(controller.requestSlot(ShareOwner.ofRole(2), UNLIMITED, true, false)))
                 .isTrue();
         assertThat(slots.get(1).getGrantFuture()).isNotDone();
         slots.getFirst().close();
@@ -71,7 +92,7 @@ class AdmissionControllerTest {
     @Test
     void refusesPastTheQueueBoundAndTheQueueTime() {
         List<Slot> slots = requestSlots(4 + AdmissionController.MAX_QUEUED_QUERY_COUNT, 1, UNLIMITED, true);
-        assertThatThrownBy(() -> controller.requestSlot(ShareOwner.ofRole(1), UNLIMITED, true))
+        assertThatThrownBy(() -> controller.requestSlot(ShareOwner.ofRole(1), UNLIMITED, true, false))
                 .hasMessageContaining("the cluster is overloaded");
 
         nowNanos.addAndGet(AdmissionController.MAX_QUEUE_TIME.toNanos() + 1);
@@ -86,12 +107,12 @@ class AdmissionControllerTest {
         assertThat(requestSlots(3, 2, UNLIMITED, true))
                 .extracting(AdmissionControllerTest::isGranted)
                 .containsExactly(true, false, false);
-        assertThatThrownBy(() -> controller.requestSlot(ShareOwner.ofRole(1), UNLIMITED, true))
+        assertThatThrownBy(() -> controller.requestSlot(ShareOwner.ofRole(1), UNLIMITED, true, false))
                 .hasMessageContaining("the cluster is overloaded");
     }
 
     private List<Slot> requestSlots(int slotCount, int roleId, long roleLimit, boolean isShort) {
-        return Stream.generate(() -> controller.requestSlot(ShareOwner.ofRole(roleId), roleLimit, isShort))
+        return Stream.generate(() -> controller.requestSlot(ShareOwner.ofRole(roleId), roleLimit, isShort, false))
                 .limit(slotCount)
                 .toList();
     }
