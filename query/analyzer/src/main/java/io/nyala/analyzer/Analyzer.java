@@ -26,6 +26,7 @@ import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.Statement;
 import io.nyala.parser.ast.TypeName;
+import io.nyala.plan.PlanNode;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -86,6 +87,18 @@ public final class Analyzer {
                 state,
                 QueryAnalyzer.analyzeQuery(
                         Scope.createRoot(state, List.of(expansion)), SqlParser.parseQuery(expansion.getQueryText())));
+    }
+
+    /** Returns the plan of view over all rows of its tables. Checks no privilege and applies no policy. */
+    public PlanNode planUncheckedView(ViewMetadata view) {
+        ViewExpansion expansion = new ViewExpansion(view, context);
+        StatementState state = StatementState.createForPrinting(context, null, QueryAnalyzer::analyzeQuery);
+        return expansion
+                .getLiteralBinder()
+                .bindPlan(QueryAnalyzer.analyzeQuery(
+                                Scope.createRoot(state, List.of(expansion)),
+                                SqlParser.parseQuery(expansion.getQueryText()))
+                        .root());
     }
 
     private static List<ViewColumnType> listColumnTypes(StatementState state, QueryPlan plan) {

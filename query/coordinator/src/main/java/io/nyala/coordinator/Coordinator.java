@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.SessionProvider;
+import io.nyala.coordinator.derived.DerivedDataService;
 import io.nyala.coordinator.security.AuditLog;
 import io.nyala.coordinator.session.ProtocolSession;
 import io.nyala.coordinator.session.SessionServices;
@@ -64,6 +65,8 @@ public final class Coordinator implements SessionProvider {
                         fileStore,
                         new SpoolDirectory(spoolDirectory, memory.results(), spoolLimit)),
                 new PreparedPlans(),
+                new DerivedDataService(
+                        new DerivedDataService.Environment(transport, membership, metadata, fileStore, engine)),
                 new QueryHistory(transport, membership),
                 new AuditLog(),
                 memory,

@@ -20,9 +20,29 @@ public record PlanningContext(
         ColumnAllocator columnAllocator,
         int workerCount,
         long nodeMemoryBytes,
-        Set<OptionalRule> disabledRules) {
+
+        Set<OptionalRule> disabledRules,
+        DerivedData derivedData) {
+    public PlanningContext(
+            MetadataSnapshot snapshot,
+            EvaluationContext evaluationContext,
+            ColumnAllocator columnAllocator,
+            int workerCount,
+            long nodeMemoryBytes,
+            Set<OptionalRule> disabledRules) {
+        this(
+                snapshot,
+                evaluationContext,
+                columnAllocator,
+                workerCount,
+                nodeMemoryBytes,
+                disabledRules,
+                DerivedData.NONE);
+    }
+
     public PlanningContext withAllocator(ColumnAllocator allocator) {
-        return new PlanningContext(snapshot, evaluationContext, allocator, workerCount, nodeMemoryBytes, disabledRules);
+        return new PlanningContext(
+                snapshot, evaluationContext, allocator, workerCount, nodeMemoryBytes, disabledRules, derivedData);
     }
 
     /** Whether to apply a valid rewrite for which the estimates say isBeneficial. */

@@ -53,6 +53,7 @@ final class DefinitionParser {
             case "table", "unlogged" -> new CreateTableParser(tokens, isTemporary).parseStatement();
             case "schema" -> parseCreateSchema(tokens);
             case "index", "unique" -> parseCreateIndex(tokens);
+            case "rollup" -> parseCreateRollup(tokens);
             case "role", "user", "group" -> RoleParser.parseCreateRole(tokens);
             case "policy" -> PolicyParser.parseCreatePolicy(tokens);
             default -> throw createObjectError(tokens, "CREATE");
@@ -129,6 +130,16 @@ final class DefinitionParser {
         return new Statement.CreateView(name, isReplace, columnNames, query, tokens.getTextFrom(firstToken));
     }
 
+    private static Statement parseCreateRollup(TokenStream tokens) {
+        tokens.expectTokens("rollup");
+        boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
+        QualifiedName name = tokens.readQualifiedName();
+        tokens.expectTokens("as");
+        Token firstToken = tokens.peekToken();
+        Query query = QueryParser.parseQuery(tokens);
+        return new Statement.CreateRollup(name, ifNotExists, query, tokens.getTextFrom(firstToken));
+    }
+
     private static Statement parseCreateSchema(TokenStream tokens) {
         tokens.expectTokens("schema");
         boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
@@ -182,7 +193,7 @@ final class DefinitionParser {
         if (tokens.acceptAny("role", "user", "group") != null) {
             return ObjectKind.ROLE;
         }
-        String keyword = tokens.acceptAny("table", "view", "schema", "index");
+        String keyword = tokens.acceptAny("table", "view", "schema", "index", "rollup");
         if (keyword == null) {
             throw createObjectError(tokens, command);
         }

@@ -48,14 +48,7 @@ public final class ExpressionRewrites {
     }
 
     public static TableScan replaceFilter(TableScan scan, Expression filter) {
-        return new TableScan(
-                scan.scanId(),
-                scan.tableId(),
-                scan.tableName(),
-                scan.columns(),
-                filter,
-                scan.outputs(),
-                scan.isReplicated());
+        return scan.withColumns(scan.columns(), filter, scan.outputs());
     }
 
     private static <T> List<T> mapList(List<T> elements, UnaryOperator<T> mapper) {

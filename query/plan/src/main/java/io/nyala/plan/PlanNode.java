@@ -54,6 +54,7 @@ public sealed interface PlanNode {
      * @param scanId unique within a distributed plan, and the key of the scan's files; 0 before fragmentation
      * @param columns every column that filter or outputs use
      * @param isReplicated whether each node of the fragment reads all files, through its small-table cache
+     * @param rollup if present, outputs are its keys and states. filter still refers to the columns of the table
      */
     record TableScan(
             int scanId,
@@ -62,8 +63,42 @@ public sealed interface PlanNode {
             List<ScanColumn> columns,
             Expression filter,
             List<Column> outputs,
-            boolean isReplicated)
+            boolean isReplicated,
+            @Nullable RollupReference rollup)
             implements PlanNode {
+        public TableScan(
+                int scanId,
+                long tableId,
+                String tableName,
+                List<ScanColumn> columns,
+                Expression filter,
+                List<Column> outputs,
+                boolean isReplicated) {
+            this(scanId, tableId, tableName, columns, filter, outputs, isReplicated, null);
+        }
+
+        /** Returns a scan of the same rows with other columns and another filter. */
+        public TableScan withColumns(List<ScanColumn> newColumns, Expression newFilter, List<Column> newOutputs) {
+            return new TableScan(scanId, tableId, tableName, newColumns, newFilter, newOutputs, isReplicated, rollup);
+        }
+
+        /** Returns the estimated number of rows that the scan reads for each row of its files. */
+        public double getReadRowShare() {
+            return rollup == null ? 1 : Math.scalb(1.0, -rollup.reductionLog2());
+        }
+
+        /** Returns the table columns on which the rows depend. */
+        public List<Integer> listTableColumnIds() {
+            if (rollup != null) {
+                return rollup.tableColumnIds();
+            }
+            List<Integer> columnIds = new ArrayList<>(columns.size());
+            for (ScanColumn column : columns) {
+                columnIds.add(column.tableColumnId());
+            }
+            return columnIds;
+        }
+
         @Override
         public List<Column> getOutputColumns() {
             return outputs;

@@ -78,6 +78,9 @@ public final class PlanPrinter {
             case PlanNode.TableScan scan ->
                 (scan.isReplicated() ? "Replicated Scan " : "Scan ")
                         + scan.tableName()
+                        + (scan.rollup() == null
+                                ? ""
+                                : " using rollup " + scan.rollup().name())
                         + formatColumns(scan.outputs())
                         + formatCondition(scan.filter());
             case PlanNode.VirtualScan scan -> "Virtual Scan " + scan.table().getName() + formatColumns(scan.outputs());

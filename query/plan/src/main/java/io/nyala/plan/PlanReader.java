@@ -29,7 +29,8 @@ final class PlanReader extends ExpressionReader {
 
     private PlanNode readNode() throws IOException {
         return switch (readEnum(NodeTag.values())) {
-            case TABLE_SCAN -> readTableScan();
+            case TABLE_SCAN -> readTableScan(false);
+            case ROLLUP_SCAN -> readTableScan(true);
             case VALUES -> new PlanNode.Values(readColumns(), readList(this::readExpressions));
             case FILTER -> new PlanNode.Filter(readNode(), readExpression());
             case PROJECT -> new PlanNode.Project(readNode(), readColumns(), readExpressions());
@@ -84,7 +85,7 @@ final class PlanReader extends ExpressionReader {
                 input.readUInt32());
     }
 
-    private PlanNode readTableScan() throws IOException {
+    private PlanNode readTableScan(boolean hasRollup) throws IOException {
         return new PlanNode.TableScan(
                 input.readUInt32(),
                 input.readInt64(),
@@ -92,7 +93,11 @@ final class PlanReader extends ExpressionReader {
                 readList(this::readScanColumn),
                 readExpression(),
                 readColumns(),
-                input.readBool());
+                input.readBool(),
+                hasRollup
+                        ? new RollupReference(
+                                input.readString(), input.readBytes(), readList(input::readUInt32), input.readUInt32())
+                        : null);
     }
 
     private PlanNode readJoin() throws IOException {

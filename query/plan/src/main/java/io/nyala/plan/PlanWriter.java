@@ -31,7 +31,8 @@ final class PlanWriter extends ExpressionWriter {
             case PlanNode.Unary unary -> writeUnary(unary);
             case PlanNode.TopGroupStep step -> writeTopGroupStep(step);
             case PlanNode.TableScan scan -> {
-                writeEnum(NodeTag.TABLE_SCAN);
+                RollupReference rollup = scan.rollup();
+                writeEnum(rollup == null ? NodeTag.TABLE_SCAN : NodeTag.ROLLUP_SCAN);
                 output.writeUInt32NoTag(scan.scanId());
                 output.writeInt64NoTag(scan.tableId());
                 output.writeStringNoTag(scan.tableName());
@@ -39,6 +40,12 @@ final class PlanWriter extends ExpressionWriter {
                 writeExpression(scan.filter());
                 writeColumns(scan.outputs());
                 output.writeBoolNoTag(scan.isReplicated());
+                if (rollup != null) {
+                    output.writeStringNoTag(rollup.name());
+                    output.writeBytesNoTag(rollup.definition());
+                    writeList(rollup.tableColumnIds(), output::writeUInt32NoTag);
+                    output.writeUInt32NoTag(rollup.reductionLog2());
+                }
             }
             case PlanNode.Values values -> {
                 writeEnum(NodeTag.VALUES);

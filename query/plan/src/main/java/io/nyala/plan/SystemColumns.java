@@ -9,7 +9,14 @@ public final class SystemColumns {
     /** The index of the row in its file. */
     public static final int ROW_INDEX = -2;
 
+    private static final int FIRST_ROLLUP_COLUMN = -1000;
+
     private SystemColumns() {}
+
+    /** Returns the tableColumnId of a computed key or a state of a rollup. The function is its own inverse. */
+    public static int convertRollupColumnIndex(int columnIndex) {
+        return FIRST_ROLLUP_COLUMN - columnIndex;
+    }
 
     public static boolean isSystemColumn(ScanColumn column) {
         return column.tableColumnId() < 0;

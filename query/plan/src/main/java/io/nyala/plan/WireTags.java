@@ -30,7 +30,8 @@ final class WireTags {
         MERGING_REMOTE_SOURCE,
         TOP_GROUP_FILTER,
         GROUP_BOUNDS,
-        CANDIDATE_BUCKETS
+        CANDIDATE_BUCKETS,
+        ROLLUP_SCAN
     }
 
     enum ExpressionTag {

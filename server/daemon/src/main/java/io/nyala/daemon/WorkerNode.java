@@ -44,6 +44,7 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.config.TlsConfig;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.storage.config.StorageConfig;
+import io.nyala.storage.derived.DerivedStore;
 import io.nyala.storage.disk.DiskWatchdog;
 import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.LocalReplicas;
@@ -130,7 +131,8 @@ final class WorkerNode implements Node {
         externalTables = new ExternalTables(settings, disks);
         storage.setExternalFiles(externalTables.getFiles());
         ExecutionConfig executionConfig = createExecutionConfig(settings, disks);
-        engine = context.addResource(new ExecutionEngine(executionConfig, new FileTableAccess(storage)));
+        DerivedStore derivedStore = new DerivedStore(disks);
+        engine = context.addResource(new ExecutionEngine(executionConfig, new FileTableAccess(storage, derivedStore)));
         membership.setPauseSupplier(
                 new PauseEstimator(engine::getReservedBytes, engine.getMemoryPool()::getReservedBytes));
         storage.startCompaction(new LocalWriteRunner(engine));
@@ -147,6 +149,7 @@ final class WorkerNode implements Node {
                         .orElse(DiskLimit.ofFreeSpace(dataDirectory, 4)),
                 externalTables.getFiles());
         externalTables.startRefreshes(context, coordinator.getServices());
+        context.addResource(coordinator.getServices().derivedData().startBuilding(derivedStore));
         storage.startWatchdog(engine.getSpillWatchdog());
         if (spillsToStorageDirectories(settings)) {
             // A blocked disk fails only its own spill files while another one works.

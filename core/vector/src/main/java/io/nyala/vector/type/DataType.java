@@ -262,4 +262,14 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
         }
         return depth;
     }
+
+    /** Whether values that compare equal are identical, unlike 1.0 and 1.00. */
+    public boolean hasExactEquality() {
+        for (DataType child : children) {
+            if (!child.hasExactEquality()) {
+                return false;
+            }
+        }
+        return !kind.isFloatingPoint() && !equals(NUMERIC) && !equals(INTERVAL);
+    }
 }

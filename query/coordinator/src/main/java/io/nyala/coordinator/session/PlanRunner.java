@@ -4,6 +4,7 @@ import io.nyala.analyzer.query.ViewBarriers;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.conflict.ReadSet;
+import io.nyala.coordinator.derived.StatementDerivedData;
 import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.security.PolicyGuard;
 import io.nyala.coordinator.session.StatementContext.Plan;
@@ -12,6 +13,7 @@ import io.nyala.execution.pipeline.RowLimitException;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.relation.TableHistory;
+import io.nyala.optimizer.DerivedData;
 import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlanChecks;
 import io.nyala.optimizer.PlannedQuery;
@@ -35,8 +37,11 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +51,7 @@ public final class PlanRunner implements SourceQuery.Runner {
     private final Session session;
     private final @Nullable PreparedStatement prepared;
     private final Set<Integer> readTableIds = new HashSet<>();
+    private final Map<String, Supplier<String>> mismatchesByRollupName = new TreeMap<>();
 
     PlanRunner(StatementContext statement, Session session, @Nullable PreparedStatement prepared) {
         this.statement = statement;
@@ -89,7 +95,20 @@ public final class PlanRunner implements SourceQuery.Runner {
                 Math.max(
                         1, services.membership().getView().getAvailableWorkers().size()),
                 services.queryMemoryBytes(),
-                session.getSettings().getDisabledRules());
+                session.getSettings().getDisabledRules(),
+                planScope.getSnapshot().getObjects().getObjectsById().isEmpty()
+                                || !session.getSettings().isEnabled(Setting.USE_ROLLUPS)
+                        ? DerivedData.NONE
+                        : new StatementDerivedData(
+                                services.derivedData().getRollups(), planScope.getSnapshot(), mismatchesByRollupName));
+    }
+
+    /** Returns the lines of EXPLAIN that tell why the statement's aggregates have not used a rollup. */
+    public List<String> describeUnusedRollups() {
+        return mismatchesByRollupName.entrySet().stream()
+                .map(entry -> "Rollup %s does not match: %s"
+                        .formatted(entry.getKey(), entry.getValue().get()))
+                .toList();
     }
 
     public RunOptions getRunOptions(boolean isRetryable, boolean isProfiled) {
@@ -145,6 +164,9 @@ public final class PlanRunner implements SourceQuery.Runner {
     }
 
     private QueryResult runAdaptively(Plan plan, RunOptions options) {
+        session.getServices()
+                .derivedData()
+                .recordUses(plan.scope().getSnapshot(), plan.query().plan());
         AdaptivePlanner planner = plan.planner();
         if (planner == null || options.maxAttemptCount() == 1) {
             return runRestricted(plan.query().withChecks(PlanChecks.NONE), plan, options);

@@ -14,6 +14,7 @@ import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.object.CatalogObject;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
@@ -170,9 +171,12 @@ public final class Session {
             }
             CompactionReversal reversal = CompactionReversal.writeCopies(context);
             isCommitUnreported = !current.getWriteQueryIds().isEmpty();
+            List<CatalogObject> derivedObjects = DerivedDataWait.listCreatedObjects(
+                    current.getPendingChanges().getChanges());
             Optional<CommitResult> result = committer.commitTransaction(current, reversal::rebaseChanges);
             settings.clearLocalValues();
             result.ifPresent(this::recordCommit);
+            result.ifPresent(commit -> DerivedDataWait.waitUntilBuilt(this, derivedObjects, commit.version()));
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
             NyalaException error = qualifyError(NyalaException.from(e));
             context.finishStatement(error);
@@ -314,6 +318,7 @@ public final class Session {
                         channel.getProcessId(),
                         services.membership(),
                         services.fileStore(),
+                        services.derivedData(),
                         services.history()));
     }
 

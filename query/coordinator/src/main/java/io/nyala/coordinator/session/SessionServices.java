@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.derived.DerivedDataService;
 import io.nyala.coordinator.security.AuditLog;
 import io.nyala.external.cache.ExternalFiles;
 import io.nyala.health.MembershipService;
@@ -23,6 +24,7 @@ public record SessionServices(
         FileStore fileStore,
         QueryRunner runner,
         PreparedPlans preparedPlans,
+        DerivedDataService derivedData,
         QueryHistory history,
         AuditLog auditLog,
         WorkerMemory memory,

@@ -14,6 +14,7 @@ import io.nyala.coordinator.statement.definition.AlterRelationCommand;
 import io.nyala.coordinator.statement.definition.AlterSchemaCommand;
 import io.nyala.coordinator.statement.definition.CommentCommand;
 import io.nyala.coordinator.statement.definition.CreateIndexCommand;
+import io.nyala.coordinator.statement.definition.CreateRollupCommand;
 import io.nyala.coordinator.statement.definition.CreateSchemaCommand;
 import io.nyala.coordinator.statement.definition.CreateTableAsCommand;
 import io.nyala.coordinator.statement.definition.CreateTableCommand;
@@ -66,6 +67,7 @@ public final class Commands {
             case Statement.LockTables lock -> new LockCommand(lock);
             case Statement.CreateView create -> new CreateViewCommand(create);
             case Statement.CreateSchema create -> new CreateSchemaCommand(create);
+            case Statement.CreateRollup create -> new CreateRollupCommand(create);
             case Statement.CreateIndex create -> new CreateIndexCommand(create);
             case Statement.Drop drop -> new DropCommand(drop);
             case Statement.UndropTable undrop -> new UndropCommand(undrop.name());

@@ -3,6 +3,7 @@ package io.nyala.coordinator.system;
 import io.nyala.analyzer.context.VirtualTableLookup;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.derived.DerivedDataService;
 import io.nyala.coordinator.security.VisibleQueries;
 import io.nyala.function.SessionFunctions;
 import io.nyala.health.MembershipService;
@@ -58,6 +59,7 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
             int processId,
             MembershipService membership,
             ReplicaStatus fileStore,
+            DerivedDataService derivedData,
             QueryHistory history) {}
 
     /** Throws if the session's user no longer exists, or is no longer a member of the role that it has set. */

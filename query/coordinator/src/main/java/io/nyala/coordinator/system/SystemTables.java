@@ -74,6 +74,7 @@ final class SystemTables {
         addEntries(entries, SystemSchema.SYSTEM, List.of(SystemLog.QUERY_HISTORY.defineUnloadedTable()));
         addEntries(entries, SystemSchema.SYSTEM, List.of(ResourceGroupTable.defineTable()));
         addEntries(entries, SystemSchema.SYSTEM, List.of(SystemLog.AUDIT_LOG.defineUnloadedTable()));
+        addEntries(entries, SystemSchema.SYSTEM, DerivedDataTables.defineTables());
         return entries;
     }
 

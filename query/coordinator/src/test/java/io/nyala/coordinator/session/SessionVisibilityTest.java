@@ -263,6 +263,7 @@ class SessionVisibilityTest {
                 null,
                 null,
                 null,
+                null,
                 new QueryHistory(transport, null),
                 new AuditLog(),
                 WorkerMemory.createQuotas(new MemoryPool(1 << 20)),

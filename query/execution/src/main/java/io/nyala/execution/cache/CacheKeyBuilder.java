@@ -74,9 +74,9 @@ public final class CacheKeyBuilder {
 
     private static List<@Nullable String> listStoredNames(PlanNode.TableScan scan, ColumnMapping mapping) {
         List<@Nullable String> names = new ArrayList<>();
-        for (PlanNode.ScanColumn column : scan.columns()) {
-            names.add(mapping.findName(column.tableColumnId()));
-            names.add(mapping.findReadOptions(column.tableColumnId()));
+        for (int columnId : scan.listTableColumnIds()) {
+            names.add(mapping.findName(columnId));
+            names.add(mapping.findReadOptions(columnId));
         }
         return names;
     }

@@ -12,6 +12,7 @@ import io.nyala.execution.pipeline.NodeStatistics;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
 import io.nyala.execution.pipeline.SourceFactory;
+import io.nyala.execution.rollup.RollupScan;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.function.evaluator.ConstantFolder;
 import io.nyala.function.expression.Expression;
@@ -40,7 +41,9 @@ final class SourceCompiler {
                 context,
                 node.outputs(),
                 demand,
-                filters -> environment.tableAccess().createScan(node, splits, filters, context));
+                filters -> node.rollup() == null
+                        ? environment.tableAccess().createScan(node, splits, filters, context)
+                        : new RollupScan(environment.tableAccess(), node, splits, filters, context));
         CachedAggregateCompiler cachedAggregate = compiler.cachedAggregatesByScanId.remove(node.scanId());
         return cachedAggregate == null
                 ? scanOpener.apply(environment.assignment().splits().getOrDefault(node.scanId(), List.of()))

@@ -98,7 +98,8 @@ public enum FunctionFamily {
             if ifnull $try_cast great_circle_distance year quarter month week day hour minute second dayofmonth \
             day_of_month dayofyear day_of_year weekofyear week_of_year isodow day_of_week isoyear year_of_week date_diff \
             datediff time_bucket"""),
-    EXTENSION_AGGREGATE("Aggregates beyond PostgreSQL", "max_by arg_max min_by arg_min count_if countif median"),
+    EXTENSION_AGGREGATE(
+            "Aggregates beyond PostgreSQL", "max_by arg_max min_by arg_min $distinct_count count_if countif median"),
     SESSION("Session and catalog", """
             version current_database current_catalog current_schema current_schemas current_user current_role user \
             session_user pg_backend_pid metadata_version current_setting set_config cancel_query has_load_label \

@@ -44,7 +44,7 @@ public final class FunctionRegistry {
 
     /** Returns the strongest dependence among the overloads of an aggregate or window function. */
     public static OrderDependence getOrderDependence(String name) {
-        return FunctionCatalog.getOverloads(name).stream()
+        return FunctionCatalog.getOverloads(StateAggregates.getBaseName(name)).stream()
                 .map(overload -> overload.declaration().getOrderDependence())
                 .min(Comparator.naturalOrder())
                 .orElseThrow();
@@ -95,7 +95,7 @@ public final class FunctionRegistry {
 
     /** Returns the implementation for the argument types of a resolved call. */
     public static AggregateFunction getAggregate(String name, List<DataType> argumentTypes) {
-        return FunctionCatalog.getDeclaration(name, argumentTypes).createAggregate(argumentTypes);
+        return StateAggregates.createFunction(name, argumentTypes);
     }
 
     /** Returns the implementation for the argument types of a resolved call. */

@@ -131,7 +131,7 @@ record SampledPlan(PlanNode root, List<Double> scaleFactors, Map<Column, ScanFil
     }
 
     private static boolean isSupported(PlanNode node) {
-        return node instanceof TableScan
+        return (node instanceof TableScan scan && scan.rollup() == null)
                 || (node instanceof Join join && !join.keys().isEmpty())
                 || node instanceof Project
                 || node instanceof Filter;

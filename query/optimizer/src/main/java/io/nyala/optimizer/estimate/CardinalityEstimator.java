@@ -208,6 +208,7 @@ public final class CardinalityEstimator {
                 Math.min(fileRowCount, (double) pruned.getRowCount() * selectivity) * corrections.getFactor(scan);
         source.filteredRowCount =
                 Math.max(1, files.getRowConjuncts(scan).isEmpty() ? fileRowCount : Math.min(fileRowCount, rowCount));
+        source.filteredRowCount = Math.max(1, source.filteredRowCount * scan.getReadRowShare());
         return source.filteredRowCount;
     }
 

@@ -46,7 +46,8 @@ public final class PlanCost {
             case TableScan scan ->
                 costModel.estimateScan(
                         pruner.pruneScan(scan),
-                        Estimate.estimateRowBytes(Plans.mapList(scan.columns(), ScanColumn::column)));
+                        scan.getReadRowShare()
+                                * Estimate.estimateRowBytes(Plans.mapList(scan.columns(), ScanColumn::column)));
             case Join join -> estimateJoin(join) + costModel.estimateOutput(output);
             case Aggregate aggregate ->
                 costModel.estimateAggregate(

@@ -93,7 +93,14 @@ final class FragmentBuilder {
         usedColumns.addAll(scan.outputs());
         List<ScanColumn> columns = Plans.filterList(scan.columns(), column -> usedColumns.contains(column.column()));
         TableScan node = new TableScan(
-                scans.size(), scan.tableId(), scan.tableName(), columns, filter, scan.outputs(), isReplicated);
+                scans.size(),
+                scan.tableId(),
+                scan.tableName(),
+                columns,
+                filter,
+                scan.outputs(),
+                isReplicated,
+                scan.rollup());
         scans.add(new ScanFiles(pruned.getTable(), files));
         logicalScans.add(scan);
         int nodeCount = scan == plannedScan

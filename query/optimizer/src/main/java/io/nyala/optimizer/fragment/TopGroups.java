@@ -1,5 +1,6 @@
 package io.nyala.optimizer.fragment;
 
+import io.nyala.function.registry.StateAggregates;
 import io.nyala.metadata.format.Feature;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
@@ -77,7 +78,7 @@ final class TopGroups {
         if (stateType != PhysicalType.LONG && stateType != PhysicalType.INT128 && stateType != PhysicalType.DOUBLE) {
             return null;
         }
-        return switch (partialCall.name()) {
+        return switch (StateAggregates.getBaseName(partialCall.name())) {
             case "count", "sum" -> isDescending ? Order.GREATEST_SUM : null;
             case "max" -> isDescending ? Order.GREATEST_MAXIMUM : null;
             case "min" -> isDescending ? null : Order.LEAST_MINIMUM;

@@ -80,7 +80,7 @@ public final class PushFields implements OptimizerRule {
         Set<Column> outputs = Plans.getOutputSet(node);
         List<Expression> requests = Plans.filterList(allRequests, path -> outputs.contains(FieldPaths.findRoot(path)));
         return switch (node) {
-            case TableScan scan -> pushIntoScan(scan, requests);
+            case TableScan scan when scan.rollup() == null -> pushIntoScan(scan, requests);
             case Project project -> pushThroughProject(project, requests);
             case Unnest unnest -> pushThroughUnnest(unnest, requests);
             case DependentJoin join -> pushThroughSubquery(join, requests);

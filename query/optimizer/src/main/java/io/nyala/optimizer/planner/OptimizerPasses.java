@@ -10,6 +10,7 @@ import io.nyala.optimizer.nested.PushFields;
 import io.nyala.optimizer.numeric.SplitNumericScales;
 import io.nyala.optimizer.partition.FoldExtremes;
 import io.nyala.optimizer.partition.PruneTopFiles;
+import io.nyala.optimizer.rollup.UseRollups;
 import io.nyala.optimizer.rule.AggregateEagerly;
 import io.nyala.optimizer.rule.CascadeGroupingSets;
 import io.nyala.optimizer.rule.FactorSums;
@@ -137,6 +138,8 @@ final class OptimizerPasses {
             createPhase(
                     Trigger.ALWAYS,
                     runAlways(_ -> new RemoveUnusedSorts()).requireAny(PlanFeature.SORT),
+                    // Before any rule that changes the calls or the keys of an aggregate.
+                    runAlways(UseRollups::new),
                     runIfEnabled(OptionalRule.FACTOR_SUMS, state -> new FactorSums(state.getAllocator())),
                     runIfEnabled(OptionalRule.MERGE_PERCENTILES, state -> new MergePercentiles(state.getAllocator())),
                     runIfEnabled(
@@ -190,6 +193,10 @@ final class OptimizerPasses {
             runAlways(_ -> DeferredConditions::unwrapScans),
             PRUNE_COLUMNS,
             MERGE_PROJECTIONS));
+
+    /** After PREPARATION, gives the expressions of a rollup's query the form that those of other queries have in UseRollups. */
+    static final List<Phase> ROLLUP_NORMALIZATION =
+            List.of(createPhase(Trigger.ALWAYS, PRUNE_COLUMNS, SIMPLIFY_EXPRESSIONS, PUSH_PREDICATES));
 
     private OptimizerPasses() {}
 

@@ -13,6 +13,7 @@ import io.nyala.optimizer.keyquery.KeyQueryPlanner;
 import io.nyala.optimizer.planner.OptimizerPasses.Pass;
 import io.nyala.optimizer.planner.OptimizerPasses.Phase;
 import io.nyala.optimizer.planner.OptimizerPasses.Trigger;
+import io.nyala.optimizer.rollup.RollupDefinitions;
 import io.nyala.optimizer.share.ShareEqualSubplans;
 import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.OptimizerRule;
@@ -22,6 +23,7 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanPrinter;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.rollup.RollupDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -93,6 +95,14 @@ public final class QueryPlanner {
                         sharedPlans.listReadIds(planner.plan).stream().map(sharedPlans::getPlan))
                 .flatMap(plan -> PlanTraversal.findNodes(plan, PlanNode.TableScan.class).stream())
                 .toList();
+    }
+
+    /** Throws unless a rollup can store the result of root. */
+    public static RollupDefinition defineRollup(PlanNode root, PlanningContext context) {
+        QueryPlanner planner = new QueryPlanner(root, context, new Corrections());
+        planner.runPhases(OptimizerPasses.PREPARATION);
+        planner.runPhases(OptimizerPasses.ROLLUP_NORMALIZATION);
+        return RollupDefinitions.deriveDefinition(planner.plan, context);
     }
 
     private CheckedPlan createPlan() {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Computes aggregate calls from intermediate results of finer groups. Intermediate results can be combined any number
  * of times, and keep their types. An average is carried as a sum and a count.
  */
-final class AggregateRollup {
+public final class AggregateRollup {
     /** The function that combines the results of each function. */
     private static final Map<String, String> COMBINING_NAMES = Map.of(
             "count",
@@ -66,6 +66,17 @@ final class AggregateRollup {
                             ? createQuotient(addLowerCall(sumName, call), addLowerCall("count", call), output.type())
                             : addLowerCall(call.name(), call));
         }
+    }
+
+    /** Returns a projection of an aggregate that has a sum and a count in place of each exact average of aggregate. */
+    public static Project splitAverages(Aggregate aggregate, PlanningContext context) {
+        List<AggregateCall> averages = Plans.filterList(aggregate.calls(), call -> isAverage(call) && canRollUp(call));
+        AggregateRollup rollup = new AggregateRollup(averages, context);
+        List<AggregateCall> calls = Plans.concatenate(
+                Plans.filterList(aggregate.calls(), call -> !averages.contains(call)), rollup.lowerCalls);
+        return rollup.finishResults(
+                new Aggregate(aggregate.input(), aggregate.keys(), calls, aggregate.step()),
+                aggregate.getOutputColumns());
     }
 
     static boolean isAverage(AggregateCall call) {

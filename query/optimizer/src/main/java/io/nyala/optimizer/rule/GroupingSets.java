@@ -31,9 +31,10 @@ import org.jspecify.annotations.Nullable;
  * @param keyRows for each set, the column of input or the literal for each of keys
  * @param calls on the columns of input
  */
-record GroupingSets(PlanNode input, List<Column> keys, List<List<Expression>> keyRows, List<AggregateCall> calls) {
+public record GroupingSets(
+        PlanNode input, List<Column> keys, List<List<Expression>> keyRows, List<AggregateCall> calls) {
     /** Returns null unless aggregate reads an Expand, and each empty set has its row for an empty input. */
-    static @Nullable GroupingSets findSets(Aggregate aggregate) {
+    public static @Nullable GroupingSets findSets(Aggregate aggregate) {
         PlanNode source = aggregate.input();
         List<Column> sourceColumns = source.getOutputColumns();
         List<List<Expression>> placeholders = new ArrayList<>();
@@ -83,7 +84,7 @@ record GroupingSets(PlanNode input, List<Column> keys, List<List<Expression>> ke
         return List.copyOf(columns);
     }
 
-    List<Column> listFinestKeys() {
+    public List<Column> listFinestKeys() {
         return getKeys(keyRows.stream().flatMap(List::stream).toList());
     }
 

@@ -174,14 +174,10 @@ public final class PruneColumns implements OptimizerRule {
 
     private static PlanNode pruneScan(TableScan scan, Set<Column> required) {
         Set<Column> used = addUsedColumns(required, scan);
-        return new TableScan(
-                scan.scanId(),
-                scan.tableId(),
-                scan.tableName(),
+        return scan.withColumns(
                 filterList(scan.columns(), column -> used.contains(column.column())),
                 scan.filter(),
-                filterList(scan.outputs(), required::contains),
-                scan.isReplicated());
+                filterList(scan.outputs(), required::contains));
     }
 
     private static PlanNode pruneUnion(UnionAll union, Set<Column> required) {

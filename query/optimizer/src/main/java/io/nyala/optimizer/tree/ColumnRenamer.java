@@ -99,14 +99,8 @@ public final class ColumnRenamer {
         return switch (node) {
             case Unary unary -> renameUnary(unary);
             case TableScan scan ->
-                new TableScan(
-                        scan.scanId(),
-                        scan.tableId(),
-                        scan.tableName(),
-                        mapList(scan.columns(), this::renameScanColumn),
-                        scan.filter(),
-                        renameColumns(scan.outputs()),
-                        scan.isReplicated());
+                scan.withColumns(
+                        mapList(scan.columns(), this::renameScanColumn), scan.filter(), renameColumns(scan.outputs()));
             case VirtualScan scan ->
                 new VirtualScan(scan.table(), renameColumns(scan.outputs()), scan.columnIndexes(), scan.filterHint());
             case Values values -> new Values(renameColumns(values.outputs()), values.rows());

@@ -134,12 +134,7 @@ public final class Predicates {
 
     /** False for types in which equal values can differ, as -0 and 0, 1.0 and 1.00, or 1 day and 24 hours do. */
     public static boolean hasExactEquality(DataType type) {
-        for (DataType child : type.children()) {
-            if (!hasExactEquality(child)) {
-                return false;
-            }
-        }
-        return !type.kind().isFloatingPoint() && !type.equals(DataType.NUMERIC) && !type.equals(DataType.INTERVAL);
+        return type.hasExactEquality();
     }
 
     /** Whether expression uses column other than as a direct operand of a comparison or a NULL test. */

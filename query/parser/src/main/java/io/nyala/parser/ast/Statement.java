@@ -166,11 +166,14 @@ public sealed interface Statement {
     record CreateIndex(@Nullable String name, QualifiedName table, List<String> columnNames, boolean isUnique)
             implements Statement {}
 
+    record CreateRollup(QualifiedName name, boolean ifNotExists, Query query, String queryText) implements Statement {}
+
     enum ObjectKind {
         TABLE,
         VIEW,
         SCHEMA,
         INDEX,
+        ROLLUP,
         ROLE
     }
 

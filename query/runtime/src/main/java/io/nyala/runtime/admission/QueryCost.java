@@ -3,7 +3,6 @@ package io.nyala.runtime.admission;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.optimizer.PlannedQuery;
-import io.nyala.optimizer.ScanFiles;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
@@ -45,9 +44,7 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
 
     public static QueryCost estimateCost(PlannedQuery query) {
         double rowCount = 0;
-        for (ScanFiles scan : query.scans()) {
-            rowCount += countRows(scan);
-        }
+
         double expressionRowCount = 0;
         List<Long> fragmentStateBytes = new ArrayList<>();
         for (Fragment fragment : query.plan().fragments()) {
@@ -55,6 +52,7 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
             double inputBytes = (double) fragment.estimatedInputBytes();
             for (PlanNode node : PlanTraversal.listNodes(fragment.root())) {
                 rowCount += query.estimatedRowCounts().getOrDefault(node, 0.0);
+                rowCount += node instanceof PlanNode.TableScan scan ? countRows(query, scan) : 0;
                 expressionRowCount += estimateExpressionCost(query, node);
                 stateBytes += switch (node) {
                     case PlanNode.Aggregate aggregate
@@ -158,18 +156,18 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
                         && aggregate.step() == PlanNode.AggregateStep.FINAL);
     }
 
-    private static double countRows(ScanFiles scan) {
+    private static double countRows(PlannedQuery query, PlanNode.TableScan scan) {
         double rowCount = 0;
-        for (ScanFile file : scan.files()) {
+        for (ScanFile file : query.scans().get(scan.scanId()).files()) {
             rowCount += (double) file.getPhysicalRowCount();
         }
-        return rowCount;
+        return rowCount * scan.getReadRowShare();
     }
 
     private static double estimateExpressionCost(PlannedQuery query, PlanNode node) {
         if (node instanceof PlanNode.TableScan scan) {
             int cost = ExpressionCost.estimateCost(scan);
-            return cost == 0 ? 0 : cost * countRows(query.scans().get(scan.scanId()));
+            return cost == 0 ? 0 : cost * countRows(query, scan);
         }
         return node instanceof PlanNode.Unary unary
                 ? ExpressionCost.estimateCost(unary)

@@ -55,7 +55,8 @@ public record ScanLimit(ResourceGroup group) {
     private static long estimateScannedBytes(PlannedQuery query) {
         return (long) query.plan().fragments().stream()
                 .flatMap(fragment -> PlanTraversal.findNodes(fragment.root(), PlanNode.TableScan.class).stream())
-                .mapToDouble(scan -> estimateScanBytes(scan, query.scans().get(scan.scanId())))
+                .mapToDouble(scan -> scan.getReadRowShare()
+                        * estimateScanBytes(scan, query.scans().get(scan.scanId())))
                 .sum();
     }
 

@@ -268,15 +268,14 @@ final class StartEncoder {
     private MappingSpec createMappingSpec(int scanId, ScanFile file) {
         ColumnMapping mapping = getMapping(scanId, file);
         MappingSpec.Builder spec = MappingSpec.newBuilder();
-        for (PlanNode.ScanColumn column :
-                Objects.requireNonNull(scansById.get(scanId)).columns()) {
-            String name = mapping.findName(column.tableColumnId());
+        for (int columnId : Objects.requireNonNull(scansById.get(scanId)).listTableColumnIds()) {
+            String name = mapping.findName(columnId);
             if (name != null) {
-                spec.putNamesByColumnId(column.tableColumnId(), name);
+                spec.putNamesByColumnId(columnId, name);
             }
-            String readOptions = mapping.findReadOptions(column.tableColumnId());
+            String readOptions = mapping.findReadOptions(columnId);
             if (readOptions != null) {
-                spec.putNamesByColumnId(ColumnMapping.getReadOptionsKey(column.tableColumnId()), readOptions);
+                spec.putNamesByColumnId(ColumnMapping.getReadOptionsKey(columnId), readOptions);
             }
         }
         return spec.build();

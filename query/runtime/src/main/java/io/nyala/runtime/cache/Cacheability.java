@@ -14,14 +14,14 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Decides which plans depend on nothing but their files, their literals and the time zone. */
-final class Cacheability {
+public final class Cacheability {
     private static final Set<TypeKind> DATE_TIME_KINDS =
             Set.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
     private Cacheability() {}
 
     /** Whether an earlier output of root is a valid output now, given equal files and equal rows from other fragments. */
-    static boolean isRepeatable(PlanNode root) {
+    public static boolean isRepeatable(PlanNode root) {
         return !PlanTraversal.containsNode(root, node -> switch (node) {
             case PlanNode.VirtualScan _, PlanNode.TableWrite _ -> true;
             case PlanNode.Unnest unnest when unnest.calls().stream().anyMatch(Cacheability::canReadClock) -> true;

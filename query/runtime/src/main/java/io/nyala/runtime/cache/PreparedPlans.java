@@ -11,6 +11,7 @@ import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.Rollup;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.plan.PlanNode;
@@ -42,6 +43,7 @@ public final class PreparedPlans {
     private record Key(
             int roleId,
             List<TableMetadata> tables,
+            List<Rollup> rollups,
             PlanNode root,
             List<Column> resultColumns,
             ZoneId zone,
@@ -62,12 +64,15 @@ public final class PreparedPlans {
     /** Has the contract of QueryPlanner.planQuery. A plan is stored when its key occurs for the second time. */
     public PlannedQuery planQuery(int roleId, PlanNode root, List<Column> resultColumns, PlanningContext context) {
         List<TableMetadata> tables = new ArrayList<>();
+        List<Rollup> rollups = new ArrayList<>();
         for (PlanNode.TableScan scan : PlanTraversal.findNodes(root, PlanNode.TableScan.class)) {
             tables.add(ScanTableIds.getTable(context.snapshot(), scan.tableId()));
+            rollups.addAll(context.derivedData().listRollups((int) scan.tableId()));
         }
         Key key = new Key(
                 roleId,
                 tables,
+                rollups,
                 root,
                 resultColumns,
                 context.evaluationContext().zone(),

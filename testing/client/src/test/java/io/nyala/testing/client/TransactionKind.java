@@ -53,6 +53,9 @@ enum TransactionKind {
             Sql.AS_OWNER + "CREATE OR REPLACE VIEW @a.v AS SELECT id + 1 AS id FROM @a.u", Change.CreateView.class),
     DROP_VIEW("DROP VIEW @a.v; REVOKE CREATE ON SCHEMA @a FROM @owner", Change.DropRelation.class),
     COMMENT_VIEW("COMMENT ON VIEW @a.v IS 'comment'", Change.SetExtension.class),
+    CREATE_ROLLUP(
+            Sql.AS_OWNER + "CREATE ROLLUP IF NOT EXISTS totals AS SELECT sum(w) FROM @a.t", Change.CreateObject.class),
+    DROP_ROLLUP(Sql.AS_OWNER + "DROP ROLLUP @a.counts", Change.DropObject.class),
     UNDROP(Sql.AS_OWNER + "UNDROP TABLE @a.@dropped", Change.UndropTable.class),
     REUSE_DROPPED(
             "UNDROP TABLE @a.@dropped; ALTER TABLE @a.@dropped OWNER TO admin; ALTER TABLE @a.@dropped RENAME TO secret;"
@@ -82,6 +85,7 @@ enum TransactionKind {
             SET LOCAL ROLE @owner;
             CREATE TABLE @a.t (id int NOT NULL, w int, day int) PARTITIONED BY (day); INSERT INTO @a.t VALUES (1, 10, 1);
             CREATE TABLE @a.u (id int NOT NULL, w int, day int) PARTITIONED BY (day);
+            CREATE ROLLUP counts AS SELECT count(*) FROM @a.u;
             CREATE VIEW @a.v AS SELECT id FROM @a.u; CREATE TABLE @a.@dropped (id int);
             ALTER DEFAULT PRIVILEGES IN SCHEMA @b GRANT SELECT ON TABLES TO @reader""", "DROP TABLE @a.@dropped");
 

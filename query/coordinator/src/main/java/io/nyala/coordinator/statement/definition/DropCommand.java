@@ -12,6 +12,7 @@ import io.nyala.coordinator.system.Comments;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.parser.ast.QualifiedName;
@@ -41,6 +42,7 @@ public record DropCommand(Statement.Drop drop) implements Command {
                                             createAbsenceError(name, SqlState.UNDEFINED_TABLE)));
                 case SCHEMA -> dropSchema(context, name);
                 case ROLE -> dropRole(context, name);
+                case ROLLUP -> TableObjects.dropObject(context, ObjectKind.ROLLUP, name, drop.ifExists());
                 case INDEX -> skipAbsent(context, name, SqlState.UNDEFINED_OBJECT, List.of());
             }
         }

@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.function.OrderDependence;
 import io.nyala.function.aggregate.ChosenValueAccumulator;
 import io.nyala.function.aggregate.CollectingAccumulator.Definition;
+import io.nyala.function.aggregate.IntegerSetAccumulator;
 import io.nyala.function.aggregate.SimpleAggregate;
 import io.nyala.function.cast.CommonTypes;
 import io.nyala.function.expression.Expression.Call;
@@ -23,6 +24,14 @@ public final class ExtensionAggregates {
     static {
         declareExtremeRow("max_by arg_max", "greatest", 1);
         declareExtremeRow("min_by arg_min", "least", -1);
+        FUNCTIONS
+                .declareStable(
+                        "$distinct_count(N) int8 for int2 int4 int8",
+                        "count(DISTINCT value), with states that can be merged.")
+                .markInternal()
+                .setOrderDependence(OrderDependence.NONE)
+                .bindAggregate(_ -> new SimpleAggregate(
+                        DataType.BIGINT, List.of(DataType.BYTEA), _ -> new IntegerSetAccumulator()));
         FUNCTIONS
                 .declareStable("count_if countif(bool) int8", "The number of true values.")
                 .rewriteCall(arguments -> new Call(

@@ -1,0 +1,159 @@
+package io.nyala.coordinator.derived;
+
+import com.google.protobuf.ByteString;
+import io.nyala.execution.derived.EntryBuilder;
+import io.nyala.execution.rollup.RollupBuilder;
+import io.nyala.execution.rollup.RollupLayout;
+import io.nyala.execution.scan.ScanSplit;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
+import io.nyala.optimizer.Rollup;
+import io.nyala.runtime.proto.DerivedStatus;
+import io.nyala.runtime.proto.DerivedStatusResponse;
+import io.nyala.storage.derived.DerivedStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds and deletes this worker's derived data on one thread, following the metadata. Its other methods are thread-safe. */
+final class DerivedDataBuilder implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DerivedDataBuilder.class);
+    private static final Duration PASS_INTERVAL = Duration.ofSeconds(1);
+
+    private final DerivedDataService.Environment environment;
+    private final RollupCatalog rollups;
+    private final DerivedStore store;
+    private final Thread thread = Thread.ofVirtual().name("derived-data").unstarted(this::runPasses);
+    private final Semaphore wakeups = new Semaphore(0);
+    private final Map<ByteString, SetMaintainer> maintainersByDigest = new HashMap<>();
+    private @Nullable Set<ByteString> retainedDigests;
+    private long listedVersion;
+    private BitSet localSetIds = new BitSet();
+    private volatile DerivedStatusResponse statuses = DerivedStatusResponse.getDefaultInstance();
+    private volatile boolean isClosed;
+
+    DerivedDataBuilder(DerivedDataService.Environment environment, RollupCatalog rollups, DerivedStore store) {
+        this.environment = environment;
+        this.rollups = rollups;
+        this.store = store;
+    }
+
+    void startThread() {
+        thread.start();
+    }
+
+    /** Returns the result of the last pass, and starts the next one at once if the metadata has changed since. */
+    DerivedStatusResponse pollStatuses() {
+        if (statuses.getMetadataVersion()
+                != environment.metadata().getSnapshot().getVersion()) {
+            wakeups.release();
+        }
+        return statuses;
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        wakeups.release();
+    }
+
+    private void runPasses() {
+        while (!isClosed) {
+            boolean hasPendingFiles = false;
+            MetadataSnapshot snapshot = environment.metadata().getSnapshot();
+            try {
+                // Before its first metadata, a worker would delete everything.
+                hasPendingFiles = snapshot.getVersion() > 0 && runPass(snapshot);
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("Cannot maintain rollups and indexes: {}", e.toString());
+                statuses = DerivedStatusResponse.newBuilder()
+                        .setMetadataVersion(snapshot.getVersion())
+                        .build();
+            }
+            try {
+                if (!hasPendingFiles && wakeups.tryAcquire(PASS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+                    wakeups.drainPermits();
+                }
+            } catch (InterruptedException _) {
+                return;
+            }
+        }
+    }
+
+    /** Returns whether files are still pending. */
+    private boolean runPass(MetadataSnapshot snapshot) throws IOException {
+        DerivedStatusResponse.Builder response =
+                DerivedStatusResponse.newBuilder().setMetadataVersion(snapshot.getVersion());
+        Set<ByteString> digests = new HashSet<>();
+        for (CatalogObject object : snapshot.getObjects().getObjectsById().values()) {
+            if (object.kind() == ObjectKind.ROLLUP && !isClosed) {
+                RollupCatalog.Derivation derivation = rollups.deriveRollup(snapshot, object);
+                Rollup rollup = derivation.rollup();
+                response.putStatusesByObjectId(
+                        object.id(),
+                        rollup == null
+                                ? DerivedStatus.newBuilder()
+                                        .setError(derivation.error())
+                                        .build()
+                                : updateSet(
+                                        snapshot,
+                                        object,
+                                        new RollupBuilder(RollupLayout.getLayout(rollup.encodedDefinition())),
+                                        digests));
+            }
+        }
+        if (!digests.equals(retainedDigests) && !isClosed) {
+            maintainersByDigest.keySet().retainAll(digests);
+            retainedDigests = digests;
+            store.retainSets(digests);
+        }
+        statuses = response.build();
+        return response.getStatusesByObjectIdMap().values().stream()
+                .anyMatch(status -> status.getPendingFileCount() > 0);
+    }
+
+    private DerivedStatus updateSet(
+            MetadataSnapshot snapshot, CatalogObject object, EntryBuilder builder, Set<ByteString> digests)
+            throws IOException {
+        digests.add(builder.getDigest());
+        SetMaintainer maintainer = maintainersByDigest.get(builder.getDigest());
+        if (maintainer == null) {
+            maintainer = new SetMaintainer(
+                    builder, store.openSet(builder.getDigest()), environment.engine(), this::isReadable);
+            maintainersByDigest.put(builder.getDigest(), maintainer);
+        }
+        maintainer.updateEntries(snapshot.findTable(object.parentId()).orElseThrow(), listLocalSetIds(snapshot));
+        return maintainer.getStatus();
+    }
+
+    /** An attempt to open a replica that is still being restored would report it as lost. */
+    private boolean isReadable(ScanSplit split) {
+        return !isClosed
+                && environment
+                        .replicas()
+                        .isReplicaConfirmed(environment.membership().getLocalWorker(), (DataFile) split.file());
+    }
+
+    private BitSet listLocalSetIds(MetadataSnapshot snapshot) {
+        if (snapshot.getVersion() != listedVersion) {
+            String workerName = environment.transport().getLocalIdentity().name();
+            localSetIds = new BitSet();
+            snapshot.getReplicaSets().stream()
+                    .filter(set -> set.workerNames().contains(workerName))
+                    .forEach(set -> localSetIds.set(set.id()));
+            listedVersion = snapshot.getVersion();
+        }
+        return localSetIds;
+    }
+}

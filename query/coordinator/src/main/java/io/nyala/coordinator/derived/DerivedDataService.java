@@ -1,0 +1,151 @@
+package io.nyala.coordinator.derived;
+
+import io.nyala.execution.ExecutionEngine;
+import io.nyala.health.MembershipService;
+import io.nyala.health.WorkerState;
+import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
+import io.nyala.plan.DistributedPlan;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.RpcTransport;
+import io.nyala.runtime.proto.DerivedStatus;
+import io.nyala.runtime.proto.DerivedStatusRequest;
+import io.nyala.runtime.proto.DerivedStatusResponse;
+import io.nyala.storage.ReplicaStatus;
+import io.nyala.storage.derived.DerivedStore;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's part in rollups: it derives their definitions, builds its share of them, and collects their state. Thread-safe. */
+public final class DerivedDataService {
+    private static final int STATUS_MESSAGE = 170;
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Environment environment;
+    private final RollupCatalog rollups = new RollupCatalog();
+    private final Map<Integer, DerivedStatus> usesByObjectId = new ConcurrentHashMap<>();
+    private volatile @Nullable DerivedDataBuilder builder;
+
+    public record Environment(
+            RpcTransport transport,
+            MembershipService membership,
+            MetadataService metadata,
+            ReplicaStatus replicas,
+            ExecutionEngine engine) {}
+
+    public DerivedDataService(Environment environment) {
+        this.environment = environment;
+        environment.transport.registerHandler(STATUS_MESSAGE, message -> message.respond(getLocalStatuses()));
+    }
+
+    /** Closing the result stops the building. */
+    public AutoCloseable startBuilding(DerivedStore store) {
+        DerivedDataBuilder newBuilder = new DerivedDataBuilder(environment, rollups, store);
+        builder = newBuilder;
+        newBuilder.startThread();
+        return newBuilder;
+    }
+
+    public RollupCatalog getRollups() {
+        return rollups;
+    }
+
+    /** Counts an execution of plan for the rollups that it reads. */
+    public void recordUses(MetadataSnapshot snapshot, DistributedPlan plan) {
+        for (Fragment fragment :
+                snapshot.getObjects().getObjectsById().isEmpty() ? List.<Fragment>of() : plan.fragments()) {
+            for (TableScan scan : PlanTraversal.findNodes(fragment.root(), TableScan.class)) {
+                if (scan.rollup() != null) {
+                    snapshot.getObjects()
+                            .findObject(
+                                    ObjectKind.ROLLUP,
+                                    (int) scan.tableId(),
+                                    scan.rollup().name())
+                            .ifPresent(this::recordUse);
+                }
+            }
+        }
+    }
+
+    /** Returns the sums over the workers that answer within REQUEST_TIMEOUT, with the lowest of their metadata versions. */
+    public CompletableFuture<DerivedStatusResponse> collectStatuses() {
+        return environment.membership.getView().getWorkers().stream()
+                .filter(worker -> worker.state() != WorkerState.DEAD
+                        && !worker.name()
+                                .equals(environment.transport.getLocalIdentity().name()))
+                .map(worker -> worker.getConnection(environment.transport, Lane.CONTROL)
+                        .request(
+                                STATUS_MESSAGE,
+                                DerivedStatusRequest.getDefaultInstance(),
+                                DerivedStatusResponse.parser(),
+                                REQUEST_TIMEOUT)
+                        .exceptionally(_ -> DerivedStatusResponse.newBuilder()
+                                .setMetadataVersion(Long.MAX_VALUE)
+                                .build()))
+                .reduce(
+                        CompletableFuture.completedFuture(getLocalStatuses()),
+                        (left, right) -> left.thenCombine(right, DerivedDataService::addResponses));
+    }
+
+    void recordUse(CatalogObject object) {
+        usesByObjectId.merge(
+                object.id(),
+                DerivedStatus.newBuilder()
+                        .setUseCount(1)
+                        .setLastUseMicros(TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()))
+                        .build(),
+                DerivedDataService::addStatuses);
+    }
+
+    private DerivedStatusResponse getLocalStatuses() {
+        DerivedDataBuilder current = builder;
+        usesByObjectId
+                .keySet()
+                .retainAll(environment
+                        .metadata
+                        .getSnapshot()
+                        .getObjects()
+                        .getObjectsById()
+                        .keySet());
+        DerivedStatusResponse uses = DerivedStatusResponse.newBuilder()
+                .setMetadataVersion(Long.MAX_VALUE)
+                .putAllStatusesByObjectId(usesByObjectId)
+                .build();
+        return current == null ? uses : addResponses(current.pollStatuses(), uses);
+    }
+
+    private static DerivedStatusResponse addResponses(DerivedStatusResponse left, DerivedStatusResponse right) {
+        Map<Integer, DerivedStatus> sums = new HashMap<>(left.getStatusesByObjectIdMap());
+        right.getStatusesByObjectIdMap()
+                .forEach((objectId, status) -> sums.merge(objectId, status, DerivedDataService::addStatuses));
+        return DerivedStatusResponse.newBuilder()
+                .setMetadataVersion(Math.min(left.getMetadataVersion(), right.getMetadataVersion()))
+                .putAllStatusesByObjectId(sums)
+                .build();
+    }
+
+    private static DerivedStatus addStatuses(DerivedStatus left, DerivedStatus right) {
+        return DerivedStatus.newBuilder()
+                .setFileCount(left.getFileCount() + right.getFileCount())
+                .setCoveredFileCount(left.getCoveredFileCount() + right.getCoveredFileCount())
+                .setPendingFileCount(left.getPendingFileCount() + right.getPendingFileCount())
+                .setSourceRowCount(left.getSourceRowCount() + right.getSourceRowCount())
+                .setStoredRowCount(left.getStoredRowCount() + right.getStoredRowCount())
+                .setSizeBytes(left.getSizeBytes() + right.getSizeBytes())
+                .setError(left.getError().isEmpty() ? right.getError() : left.getError())
+                .setUseCount(left.getUseCount() + right.getUseCount())
+                .setLastUseMicros(Math.max(left.getLastUseMicros(), right.getLastUseMicros()))
+                .build();
+    }
+}

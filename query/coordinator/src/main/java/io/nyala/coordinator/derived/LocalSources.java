@@ -1,0 +1,90 @@
+package io.nyala.coordinator.derived;
+
+import com.google.protobuf.ByteString;
+import io.nyala.execution.derived.EntryBuilder;
+import io.nyala.execution.scan.ScanSplit;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.relation.TableMetadata;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The files of one table that this worker holds, by their source keys. It decodes only the manifests that a change affects. */
+final class LocalSources {
+    private final EntryBuilder builder;
+    private Map<Object, ManifestSources> sourcesByManifest = Map.of();
+    private BitSet localSetIds = new BitSet();
+    private @Nullable TableMetadata table;
+    private final Map<ByteString, ScanSplit> splitsBySourceKey = new HashMap<>();
+
+    private record ManifestSources(BitSet setIds, Map<ByteString, ScanSplit> splitsBySourceKey) {}
+
+    LocalSources(EntryBuilder builder) {
+        this.builder = builder;
+    }
+
+    Map<ByteString, ScanSplit> getSplitsBySourceKey() {
+        return splitsBySourceKey;
+    }
+
+    /**
+     * Returns whether the files may have changed.
+     *
+     * @param newSetIds the replica sets that contain this worker
+     */
+    boolean updateSources(TableMetadata newTable, BitSet newSetIds) {
+        BitSet changedSetIds = (BitSet) newSetIds.clone();
+        changedSetIds.xor(localSetIds);
+        if (newTable == table && changedSetIds.isEmpty()) {
+            return false;
+        }
+        Map<Object, ManifestSources> newSources = new HashMap<>();
+        List<ManifestSources> addedSources = new ArrayList<>();
+        for (Manifest manifest : newTable.getManifests()) {
+            ManifestSources sources = sourcesByManifest.get(manifest.getIdentity());
+            if (sources == null || sources.setIds.intersects(changedSetIds)) {
+                sources = listSources(newTable, manifest, newSetIds);
+                addedSources.add(sources);
+            }
+            newSources.put(manifest.getIdentity(), sources);
+        }
+        Set<ByteString> removedKeys = new HashSet<>();
+        sourcesByManifest.forEach((identity, sources) -> {
+            if (newSources.get(identity) != sources) {
+                removedKeys.addAll(sources.splitsBySourceKey.keySet());
+            }
+        });
+        int previousCount = splitsBySourceKey.size();
+        for (ManifestSources sources : addedSources) {
+            sources.splitsBySourceKey.keySet().forEach(removedKeys::remove);
+            splitsBySourceKey.putAll(sources.splitsBySourceKey);
+        }
+        boolean hasChanged = table == null || splitsBySourceKey.size() > previousCount || !removedKeys.isEmpty();
+        removedKeys.forEach(splitsBySourceKey::remove);
+        sourcesByManifest = newSources;
+        localSetIds = newSetIds;
+        table = newTable;
+        return hasChanged;
+    }
+
+    private ManifestSources listSources(TableMetadata newTable, Manifest manifest, BitSet newSetIds) {
+        ManifestSources sources = new ManifestSources(new BitSet(), new HashMap<>());
+        for (int index = 0; index < manifest.getFileCount() && !manifest.isExternal(); index++) {
+            int setId = manifest.getReplicaSetId(index);
+            sources.setIds.set(setId);
+            if (newSetIds.get(setId)) {
+                ScanSplit split = new ScanSplit(
+                        manifest.getFile(index),
+                        newTable.getColumnMapping(manifest.getColumnMappingId(index)),
+                        List.of());
+                sources.splitsBySourceKey.put(builder.computeSourceKey(split), split);
+            }
+        }
+        return sources;
+    }
+}

@@ -1,0 +1,56 @@
+package io.nyala.coordinator.derived;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.nyala.common.NyalaException;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.optimizer.Rollup;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the rollups of a snapshot from their catalog objects, and caches them. Thread-safe. */
+public final class RollupCatalog {
+    private static final int MAX_CACHED_COUNT = 2000;
+
+    private final Cache<Key, Derivation> derivations = Caffeine.newBuilder()
+            .maximumSize(MAX_CACHED_COUNT)
+            .executor(Runnable::run)
+            .build();
+
+    private record Key(CatalogObject object, List<Column> columns) {}
+
+    /** @param rollup null if the query has become invalid, for the reason in error */
+    record Derivation(@Nullable Rollup rollup, String error) {}
+
+    /** Returns the valid rollups of a table. */
+    List<Rollup> listRollups(MetadataSnapshot snapshot, int tableId) {
+        List<Rollup> rollups = new ArrayList<>();
+        for (CatalogObject object : snapshot.getObjects().listChildren(tableId)) {
+            Rollup rollup = object.kind() == ObjectKind.ROLLUP ? deriveRollup(snapshot, object).rollup : null;
+            if (rollup != null) {
+                rollups.add(rollup);
+            }
+        }
+        return rollups;
+    }
+
+    Derivation deriveRollup(MetadataSnapshot snapshot, CatalogObject object) {
+        TableMetadata table = snapshot.findTable(object.parentId()).orElseThrow();
+        return derivations.get(new Key(object, table.getColumns()), _ -> {
+            try {
+                return new Derivation(
+                        new Rollup(
+                                object.name(),
+                                RollupQuery.decodeQuery(object.definition()).deriveDefinition(snapshot, table)),
+                        "");
+            } catch (NyalaException e) {
+                return new Derivation(null, e.getMessage());
+            }
+        });
+    }
+}

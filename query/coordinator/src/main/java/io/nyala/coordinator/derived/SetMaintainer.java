@@ -1,0 +1,160 @@
+package io.nyala.coordinator.derived;
+
+import com.google.protobuf.ByteString;
+import io.nyala.common.NyalaException;
+import io.nyala.execution.ExecutionEngine;
+import io.nyala.execution.LocalFileQuery;
+import io.nyala.execution.derived.EntryBuilder;
+import io.nyala.execution.scan.ScanSplit;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.runtime.proto.DerivedStatus;
+import io.nyala.storage.derived.DerivedEntry;
+import io.nyala.storage.derived.DerivedSet;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the entries of one DerivedSet equal to the local files of its table. Confined to the thread of the DerivedDataBuilder. */
+final class SetMaintainer {
+    /** A large build yields to other definitions and to newer files after this time. */
+    private static final Duration TIME_SLICE = Duration.ofSeconds(1);
+
+    private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(10);
+
+    private final EntryBuilder builder;
+    private final DerivedSet set;
+    private final ExecutionEngine engine;
+    private final Predicate<ScanSplit> isReadable;
+    private final LocalSources sources;
+    /** The newest files come first, since they are read most. */
+    private final Deque<Map.Entry<ByteString, ScanSplit>> pendingSources = new ArrayDeque<>();
+
+    private final Set<ByteString> failedKeys = new HashSet<>();
+    private long retryDelayNanos = MIN_RETRY_DELAY.toNanos();
+    private long lastRetryNanos = System.nanoTime();
+    private long lossCount;
+    private String error = "";
+    private DerivedStatus status = DerivedStatus.getDefaultInstance();
+
+    /** @param content null after an error that may not recur */
+    private record Outcome(
+            ByteString sourceKey,
+            EntryBuilder.@Nullable Content content,
+            @Nullable String error) {}
+
+    SetMaintainer(EntryBuilder builder, DerivedSet set, ExecutionEngine engine, Predicate<ScanSplit> isReadable) {
+        this.builder = builder;
+        this.set = set;
+        this.engine = engine;
+        this.isReadable = isReadable;
+        sources = new LocalSources(builder);
+    }
+
+    DerivedStatus getStatus() {
+        return status;
+    }
+
+    /** Works for about TIME_SLICE at most. */
+    void updateEntries(TableMetadata table, BitSet localSetIds) {
+        boolean hasChanged = sources.updateSources(table, localSetIds) || set.getLossCount() != lossCount;
+        if (failedKeys.isEmpty()) {
+            retryDelayNanos = MIN_RETRY_DELAY.toNanos();
+        } else if (System.nanoTime() - lastRetryNanos > retryDelayNanos) {
+            failedKeys.clear();
+            lastRetryNanos = System.nanoTime();
+            retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY.toNanos());
+            hasChanged = true;
+        }
+        if (hasChanged) {
+            listPendingSources();
+        } else if (pendingSources.isEmpty()) {
+            return;
+        }
+        try {
+            set.retainEntries(sources.getSplitsBySourceKey().keySet());
+            buildPendingEntries();
+        } catch (IOException | NyalaException e) {
+            error = "cannot write: " + e.getMessage();
+            listPendingSources();
+            pendingSources.forEach(source -> failedKeys.add(source.getKey()));
+            pendingSources.clear();
+        }
+        status = computeStatus();
+    }
+
+    private void listPendingSources() {
+        lossCount = set.getLossCount();
+        pendingSources.clear();
+        sources.getSplitsBySourceKey().entrySet().stream()
+                .filter(source -> set.findEntry(source.getKey()) == null && !failedKeys.contains(source.getKey()))
+                .sorted(Comparator.comparingLong(
+                        source -> source.getValue().file().fileId()))
+                .forEachOrdered(pendingSources::addFirst);
+    }
+
+    private void buildPendingEntries() throws IOException {
+        int concurrency = Math.ceilDiv(engine.getThreadCount(), 2);
+        for (long startNanos = System.nanoTime();
+                !pendingSources.isEmpty() && System.nanoTime() - startNanos < TIME_SLICE.toNanos(); ) {
+            List<Outcome> outcomes = Stream.generate(pendingSources::remove)
+                    .limit(Math.min(concurrency, pendingSources.size()))
+                    .gather(Gatherers.mapConcurrent(
+                            concurrency, source -> buildEntry(source.getKey(), source.getValue())))
+                    .toList();
+            for (Outcome outcome : outcomes) {
+                error = Objects.requireNonNullElse(outcome.error, error);
+                if (outcome.content == null) {
+                    failedKeys.add(outcome.sourceKey);
+                } else {
+                    set.addEntry(outcome.sourceKey, outcome.content.rowCount(), outcome.content.bytes());
+                }
+            }
+        }
+        set.flushEntries();
+    }
+
+    private Outcome buildEntry(ByteString sourceKey, ScanSplit split) {
+        if (!isReadable.test(split)) {
+            return new Outcome(sourceKey, null, "a replica has not been confirmed yet");
+        }
+        try {
+            EntryBuilder.Content content = builder.buildEntry(split, new LocalFileQuery(engine, split));
+            return new Outcome(
+                    sourceKey, content, content.bytes() == null ? "a file has too many distinct keys" : null);
+        } catch (NyalaException e) {
+            return new Outcome(
+                    sourceKey, e.getSqlState().isDataException() ? EntryBuilder.Content.SKIPPED : null, e.getMessage());
+        }
+    }
+
+    private DerivedStatus computeStatus() {
+        DerivedStatus.Builder totals = DerivedStatus.newBuilder()
+                .setFileCount(sources.getSplitsBySourceKey().size())
+                .setPendingFileCount(pendingSources.size())
+                .setSizeBytes(set.getSizeBytes());
+        sources.getSplitsBySourceKey().forEach((sourceKey, split) -> {
+            DerivedEntry entry = set.findEntry(sourceKey);
+            if (entry != null && entry.hasContent()) {
+                totals.setCoveredFileCount(totals.getCoveredFileCount() + 1)
+                        .setSourceRowCount(
+                                totals.getSourceRowCount() + split.file().getLiveRowCount())
+                        .setStoredRowCount(totals.getStoredRowCount() + entry.rowCount());
+            }
+        });
+        return totals.setError(totals.getCoveredFileCount() < totals.getFileCount() ? error : "")
+                .build();
+    }
+}

@@ -1,0 +1,67 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.common.NyalaException;
+import io.nyala.coordinator.client.Notice;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
+import io.nyala.runtime.proto.DerivedStatus;
+import io.nyala.runtime.proto.DerivedStatusResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Delays the acknowledgement of a commit until the rollups that it has created are built. */
+final class DerivedDataWait {
+    private static final long MIN_POLL_MILLIS = 5;
+    private static final long MAX_POLL_MILLIS = 500;
+
+    private DerivedDataWait() {}
+
+    static List<CatalogObject> listCreatedObjects(List<Change> changes) {
+        List<CatalogObject> objects = new ArrayList<>();
+        for (Change change : changes) {
+            if (change instanceof Change.CreateObject(CatalogObject object) && object.kind() == ObjectKind.ROLLUP) {
+                objects.add(object);
+            }
+        }
+        return objects;
+    }
+
+    /** The commit of metadataVersion has succeeded, so a cancellation or a timeout only ends the wait. */
+    static void waitUntilBuilt(Session session, List<CatalogObject> objects, long metadataVersion) {
+        try {
+            for (long delayMillis = MIN_POLL_MILLIS;
+                    !objects.isEmpty();
+                    delayMillis = Math.min(2 * delayMillis, MAX_POLL_MILLIS)) {
+                DerivedStatusResponse response = session.getCancellation()
+                        .awaitResult(session.getServices().derivedData().collectStatuses());
+                if (response.getMetadataVersion() >= metadataVersion
+                        && objects.stream()
+                                .allMatch(object -> getStatus(response, object).getPendingFileCount() == 0)) {
+                    objects.forEach(object -> reportCoverage(session, object, getStatus(response, object)));
+                    return;
+                }
+                session.getCancellation()
+                        .awaitResult(new CompletableFuture<Boolean>()
+                                .completeOnTimeout(true, delayMillis, TimeUnit.MILLISECONDS));
+            }
+        } catch (NyalaException e) {
+            session.sendNotice(Notice.ofInformation("%s has been created, and its build continues in the background: %s"
+                    .formatted(objects.getFirst().formatName(), e.getMessage())));
+        }
+    }
+
+    private static DerivedStatus getStatus(DerivedStatusResponse response, CatalogObject object) {
+        return response.getStatusesByObjectIdOrDefault(object.id(), DerivedStatus.getDefaultInstance());
+    }
+
+    private static void reportCoverage(Session session, CatalogObject object, DerivedStatus status) {
+        if (status.getCoveredFileCount() < status.getFileCount()) {
+            session.sendNotice(Notice.ofInformation(
+                    "%s covers %d of %d file replicas, and queries scan the others; system.rollups has the reason"
+                            .formatted(object.formatName(), status.getCoveredFileCount(), status.getFileCount())));
+        }
+    }
+}

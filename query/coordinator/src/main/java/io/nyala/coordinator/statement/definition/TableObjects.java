@@ -1,0 +1,62 @@
+package io.nyala.coordinator.statement.definition;
+
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.parser.ast.QualifiedName;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds and drops rollups and indexes. Their names belong to the schema of their table. */
+final class TableObjects {
+    private TableObjects() {}
+
+    static Optional<CatalogObject> findObject(MetadataSnapshot snapshot, ObjectKind kind, int schemaId, String name) {
+        return snapshot.getObjects().getObjectsById().values().stream()
+                .filter(object -> object.kind() == kind
+                        && object.name().equals(name)
+                        && getTable(snapshot, object).getSchemaId() == schemaId)
+                .findFirst();
+    }
+
+    static void dropObject(StatementContext context, ObjectKind kind, QualifiedName name, boolean ifExists) {
+        CatalogView catalog = context.getScope().catalog();
+        List<Schema> schemas = name.getQualifier() == null
+                ? catalog.getSearchedSchemas()
+                : catalog.findSchema(name.getQualifier()).stream().toList();
+        CatalogObject object = schemas.stream()
+                .flatMap(schema -> findObject(catalog.getSnapshot(), kind, schema.id(), name.getName()).stream())
+                .findFirst()
+                .orElse(null);
+        if (object == null) {
+            String message = "%s \"%s\" does not exist".formatted(kind.getSqlName(), name);
+            Definitions.skipOrThrow(
+                    context, ifExists, new NyalaException(SqlState.UNDEFINED_OBJECT, message), List.of(), false);
+        } else {
+            catalog.checkOwner(getTable(catalog.getSnapshot(), object));
+            context.addChange(new Change.DropObject(object.id()));
+        }
+    }
+
+    /** Throws unless ifNotExists. */
+    static void skipExistingObject(StatementContext context, CatalogObject object, boolean ifNotExists) {
+        Definitions.skipOrThrow(
+                context,
+                ifNotExists,
+                new NyalaException(SqlState.DUPLICATE_TABLE, object.formatName() + " already exists"),
+                List.of(DefinitionKey.ofObjectName(object.kind(), object.parentId(), object.name())),
+                false);
+    }
+
+    private static TableMetadata getTable(MetadataSnapshot snapshot, CatalogObject object) {
+        return snapshot.findTable(object.parentId()).orElseThrow();
+    }
+}

@@ -1,0 +1,73 @@
+package io.nyala.coordinator.system;
+
+import io.nyala.common.Futures;
+import io.nyala.coordinator.derived.RollupQuery;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.runtime.proto.DerivedStatus;
+import io.nyala.runtime.proto.DerivedStatusResponse;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** system.rollups. It lists those of the tables of which the role may read every row. */
+final class DerivedDataTables {
+    private record Row(CatalogObject object, TableMetadata table, DerivedStatus status) {}
+
+    private DerivedDataTables() {}
+
+    static List<SystemTable<?>> defineTables() {
+        return List.of(defineTable("rollups", "rollup_name", ObjectKind.ROLLUP)
+                .addColumns(
+                        "rows_per_group float8",
+                        row -> divideCounts(row.status.getSourceRowCount(), row.status.getStoredRowCount()))
+                .addColumns(
+                        "definition text",
+                        row -> RollupQuery.decodeQuery(row.object.definition()).text())
+                .addColumns(
+                        "time_zone text",
+                        row -> RollupQuery.decodeQuery(row.object.definition())
+                                .zone()
+                                .getId()));
+    }
+
+    private static SystemTable<Row> defineTable(String tableName, String nameColumn, ObjectKind kind) {
+        return SystemTable.ofSmall(tableName, catalog -> streamRows(catalog, kind))
+                .markBlocking()
+                .addLookups(
+                        "schema_name text",
+                        (catalog, row) -> catalog.getSnapshot().getSchemaName(row.table))
+                .addColumns("table_name text", row -> row.table.getName())
+                .addColumns(nameColumn + " text", row -> row.object.name())
+                .addColumns(
+                        "coverage float8",
+                        row -> divideCounts(row.status.getCoveredFileCount(), row.status.getFileCount()))
+                .addColumns("size_bytes int8", row -> row.status.getSizeBytes())
+                .addColumns("use_count int8", row -> row.status.getUseCount())
+                .addColumns(
+                        "last_use_time timestamptz",
+                        row -> row.status.getUseCount() == 0 ? null : row.status.getLastUseMicros())
+                .addColumns("error text", row -> row.status.getError().isEmpty() ? null : row.status.getError());
+    }
+
+    private static Stream<Row> streamRows(CatalogView catalog, ObjectKind kind) {
+        MetadataSnapshot snapshot = catalog.getSnapshot();
+        DerivedStatusResponse statuses =
+                Futures.awaitResult(catalog.getEnvironment().derivedData().collectStatuses());
+        return snapshot.getObjects().getObjectsById().values().stream()
+                .filter(object -> object.kind() == kind)
+                .map(object -> new Row(
+                        object,
+                        snapshot.findTable(object.parentId()).orElseThrow(),
+                        statuses.getStatusesByObjectIdOrDefault(object.id(), DerivedStatus.getDefaultInstance())))
+                .filter(row -> snapshot.hasPrivilege(catalog.getRole().id(), row.table.getId(), Privilege.SELECT)
+                        && !catalog.isRestrictedByPolicies(row.table));
+    }
+
+    private static @Nullable Double divideCounts(long dividend, long divisor) {
+        return divisor == 0 ? null : (double) dividend / divisor;
+    }
+}

@@ -1,0 +1,35 @@
+package io.nyala.execution;
+
+import io.nyala.common.Futures;
+import io.nyala.common.share.ShareOwner;
+import io.nyala.execution.compile.FragmentAssignment;
+import io.nyala.execution.derived.EntryBuilder;
+import io.nyala.execution.scan.ScanSplit;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.SessionFunctions;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanNode;
+import io.nyala.vector.Batch;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Runs plans over one local file as background queries of this worker, each on one thread at a time. */
+public record LocalFileQuery(ExecutionEngine engine, ScanSplit split) implements EntryBuilder.FileQuery {
+    private static final QueryShare SHARE = new QueryShare(ShareOwner.SYSTEM, true, 0, Long.MAX_VALUE, Long.MAX_VALUE);
+
+    @Override
+    public void runPlan(PlanNode root, ZoneId zone, Predicate<Batch> consumer) {
+        FragmentAssignment assignment = new FragmentAssignment(
+                new Fragment(0, root, Fragment.Placement.COORDINATOR, Fragment.Output.RESULT, List.of(), 0, 0),
+                Map.of(0, List.of(split)),
+                Map.of(),
+                new LocalResultSink(consumer),
+                1,
+                null);
+        Futures.awaitResult(engine.startQuery(
+                        List.of(assignment), new EvaluationContext(zone, 0, 0, SessionFunctions.UNAVAILABLE), SHARE)
+                .getCompletionFuture());
+    }
+}

@@ -1,0 +1,30 @@
+package io.nyala.execution.derived;
+
+import com.google.protobuf.ByteString;
+import io.nyala.execution.scan.ScanSplit;
+import io.nyala.plan.PlanNode;
+import io.nyala.vector.Batch;
+import java.time.ZoneId;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the entries of one rollup or index, each from one file. Thread-safe. */
+public interface EntryBuilder {
+    /** @param bytes null if the file is to be scanned in place of an entry */
+    record Content(long rowCount, @Nullable ByteString bytes) {
+        public static final Content SKIPPED = new Content(0, null);
+    }
+
+    /** Runs a plan whose only scan reads one file, and blocks until it has ended. */
+    interface FileQuery {
+        /** @param consumer is called by one thread at a time, and returns false if it needs no more rows */
+        void runPlan(PlanNode root, ZoneId zone, Predicate<Batch> consumer);
+    }
+
+    /** Returns the argument for DerivedStore.openSet. */
+    ByteString getDigest();
+
+    ByteString computeSourceKey(ScanSplit split);
+
+    Content buildEntry(ScanSplit split, FileQuery query);
+}

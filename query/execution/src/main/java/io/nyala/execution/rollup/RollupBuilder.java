@@ -1,0 +1,105 @@
+package io.nyala.execution.rollup;
+
+import com.google.protobuf.ByteString;
+import io.nyala.execution.batch.Columns;
+import io.nyala.execution.derived.EntryBuilder;
+import io.nyala.execution.scan.ScanSplit;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.registry.StateAggregates;
+import io.nyala.plan.AggregateCall;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.SortKey;
+import io.nyala.vector.Batch;
+import io.nyala.vector.StructVector;
+import io.nyala.vector.Vector;
+import io.nyala.vector.type.DataType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Computes the groups of one file, sorted by their keys. */
+public record RollupBuilder(RollupLayout layout) implements EntryBuilder {
+    /** A scan holds a whole entry in memory. */
+    private static final int MAX_ENTRY_BYTES = 32 << 20;
+    /** With more groups than this and than half of its rows, a file is scanned about as fast as its entry would be. */
+    private static final int MIN_GROUP_LIMIT = 10_000;
+
+    @Override
+    public ByteString getDigest() {
+        return layout.digest();
+    }
+
+    @Override
+    public ByteString computeSourceKey(ScanSplit split) {
+        return layout.computeSourceKey(split);
+    }
+
+    @Override
+    public EntryBuilder.Content buildEntry(ScanSplit split, EntryBuilder.FileQuery query) {
+        GroupEncoder encoder = new GroupEncoder(
+                layout.definition().keys().stream().map(Expression::type).toList(),
+                Math.max(MIN_GROUP_LIMIT, split.file().getPhysicalRowCount() / 2));
+        query.runPlan(createPlan(), layout.definition().zone(), encoder::addGroups);
+        return encoder.isWithinLimits()
+                ? new EntryBuilder.Content(encoder.groupCount, encoder.content)
+                : EntryBuilder.Content.SKIPPED;
+    }
+
+    /** A partial aggregate may emit a group several times, so this is a complete one that returns a record of states per measure. */
+    private PlanNode createPlan() {
+        Aggregate partial = layout.createAggregate(
+                layout.storedColumns(), layout.definition().source().filter());
+        List<AggregateCall> calls = partial.calls().stream()
+                .map(call -> new AggregateCall(
+                        StateAggregates.getStatesName(call.name()),
+                        call.arguments(),
+                        call.filter(),
+                        false,
+                        List.of(),
+                        List.of(),
+                        List.of(new Column(
+                                call.outputs().getFirst().id(),
+                                "",
+                                DataType.ofRecord(Columns.getTypes(call.outputs()))))))
+                .toList();
+        Aggregate groups = new Aggregate(partial.input(), partial.keys(), calls, PlanNode.AggregateStep.SINGLE);
+        return groups.keys().isEmpty()
+                ? groups
+                : new PlanNode.Sort(
+                        groups,
+                        groups.keys().stream()
+                                .map(key -> new SortKey(key, false, false))
+                                .toList());
+    }
+
+    private static final class GroupEncoder {
+        private final List<DataType> keyTypes;
+        private final long maxGroupCount;
+        private ByteString content = ByteString.EMPTY;
+        private long groupCount;
+
+        GroupEncoder(List<DataType> keyTypes, long maxGroupCount) {
+            this.keyTypes = keyTypes;
+            this.maxGroupCount = maxGroupCount;
+        }
+
+        boolean addGroups(Batch batch) {
+            List<Vector> columns =
+                    new ArrayList<>(Arrays.asList(batch.columns()).subList(0, keyTypes.size()));
+            for (int index = keyTypes.size(); index < batch.columns().length; index++) {
+                columns.addAll(
+                        Arrays.asList(((StructVector) batch.getColumn(index).toFlat()).fields()));
+            }
+            content = content.concat(
+                    RollupRows.encodeBatch(new Batch(columns.toArray(Vector[]::new), batch.rowCount()), keyTypes));
+            groupCount += batch.rowCount();
+            return isWithinLimits();
+        }
+
+        boolean isWithinLimits() {
+            return groupCount <= maxGroupCount && content.size() <= MAX_ENTRY_BYTES;
+        }
+    }
+}

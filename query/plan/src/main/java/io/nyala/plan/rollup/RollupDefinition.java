@@ -1,0 +1,139 @@
+package io.nyala.plan.rollup;
+
+import com.google.protobuf.ByteString;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Call;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.plan.Fragment;
+import io.nyala.plan.PlanCodec;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * What a rollup stores for each file: the states of measures by keys, over the rows of source. It contains no names, so renames
+ * leave it equal. Its stored columns are the keys, followed by the states of each measure.
+ *
+ * @param source a scan whose columns are results of createSourceColumn
+ * @param zone the time zone of all expressions; UTC if none depends on it
+ */
+public record RollupDefinition(TableScan source, List<Expression> keys, List<Measure> measures, ZoneId zone) {
+    /** No query allocates ids from here on. */
+    private static final int FIRST_SOURCE_ID = 1 << 30;
+
+    private static final int FIRST_STORED_ID = 3 << 29;
+
+    /** An aggregate call over the rows for which filter is true. */
+    public record Measure(String name, List<Expression> arguments, Expression filter) {
+        public static final Measure ROW_COUNT = new Measure("count", List.of(), Literal.TRUE);
+
+        public List<DataType> getStateTypes() {
+            return FunctionRegistry.getAggregate(
+                            name, arguments.stream().map(Expression::type).toList())
+                    .getStateTypes();
+        }
+
+        /** Returns the arguments, followed by the filter. */
+        public List<Expression> listExpressions() {
+            List<Expression> expressions = new ArrayList<>(arguments);
+            expressions.add(filter);
+            return expressions;
+        }
+
+        public Measure rewriteExpressions(UnaryOperator<Expression> rewriter) {
+            List<Expression> expressions = listExpressions();
+            expressions.replaceAll(rewriter);
+            return fromExpressions(name, expressions);
+        }
+
+        private static Measure fromExpressions(String name, List<Expression> expressions) {
+            return new Measure(name, expressions.subList(0, expressions.size() - 1), expressions.getLast());
+        }
+    }
+
+    /** Returns the column that stands for column in every definition. */
+    public static ScanColumn createSourceColumn(ScanColumn column) {
+        return new ScanColumn(
+                new Column(
+                        FIRST_SOURCE_ID + column.tableColumnId(),
+                        "",
+                        column.column().type()),
+                column.tableColumnId(),
+                column.partitionKeyIndex());
+    }
+
+    public static boolean isSourceColumn(Column column) {
+        return column.id() >= FIRST_SOURCE_ID && column.id() < FIRST_STORED_ID;
+    }
+
+    /** Whether the value of expression can depend on the time zone. */
+    public static boolean dependsOnZone(Expression expression) {
+        boolean isFunction = expression instanceof Call || expression instanceof Expression.Cast;
+        boolean isDependent = isFunction && hasZonedType(expression);
+        for (Expression child : expression.getChildren()) {
+            isDependent = isDependent || (isFunction && hasZonedType(child)) || dependsOnZone(child);
+        }
+        return isDependent;
+    }
+
+    public static RollupDefinition decodeDefinition(ByteString bytes) {
+        PlanNode.Project project =
+                (PlanNode.Project) PlanCodec.decodeFragment(bytes).root();
+        List<Call> calls = project.expressions().stream().map(Call.class::cast).toList();
+        return new RollupDefinition(
+                (TableScan) project.input(),
+                calls.getFirst().arguments(),
+                calls.stream()
+                        .skip(1)
+                        .map(call -> Measure.fromExpressions(call.name(), call.arguments()))
+                        .toList(),
+                ZoneId.of(calls.getFirst().name()));
+    }
+
+    /** Uses the codec of plans: the first call holds the zone and the keys, and each other one a measure. */
+    public ByteString encodeDefinition() {
+        List<Expression> calls = new ArrayList<>(List.of(new Call(zone.getId(), keys, DataType.BOOLEAN)));
+        measures.forEach(measure -> calls.add(new Call(measure.name(), measure.listExpressions(), DataType.BOOLEAN)));
+        List<Column> outputs = IntStream.range(0, calls.size())
+                .mapToObj(id -> new Column(id, "", DataType.BOOLEAN))
+                .toList();
+        return PlanCodec.encodeFragment(new Fragment(
+                0,
+                new PlanNode.Project(source, outputs, calls),
+                Fragment.Placement.SOURCE,
+                Fragment.Output.LOCAL,
+                List.of(),
+                0,
+                0));
+    }
+
+    public List<Column> listStoredColumns() {
+        List<DataType> types =
+                new ArrayList<>(keys.stream().map(Expression::type).toList());
+        measures.forEach(measure -> types.addAll(measure.getStateTypes()));
+        return IntStream.range(0, types.size())
+                .mapToObj(index -> new Column(FIRST_STORED_ID + index, "", types.get(index)))
+                .toList();
+    }
+
+    /** Returns the index of the first stored column of each measure, followed by the number of stored columns. */
+    public List<Integer> listStateOffsets() {
+        List<Integer> offsets = new ArrayList<>(List.of(keys.size()));
+        measures.forEach(measure ->
+                offsets.add(offsets.getLast() + measure.getStateTypes().size()));
+        return offsets;
+    }
+
+    private static boolean hasZonedType(Expression expression) {
+        return expression.type().containsKind(kind -> kind == TypeKind.TIMESTAMPTZ);
+    }
+}

@@ -1,0 +1,197 @@
+package io.nyala.testing.sql.derived;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.LocalCluster;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Random queries with derived data on and off, between random writes, schema changes, crashes and damage. */
+class DerivedDataDifferentialTest extends DerivedDataTestBase {
+    private static final int ROUND_COUNT = Integer.getInteger("nyala.derived.rounds", 28);
+    private static final int QUERIES_PER_ROUND = 12;
+    private static final int EVENT_COUNT = 14;
+    private static final List<String> ZONES = List.of("Europe/Berlin", "Europe/Berlin", "UTC", "Asia/Kathmandu");
+    private static final List<String> KEYS = List.of(
+            "kind",
+            "status",
+            "part",
+            "kind % 2",
+            "upper(status)",
+            "at::date",
+            "date_trunc('month', at)",
+            "date_trunc('hour', at)",
+            "date_trunc('week', local_at)",
+            "extract(year FROM local_at)",
+            "coalesce(kind, part)",
+            "ratio > 0",
+            "ratio::text");
+    private static final List<String> CALLS = List.of(
+            "count(*)",
+            "sum(price)",
+            "avg(price)",
+            "count(price)",
+            "max(price)",
+            "min(code)",
+            "avg(quantity)",
+            "round(stddev(quantity), 6)",
+            "round(var_pop(quantity), 6)",
+            "count(DISTINCT customer)",
+            "count(DISTINCT kind)",
+            "sum(kind)",
+            "count(status)",
+            "max(status)",
+            "max_by(code, id)",
+            "sum(price) FILTER (WHERE kind > 2)",
+            "count(*) FILTER (WHERE quantity > 3)",
+            "sum(coalesce(price, 0))",
+            "approx_count_distinct(quantity)",
+            "sum(ratio) + 0",
+            "count(DISTINCT customer) FILTER (WHERE status = 's0')");
+    private static final List<String> CONDITIONS = List.of(
+            "kind > 2",
+            "kind IS NULL",
+            "status IN ('s0', 's2')",
+            "part <> 1",
+            "part = 2",
+            "(kind = 1 OR part = 3)",
+            "at >= '2025-03-30'",
+            "at < '2025-03-31'",
+            "at < '2025-03-30 03:00'",
+            "at >= '2025-04-01 05:00'",
+            "local_at >= '2025-01-01'",
+            "local_at <= '2025-01-01'",
+            "quantity > 3",
+            "kind IN (SELECT factor FROM kinds)",
+            "kind NOT IN (SELECT factor FROM kinds WHERE factor > 3)",
+            "kind < (SELECT avg(factor) FROM kinds)",
+            "NOT EXISTS (SELECT FROM statuses other WHERE other.status = f.status)");
+    private static final List<String> JOINS =
+            List.of("JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN");
+
+    private final Random random = new Random(Long.getLong("nyala.derived.seed", 1));
+    private final List<String> versions = new ArrayList<>();
+    private int nextId = 10_000;
+    private int pricePrecision = 8;
+
+    @Test
+    void resultsDoNotDependOnDerivedData() throws Exception {
+        execute("""
+                CREATE ROLLUP wide AS SELECT kind, status, at::date, local_at::date, avg(price), max(price), min(code), avg(quantity), variance(quantity),
+                    count(DISTINCT customer), max_by(code, id), count(*) FILTER (WHERE quantity > 3), sum(coalesce(price, 0)),
+                    approx_count_distinct(quantity), sum(ratio)
+                FROM facts GROUP BY 1, 2, 3, 4;
+                CREATE ROLLUP hourly AS SELECT date_trunc('hour', at), ratio, avg(price), count(DISTINCT customer) FROM facts GROUP BY 1, 2;
+                CREATE ROLLUP filtered AS SELECT kind, status, avg(price), avg(quantity), min(code) FROM facts WHERE quantity > 3 GROUP BY 1, 2""");
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            versions.add(LocalCluster.executeSql(session, "SELECT max(metadata_version) FROM system.queries")
+                    .getFirst()
+                    .getFirst());
+            execute("SET TIME ZONE '%s'; SET query_cache = %s".formatted(choose(ZONES), random.nextInt(3) == 0));
+            execute("SET disabled_optimizer_rules = '%s'"
+                    .formatted(choose(
+                            List.of("", "check_benefits", "replicate_scans,broadcast_joins,gather_small_inputs"))));
+            applyEvent(round % EVENT_COUNT);
+            for (int index = 0; index < QUERIES_PER_ROUND; index++) {
+                checkResult(generateAggregation());
+            }
+            execute(random.nextBoolean() ? "COMMIT" : "ROLLBACK");
+        }
+        assertThat(execute("SELECT min(use_count) > 0, sum(use_count) > %d FROM system.rollups"
+                        .formatted(ROUND_COUNT * QUERIES_PER_ROUND / 3)))
+                .as(execute("SELECT rollup_name, use_count FROM system.rollups"))
+                .isEqualTo("[[t, t]]");
+    }
+
+    private void applyEvent(int event) throws SQLException, IOException {
+        switch (event) {
+            case 0 -> execute("DELETE FROM facts WHERE id % 17 = " + random.nextInt(17));
+            case 1, 5, 9, 12 ->
+                Await.waitUntil(
+                        "all files are covered",
+                        () -> execute("SELECT min(coverage) FROM system.rollups")
+                                .equals("[[1]]"));
+            case 2 -> damageDerivedFiles(random);
+            case 3 -> execute("INSERT OVERWRITE facts " + selectNewFacts(2000, Integer.toString(random.nextInt(4))));
+            case 4 ->
+                execute("UPDATE facts SET price = price + 1, kind = 3 WHERE customer % 5 = 0 AND part = "
+                        + random.nextInt(4));
+            case 6 ->
+                execute("BEGIN; DELETE FROM facts WHERE kind = 1 AND part = 2; INSERT INTO facts "
+                        + selectNewFacts(300, "i % 2"));
+            case 8 ->
+                execute("ALTER TABLE facts ALTER kind TYPE bigint, ALTER price TYPE numeric(%d,2)"
+                        .formatted(Math.min(38, pricePrecision += 6)));
+            case 10 -> {
+                cluster.killNodes(cluster.getWorkerNames().getLast());
+                checkResult(generateAggregation());
+                damageDerivedFiles(random);
+                cluster.startNodes(cluster.getWorkerNames().getLast());
+            }
+            default -> {
+                // Enough small files for a compaction.
+                for (int index = 0; index < 8; index++) {
+                    execute("INSERT INTO facts " + selectNewFacts(50, "i % 2 + 3"));
+                }
+            }
+        }
+    }
+
+    private String selectNewFacts(int rowCount, String partExpression) {
+        nextId += rowCount;
+        return selectFacts(nextId - rowCount, nextId - 1, partExpression);
+    }
+
+    private String generateAggregation() {
+        // Two thirds of the queries avoid most of what one of the narrow rollups lacks.
+        int target = random.nextInt(3);
+        String excludedPattern = List.of(
+                        "^$",
+                        "kind|status|quantity|code|local_at|max|coalesce|sum.ratio",
+                        "at\\b|ratio|customer|max|round|approx|coalesce")
+                .get(target);
+        List<String> keys = chooseSeveral(KEYS, excludedPattern, random.nextInt(3));
+        List<String> calls = chooseSeveral(CALLS, excludedPattern, 1 + random.nextInt(3));
+        String source =
+                "facts" + (random.nextInt(6) == 0 ? " FOR SYSTEM_VERSION AS OF " + choose(versions) : "") + " f";
+        if (random.nextInt(3) == 0) {
+            source += " " + choose(JOINS) + " kinds USING (kind)";
+            keys.add("name");
+            calls.add(
+                    choose(List.of("sum(factor)", "avg(factor)", "count(name)", "min(factor)", "sum(factor * part)")));
+        }
+        if (random.nextInt(5) == 0) {
+            source += " " + choose(JOINS) + " statuses USING (status)";
+            keys.add("is_open");
+        }
+        List<String> conditions = chooseSeveral(CONDITIONS, excludedPattern, random.nextInt(3));
+        conditions.add(target == 2 ? "quantity > 3" : "true");
+        calls.addAll(keys);
+        return "SELECT %s FROM %s WHERE %s GROUP BY %s(%s)"
+                .formatted(
+                        String.join(", ", calls),
+                        source,
+                        String.join(" AND ", conditions),
+                        keys.isEmpty() ? "" : choose(List.of("", "", "", "ROLLUP ", "CUBE ")),
+                        String.join(", ", keys));
+    }
+
+    private String choose(List<String> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    private List<String> chooseSeveral(List<String> choices, String excludedPattern, int count) {
+        return new ArrayList<>(Stream.generate(() -> choose(choices))
+                .filter(Pattern.compile(excludedPattern).asPredicate().negate())
+                .distinct()
+                .limit(count)
+                .toList());
+    }
+}
