@@ -28,6 +28,11 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
     /** The changes that a worker may send to the catalog. */
     sealed interface Request extends Change {}
 
+    /** The changes with which DELETE, UPDATE and MERGE remove the rows that they have found. */
+    sealed interface Deletion extends Request {
+        int tableId();
+    }
+
     /** Requests that occur only in catalog log entries of FeatureLevel.INITIAL. */
     sealed interface FingerprintedRequest extends Change {
         record Overwrite(OverwritePartitions overwrite, long baseFingerprint) implements FingerprintedRequest {}
@@ -121,7 +126,25 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
     record SetFileAttributes(int tableId, List<Long> fileIds, List<FileAttributes> attributes) implements Request {}
 
     /** A serialization failure unless every one of fileIds, which must not be empty, is still in the table. */
-    record DeleteFiles(int tableId, List<Long> fileIds) implements Request {}
+    record DeleteFiles(int tableId, List<Long> fileIds) implements Deletion {}
+
+    /**
+     * Replaces entries with new ones that have the same content and another DeletionVector. A serialization failure unless
+     * each is still in the table. Needs Feature.DELETION_VECTORS.
+     *
+     * @param vectorFiles only their ids, sizes, checksums and workers are used
+     */
+    record DeleteRows(int tableId, List<NewFile> vectorFiles, List<Entry> entries) implements Deletion {
+        /**
+         * @param newFileId belongs to the write of one of vectorFiles
+         * @param deletedRowCount includes the rows that were deleted earlier
+         */
+        public record Entry(long fileId, long newFileId, long deletedRowCount, int vectorFileIndex, int offset) {}
+
+        public List<Long> listFileIds() {
+            return entries.stream().map(Entry::fileId).toList();
+        }
+    }
 
     /**
      * Adds to the FileLocks until writeId is closed. A serialization failure if one of the files has left the table, or
@@ -142,7 +165,7 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
         public static final long NO_HOLDER = 0;
     }
 
-    /** Compaction: a serialization failure unless every removed file is unlocked and still in the table. Row totals must be equal. */
+    /** Compaction: a serialization failure unless every removed file is still in the table, and no other write has locked it. Row totals must be equal. */
     record ReplaceFiles(int tableId, List<Long> removedFileIds, List<NewFile> addedFiles) implements Request {}
 
     /**

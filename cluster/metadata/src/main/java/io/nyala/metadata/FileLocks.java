@@ -43,6 +43,25 @@ public record FileLocks(List<Change.LockFiles> locks, List<Change.AwaitLock> wai
         return queue.stream().anyMatch(request -> isWaitingFor(request, Set.of(writeId)));
     }
 
+    /** Returns the part of request that holderId has locked, which must not be empty. */
+    public Change.LockFiles intersectWithLocks(Change.LockFiles request, long holderId) {
+        Set<Long> heldIds = new HashSet<>();
+        for (Change.LockFiles lock : locks) {
+            if (lock.writeId() == holderId && lock.tableId() == request.tableId()) {
+                if (lock.fileIds().isEmpty()) {
+                    return request;
+                }
+                heldIds.addAll(lock.fileIds());
+            }
+        }
+        return new Change.LockFiles(
+                request.writeId(),
+                request.tableId(),
+                request.fileIds().isEmpty()
+                        ? List.copyOf(heldIds)
+                        : request.fileIds().stream().filter(heldIds::contains).toList());
+    }
+
     public boolean isAnyLocked(int tableId, List<Long> fileIds) {
         return findHolder(new Change.LockFiles(0, tableId, fileIds)).isPresent();
     }

@@ -1,10 +1,12 @@
 package io.nyala.storage;
 
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.storage.read.ReadAccount;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Opens data files. Thread-safe. Methods that return a future do not block. */
 public interface FileReadAccess {
@@ -22,4 +24,11 @@ public interface FileReadAccess {
 
     /** Starts the download that openRemoteFile would need. */
     void prefetchFile(DataFile file, List<String> workerNames);
+
+    /**
+     * Returns the indexes of the deleted rows. The bitmap is shared, so the caller must not modify it.
+     *
+     * @param workerNames the holders of the vector file. May be empty if this worker's metadata has the file
+     */
+    CompletableFuture<RoaringBitmap> readDeletedRows(DeletionVector vector, List<String> workerNames);
 }

@@ -5,6 +5,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parquet.write.WrittenFile;
 import io.nyala.storage.disk.StorageErrors;
@@ -17,14 +18,17 @@ import io.nyala.storage.local.FileOpener;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.ReplicaFailureException;
+import io.nyala.storage.local.VectorFileFormat;
 import io.nyala.storage.read.DiskQueue;
 import io.nyala.storage.read.ReadAccount;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import org.roaringbitmap.RoaringBitmap;
 
 /** A store with one replica of each file and no peers, for running the executor outside a cluster. */
 public final class LocalFileStore implements FileStore {
@@ -50,19 +54,19 @@ public final class LocalFileStore implements FileStore {
     @Override
     public OpenFile openLocalFile(DataFile file) {
         return opener.openFile(
-                getLocalPath(file.fileId()),
+                getLocalPath(file.getContentId()),
                 FileIdentity.of(file),
-                error -> new ReplicaFailureException(workerName, file.fileId(), error));
+                error -> new ReplicaFailureException(workerName, file.getContentId(), error));
     }
 
     @Override
     public CompletableFuture<OpenFile> openNonblocking(DataFile file, ReadAccount account) {
         return opener.openNonblocking(
-                getLocalPath(file.fileId()),
+                getLocalPath(file.getContentId()),
                 FileIdentity.of(file),
                 diskQueue,
                 account,
-                error -> new ReplicaFailureException(workerName, file.fileId(), error));
+                error -> new ReplicaFailureException(workerName, file.getContentId(), error));
     }
 
     @Override
@@ -72,6 +76,17 @@ public final class LocalFileStore implements FileStore {
 
     @Override
     public void prefetchFile(DataFile file, List<String> workerNames) {}
+
+    @Override
+    public CompletableFuture<RoaringBitmap> readDeletedRows(DeletionVector vector, List<String> workerNames) {
+        try {
+            return CompletableFuture.completedFuture(VectorFileFormat.decodeBitmap(
+                    Files.readAllBytes(getLocalPath(vector.file().fileId())), vector));
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(
+                    new ReplicaFailureException(workerName, vector.file().fileId(), e));
+        }
+    }
 
     @Override
     public Path createTemporaryPath() {

@@ -13,6 +13,7 @@ public enum HeapBudget {
     /** Metadata blobs that no pack holds yet. */
     UNSPILLED_BLOBS(16, 0, 64 << 20),
     FOOTER_CACHE(24),
+    DELETION_VECTOR_CACHE(32),
     IMPORT_CHECKSUM_CACHE(32),
     EXTERNAL_FOOTER_CACHE(48),
     /** The index of the cached ranges of external files. */

@@ -193,14 +193,16 @@ final class StatementParser {
 
     private static Statement parseMaintenance(TokenStream tokens) {
         String command = tokens.readToken().text().equals("vacuum") ? "VACUUM" : "ANALYZE";
-        if (tokens.isAt("(")) {
-            CopyParser.parseOptionList(tokens);
-        }
-        for (String option : List.of("full", "freeze", "verbose", "analyze")) {
+        boolean isFull = tokens.isAt("(")
+                ? !Set.of("false", "off", "0")
+                        .contains(CopyParser.parseOptionList(tokens).getOrDefault("full", "off"))
+                : tokens.acceptToken("full");
+        for (String option : List.of("freeze", "verbose", "analyze")) {
             tokens.acceptToken(option);
         }
         return new Statement.Maintenance(
                 command,
+                isFull,
                 tokens.isAtStatementEnd() ? List.of() : tokens.parseList(StatementParser::parseMaintainedTable));
     }
 

@@ -83,7 +83,9 @@ public final class StartDecoder {
                     ? List.of()
                     : scan.getReplicas(splits.size()).getWorkerNamesList();
             splits.add(createSplit(
-                    file, Objects.requireNonNull(mappings.get(file.columnMappingId())), workerNames, localName));
+                            file, Objects.requireNonNull(mappings.get(file.columnMappingId())), workerNames, localName)
+                    .withVectorHolders(
+                            setId -> scan.getVectorReplicasOrThrow(setId).getWorkerNamesList()));
         }
         return splits;
     }

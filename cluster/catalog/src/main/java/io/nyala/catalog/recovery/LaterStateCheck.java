@@ -1,7 +1,6 @@
 package io.nyala.catalog.recovery;
 
 import io.nyala.catalog.context.WorkerRegistry;
-import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.history.Histories;
 import io.nyala.metadata.proto.RecoveryStatus;
@@ -21,7 +20,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 
 /**
  * Whether the workers still have the data files that a worker's metadata has added to a restored backup. A worker that was
@@ -43,8 +41,10 @@ record LaterStateCheck(
         Long2IntMap setIdsByMissingId = new Long2IntOpenHashMap();
         CompletableFuture<Void> search = CompletableFuture.runAsync(
                 () -> {
-                    streamFiles(laterState).forEach(file -> setIdsByMissingId.put(file.fileId(), file.replicaSetId()));
-                    streamFiles(restoredState).forEach(file -> setIdsByMissingId.remove(file.fileId()));
+                    laterState.getTables().forEach(table -> setIdsByMissingId.putAll(mapStoredFiles(table)));
+                    restoredState
+                            .getTables()
+                            .forEach(table -> mapStoredFiles(table).keySet().forEach(setIdsByMissingId::remove));
                 },
                 executor);
         for (WorkerRegistry.Worker worker : workers) {
@@ -64,8 +64,10 @@ record LaterStateCheck(
                         setIdsByMissingId.size(),
                         laterState
                                 .getTables()
-                                .filter(table -> table.streamFiles()
-                                        .anyMatch(file -> setIdsByMissingId.containsKey(file.fileId())))
+                                .filter(table -> mapStoredFiles(table)
+                                        .keySet()
+                                        .longStream()
+                                        .anyMatch(setIdsByMissingId::containsKey))
                                 .map(table -> laterState.getSchemaName(table) + "." + table.getName())
                                 .sorted()
                                 .toList()),
@@ -131,8 +133,16 @@ record LaterStateCheck(
                 .mapToInt(ReplicaSet::id));
     }
 
-    private static Stream<DataFile> streamFiles(MetadataState state) {
-        return state.getTables().flatMap(TableMetadata::streamFiles).filter(file -> !file.isExternal());
+    /** Returns the replica set id of each data file and vector file, by its stored id. */
+    private static Long2IntMap mapStoredFiles(TableMetadata table) {
+        Long2IntMap setIds = new Long2IntOpenHashMap();
+        table.streamFiles()
+                .filter(file -> !file.isExternal())
+                .forEach(file -> setIds.put(file.getContentId(), file.replicaSetId()));
+        table.getManifests()
+                .forEach(manifest ->
+                        manifest.listVectorFiles().forEach(file -> setIds.put(file.fileId(), file.replicaSetId())));
+        return setIds;
     }
 
     private static List<NodeIdentity> listIdentities(List<WorkerRegistry.Worker> workers) {

@@ -56,6 +56,7 @@ public final class CatalogStore implements TopicSource {
             case Change.FingerprintedRequest.Overwrite request ->
                 request.overwrite().files();
             case Change.ReplaceFiles replace -> replace.addedFiles();
+            case Change.DeleteRows delete -> delete.vectorFiles();
             default -> List.of();
         };
     }

@@ -2,6 +2,7 @@ package io.nyala.metadata.codec;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Role;
@@ -106,6 +107,13 @@ public final class BinaryWriter {
             }
             case WriteHorizon horizon -> writeFields(horizon.nextWriteId(), new TreeSet<>(horizon.openWriteIds()));
             case Operation.RecordMerge merge -> writeFields(merge.sourceFileIds(), merge.mergedFileIds());
+            case Change.DeleteRows.Entry entry ->
+                writeFields(
+                        entry.fileId(),
+                        entry.newFileId(),
+                        entry.deletedRowCount(),
+                        entry.vectorFileIndex(),
+                        entry.offset());
             case ColumnMapping mapping -> writeFields(mapping.namesByColumnId());
             case ViewDefinition view ->
                 writeFields(view.sqlText(), view.columns(), view.searchPath(), view.dependencies());

@@ -104,6 +104,12 @@ public final class ChangeReader {
                 new Change.SetFileAttributes(
                         in.readInt(), in.readList(in::readLong), FileCodec.decodeAttributes(in.readBytes()));
             case DELETE_FILES -> new Change.DeleteFiles(in.readInt(), in.readList(in::readLong));
+            case DELETE_ROWS ->
+                new Change.DeleteRows(
+                        in.readInt(),
+                        readFiles(),
+                        in.readList(() -> new Change.DeleteRows.Entry(
+                                in.readLong(), in.readLong(), in.readLong(), in.readInt(), in.readInt())));
             case LOCK_FILES -> readLock();
             case QUEUE_LOCK -> new Change.QueueLock(readLock());
             case AWAIT_LOCK -> new Change.AwaitLock(in.readLong(), in.readLong());

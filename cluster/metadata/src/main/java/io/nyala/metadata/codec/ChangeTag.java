@@ -72,7 +72,8 @@ public enum ChangeTag implements Tagged {
     SPLIT_REPLICA_SET(62),
     CREATE_OBJECT(63),
     REPLACE_OBJECT(64),
-    DROP_OBJECT(65);
+    DROP_OBJECT(65),
+    DELETE_ROWS(104);
 
     private final int tag;
 

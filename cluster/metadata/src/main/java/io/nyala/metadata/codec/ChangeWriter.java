@@ -125,6 +125,8 @@ public final class ChangeWriter {
             case Change.UndropTable c -> List.of(ChangeTag.UNDROP_TABLE, c.tableId(), c.schemaId(), c.ownerId());
             case Change.RecordTime c -> List.of(ChangeTag.RECORD_TIME, c.timeMicros());
             case Change.DeleteFiles c -> List.of(ChangeTag.DELETE_FILES, c.tableId(), c.fileIds());
+            case Change.DeleteRows c ->
+                List.of(ChangeTag.DELETE_ROWS, c.tableId(), FileCodec.encodeFiles(c.vectorFiles()), c.entries());
             case Change.LockFiles c -> List.of(ChangeTag.LOCK_FILES, c.writeId(), c.tableId(), c.fileIds());
             case Change.QueueLock(Change.LockFiles c) ->
                 List.of(ChangeTag.QUEUE_LOCK, c.writeId(), c.tableId(), c.fileIds());

@@ -9,6 +9,7 @@ import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.ReplicaSet;
@@ -122,6 +123,7 @@ public record FileEditor(MutableState state) {
         List<List<Object>> partitions = new ArrayList<>();
         for (Blob blob : operation.manifests()) {
             PackedManifest manifest = new PackedManifest(blob);
+            manifest.listVectorFiles().forEach(file -> replicaSetIds.add(file.replicaSetId()));
             for (int index = 0; index < manifest.getFileCount(); index++) {
                 replicaSetIds.add(manifest.getReplicaSetId(index));
                 if (operation.replacesPartitions()) {
@@ -189,8 +191,9 @@ public record FileEditor(MutableState state) {
         // A repair that is under way must now confirm these files too.
         manifests.stream()
                 .map(PackedManifest::new)
-                .flatMapToInt(
-                        manifest -> IntStream.range(0, manifest.getFileCount()).map(manifest::getReplicaSetId))
+                .flatMapToInt(manifest -> IntStream.concat(
+                        IntStream.range(0, manifest.getFileCount()).map(manifest::getReplicaSetId),
+                        manifest.listVectorFiles().stream().mapToInt(DeletionVector.VectorFile::replicaSetId)))
                 .distinct()
                 .forEach(this::touchReplicaSet);
     }

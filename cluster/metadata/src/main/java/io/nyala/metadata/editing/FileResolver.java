@@ -12,9 +12,12 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.DeletionVector;
+import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.format.Feature;
+import io.nyala.metadata.manifest.FileSelector;
 import io.nyala.metadata.manifest.ManifestEntry;
 import io.nyala.metadata.manifest.ManifestWriter;
 import io.nyala.metadata.table.TableDefinition;
@@ -89,9 +92,14 @@ public record FileResolver(MutableState state, int featureLevel, Consumer<Change
     public void replaceFiles(Change.ReplaceFiles change) {
         TableState table = state.definitions.requireTable(change.tableId());
         List<DataFile> removedFiles = table.findFilesById(change.removedFileIds());
+        long writeId = change.addedFiles().isEmpty()
+                ? 0
+                : FileIds.getWriteId(change.addedFiles().getFirst().fileId());
         if (removedFiles.isEmpty()
                 || removedFiles.size() != change.removedFileIds().size()
-                || state.fileLocks.isAnyLocked(table.getId(), change.removedFileIds())) {
+                || state.fileLocks
+                        .findHolder(new Change.LockFiles(writeId, table.getId(), change.removedFileIds()))
+                        .isPresent()) {
             throw Conflicts.createRowConflict(table);
         }
         long removedRowCount =
@@ -110,6 +118,41 @@ public record FileResolver(MutableState state, int featureLevel, Consumer<Change
         if (Feature.MERGE_RECORDS.isEnabledAt(featureLevel)) {
             recordMerges(removedFiles, change.addedFiles());
         }
+    }
+
+    /** The new entries take the replica sets and attributes that their predecessors have now. */
+    public void deleteRows(Change.DeleteRows change) {
+        List<DeletionVector.VectorFile> vectorFiles = change.vectorFiles().stream()
+                .map(file -> new DeletionVector.VectorFile(
+                        file.fileId(),
+                        Math.toIntExact(file.sizeBytes()),
+                        file.checksum(),
+                        resolveReplicaSet(file.workerNames())))
+                .toList();
+        Map<Long, Change.DeleteRows.Entry> deletionsByFileId = new HashMap<>();
+        change.entries().forEach(entry -> deletionsByFileId.put(entry.fileId(), entry));
+        List<ManifestEntry> successors = new ArrayList<>();
+        for (ManifestEntry entry : state.definitions
+                .requireTable(change.tableId())
+                .manifestList
+                .selectEntries(FileSelector.ofFileIds(change.listFileIds()))) {
+            DataFile file = entry.file();
+            Change.DeleteRows.Entry deletion = Objects.requireNonNull(deletionsByFileId.get(file.fileId()));
+            DataFile successor = file.withDeletionVector(
+                    deletion.newFileId(),
+                    new DeletionVector(
+                            file.getContentId(),
+                            deletion.deletedRowCount(),
+                            vectorFiles.get(deletion.vectorFileIndex()),
+                            deletion.offset()));
+            if (successor.getLiveRowCount() <= 0) {
+                throw new IllegalArgumentException("the deletion vector of file " + file.fileId() + " leaves no row");
+            }
+            successors.add(new ManifestEntry(successor, entry.attributes()));
+        }
+        operationSink.accept(new Operation.RemoveFiles(change.tableId(), change.listFileIds()));
+        operationSink.accept(
+                new Operation.AppendManifests(change.tableId(), false, ManifestWriter.writeEntries(successors)));
     }
 
     private int resolveReplicaSet(List<String> workerNames) {

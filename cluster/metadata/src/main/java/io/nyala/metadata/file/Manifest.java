@@ -18,9 +18,7 @@ public interface Manifest {
     long getTotalRowCount();
 
     /** Returns the sum of getLiveRowCount over all files. */
-    default long getTotalLiveRowCount() {
-        return getTotalRowCount();
-    }
+    long getTotalLiveRowCount();
 
     long getTotalSizeBytes();
 
@@ -44,9 +42,16 @@ public interface Manifest {
     long getRowCount(int fileIndex);
 
     /** As ScanFile.getLiveRowCount. */
-    default long getLiveRowCount(int fileIndex) {
-        return getRowCount(fileIndex);
-    }
+    long getLiveRowCount(int fileIndex);
+
+    /** As ScanFile.getContentId. */
+    long getContentId(int fileIndex);
+
+    /** Reads only the header. */
+    boolean hasDeletionVectors();
+
+    /** Returns the distinct files that hold the deletion vectors. */
+    List<DeletionVector.VectorFile> listVectorFiles();
 
     int getReplicaSetId(int fileIndex);
 

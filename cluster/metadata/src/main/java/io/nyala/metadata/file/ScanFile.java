@@ -1,6 +1,7 @@
 package io.nyala.metadata.file;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unit that a plan lists, the scheduler assigns to a worker, and a scan reads: immutable rows of one Parquet file.
@@ -10,6 +11,13 @@ import java.util.List;
 public sealed interface ScanFile permits DataFile {
     /** Identifies the rows within a snapshot. */
     long fileId();
+
+    /** Identifies the stored Parquet file. Unlike fileId, it stays the same when rows are deleted. */
+    long getContentId();
+
+    /** Returns null if no row is deleted. */
+    @Nullable
+    DeletionVector deletionVector();
 
     long sizeBytes();
 

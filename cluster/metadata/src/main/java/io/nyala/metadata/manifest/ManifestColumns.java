@@ -2,6 +2,7 @@ package io.nyala.metadata.manifest;
 
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.FileAttributes;
 import io.nyala.vector.Values;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,11 +69,17 @@ record ManifestColumns(
     }
 
     /** @param values arbitrary at the indexes that are not in presentIndexes */
-    record Attribute(long[] values, BitSet presentIndexes) {}
+    record Attribute(long[] values, BitSet presentIndexes) {
+        void setValue(int fileIndex, long value) {
+            values[fileIndex] = value;
+            presentIndexes.set(fileIndex);
+        }
+    }
 
     static ManifestColumns ofEntries(List<ManifestEntry> entries) {
         long[][] columns = new long[FILE_COLUMN_COUNT][entries.size()];
         SortedMap<Integer, Attribute> attributesByTag = new TreeMap<>();
+        Function<Integer, Attribute> attributeFactory = _ -> new Attribute(new long[entries.size()], new BitSet());
         for (int index = 0; index < entries.size(); index++) {
             DataFile file = entries.get(index).file();
             columns[0][index] = file.fileId();
@@ -82,10 +90,16 @@ record ManifestColumns(
             columns[5][index] = file.columnMappingId();
             FileAttributes attributes = entries.get(index).attributes();
             for (int attributeIndex = 0; attributeIndex < attributes.getCount(); attributeIndex++) {
-                Attribute attribute = attributesByTag.computeIfAbsent(
-                        attributes.getTag(attributeIndex), _ -> new Attribute(new long[entries.size()], new BitSet()));
-                attribute.values()[index] = attributes.getValue(attributeIndex);
-                attribute.presentIndexes().set(index);
+                attributesByTag
+                        .computeIfAbsent(attributes.getTag(attributeIndex), attributeFactory)
+                        .setValue(index, attributes.getValue(attributeIndex));
+            }
+            DeletionVector vector = file.deletionVector();
+            if (vector != null) {
+                int tag = PackedVectors.FIRST_TAG;
+                for (long value : PackedVectors.listValues(vector)) {
+                    attributesByTag.computeIfAbsent(tag++, attributeFactory).setValue(index, value);
+                }
             }
         }
         List<Key> keys = IntStream.range(

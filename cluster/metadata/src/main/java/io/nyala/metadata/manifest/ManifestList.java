@@ -3,6 +3,7 @@ package io.nyala.metadata.manifest;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.file.FileAttributes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,14 @@ public record ManifestList(List<Blob> blobs, long fileCount, long rowCount, long
             }
         }
         return new Removal(createSuccessor(remainingBlobs, removedBlobs, -1), removedBlobs);
+    }
+
+    public List<ManifestEntry> selectEntries(FileSelector selector) {
+        return blobs.stream()
+                .map(PackedManifest::new)
+                .flatMap(manifest -> Arrays.stream(selector.selectFiles(manifest))
+                        .mapToObj(index -> new ManifestEntry(manifest.getFile(index), manifest.getAttributes(index))))
+                .toList();
     }
 
     /** Gives each of fileIds, of which there is at least one, its entry of attributes. */
@@ -100,7 +109,7 @@ public record ManifestList(List<Blob> blobs, long fileCount, long rowCount, long
         for (Blob blob : changedBlobs) {
             PackedManifest manifest = new PackedManifest(blob);
             newFileCount += (long) sign * manifest.getFileCount();
-            newRowCount += sign * manifest.getTotalRowCount();
+            newRowCount += sign * manifest.getTotalLiveRowCount();
             newSizeBytes += sign * manifest.getTotalSizeBytes();
         }
         return new ManifestList(List.copyOf(newBlobs), newFileCount, newRowCount, newSizeBytes);

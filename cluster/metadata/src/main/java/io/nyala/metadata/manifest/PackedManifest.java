@@ -5,6 +5,7 @@ import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.file.AttributeColumn;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.ReplicaSet;
@@ -47,6 +48,10 @@ public final class PackedManifest implements Manifest {
     private final int attributeHeaderOffset;
     private int columnsEnd;
     private int dictionaryBytes;
+
+    /** Parsed at first use. Its final field publishes it safely. */
+    private @Nullable PackedVectors vectors;
+
     private final @Nullable PackedSources externalSources;
 
     public PackedManifest(Blob blob) {
@@ -141,6 +146,37 @@ public final class PackedManifest implements Manifest {
     }
 
     @Override
+    public long getLiveRowCount(int fileIndex) {
+        return getRowCount(fileIndex) - getVectors().getDeletedRowCount(fileIndex);
+    }
+
+    @Override
+    public long getTotalLiveRowCount() {
+        return hasDeletionVectors()
+                ? IntStream.range(0, fileCount).mapToLong(this::getLiveRowCount).sum()
+                : totalRowCount;
+    }
+
+    @Override
+    public long getContentId(int fileIndex) {
+        return getVectors().hasVector(fileIndex) ? getVectors().getContentId(fileIndex) : getFileId(fileIndex);
+    }
+
+    @Override
+    public boolean hasDeletionVectors() {
+        return !getVectors().isEmpty();
+    }
+
+    @Override
+    public List<DeletionVector.VectorFile> listVectorFiles() {
+        return IntStream.range(0, hasDeletionVectors() ? fileCount : 0)
+                .filter(getVectors()::hasVector)
+                .mapToObj(getVectors()::getVectorFile)
+                .distinct()
+                .toList();
+    }
+
+    @Override
     public int getReplicaSetId(int fileIndex) {
         return (int) replicaSetIds.getValue(fileIndex);
     }
@@ -155,7 +191,8 @@ public final class PackedManifest implements Manifest {
                 getReplicaSetId(fileIndex),
                 getColumnMappingId(fileIndex),
                 getPartitionValues(fileIndex),
-                externalSources == null ? ByteString.EMPTY : externalSources.getSource(fileIndex));
+                externalSources == null ? ByteString.EMPTY : externalSources.getSource(fileIndex),
+                getVectors().findVector(fileIndex));
     }
 
     @Override
@@ -196,7 +233,7 @@ public final class PackedManifest implements Manifest {
         for (PackedAttribute column : columns) {
             tags[count] = column.tag();
             values[count] = column.getValue(fileIndex);
-            count += column.hasValue(fileIndex) ? 1 : 0;
+            count += column.hasValue(fileIndex) && !PackedVectors.isVectorTag(column.tag()) ? 1 : 0;
         }
         return new FileAttributes(Arrays.copyOf(tags, count), Arrays.copyOf(values, count));
     }
@@ -268,6 +305,15 @@ public final class PackedManifest implements Manifest {
         }
         List<Object> partition = partitions.ceiling(Collections.singletonList(keys[0].minimum));
         return partition != null && Values.compareValues(partition.getFirst(), keys[0].maximum) <= 0;
+    }
+
+    private PackedVectors getVectors() {
+        PackedVectors parsed = vectors;
+        if (parsed == null) {
+            parsed = PackedVectors.of(this);
+            vectors = parsed;
+        }
+        return parsed;
     }
 
     private static int readHeaderEnd(ByteBuffer buffer) {

@@ -2,6 +2,7 @@ package io.nyala.metadata.state;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.manifest.PackedManifest;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -34,6 +35,10 @@ final class AddedFileIds implements LongPredicate {
                 Manifest manifest = new PackedManifest(blob);
                 for (int index = 0; index < manifest.getFileCount(); index++) {
                     fileIds.add(manifest.getFileId(index));
+                    fileIds.add(manifest.getContentId(index));
+                }
+                for (DeletionVector.VectorFile file : manifest.listVectorFiles()) {
+                    fileIds.add(file.fileId());
                 }
             }
         }

@@ -121,6 +121,10 @@ public final class MetadataEditor {
                 detector.verifyFiles(delete.tableId(), delete.fileIds());
                 applyOperation(new Operation.RemoveFiles(delete.tableId(), delete.fileIds()));
             }
+            case Change.DeleteRows delete -> {
+                detector.verifyFiles(delete.tableId(), delete.listFileIds());
+                resolver.deleteRows(delete);
+            }
             case Change.LockFiles lock -> {
                 checkWriteIsOpen(lock.writeId());
                 detector.verifyLock(lock);
@@ -202,6 +206,7 @@ public final class MetadataEditor {
             case Change.AwaitLock wait -> state.fileLocks = state.fileLocks.addWait(wait);
             case Change.AddFiles _,
                     Change.DeleteFiles _,
+                    Change.DeleteRows _,
                     Change.OverwritePartitions _,
                     Change.Verify _,
                     Change.VerifyReplicas _,

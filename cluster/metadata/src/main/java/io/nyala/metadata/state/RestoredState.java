@@ -8,6 +8,8 @@ import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.editing.Definitions;
 import io.nyala.metadata.editing.MutableState;
 import io.nyala.metadata.epoch.WitnessSet;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.manifest.ManifestEntry;
@@ -16,6 +18,7 @@ import io.nyala.metadata.manifest.ManifestWriter;
 import io.nyala.metadata.manifest.PackedManifest;
 import io.nyala.metadata.table.TableState;
 import io.nyala.metadata.undo.UndoLog;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.random.RandomGenerator;
@@ -96,12 +99,24 @@ public final class RestoredState {
                     .flatMap(blob -> ManifestWriter.writeEntries(new PackedManifest(blob)
                                     .getEntries().stream()
                                             .map(entry -> new ManifestEntry(
-                                                    entry.file().withReplicaSetId(setIds.nextInt()),
+                                                    assignVectorSet(
+                                                            entry.file().withReplicaSetId(setIds.nextInt()), setCount),
                                                     entry.attributes()))
                                             .toList())
                             .stream())
                     .toList();
             definitions.putRelation(table.withFiles(table.mappingBlobs, ManifestList.EMPTY.appendManifests(manifests)));
         }
+    }
+
+    /** All entries that share a vector file must name the same set for it. */
+    private static DataFile assignVectorSet(DataFile file, int setCount) {
+        DeletionVector vector = file.deletionVector();
+        return vector != null
+                ? file.withDeletionVector(
+                        file.fileId(),
+                        vector.withReplicaSetId(
+                                Math.floorMod(HashCommon.mix(vector.file().fileId()), setCount)))
+                : file;
     }
 }

@@ -12,7 +12,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +20,7 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 
 /**
- * Counts the candidates for compaction in each partition of some shards of one table: small files, and files that were not
+ * Counts the candidates for compaction in each partition of some shards of one table: small files, those with many deleted rows, and those not
  * written in the table's order. A manifest is read once, when it appears, and entries are decoded only for the partitions
  * that have enough candidates. Not thread-safe.
  */
@@ -32,19 +31,25 @@ final class CandidateIndex {
     /** The least number of small files, each from another write, that are merged without waiting for a round. */
     static final int EARLY_FILE_COUNT = 64;
 
+    /** A file with a smaller share of live rows is rewritten by a round. */
+    private static final double MIN_LIVE_FRACTION = 0.9;
+
+    /** A large file with a smaller share of live rows is rewritten without waiting for a round. */
+    private static final double EARLY_LIVE_FRACTION = 0.5;
+
     private static final long SMALL_ROW_COUNT = 100_000;
     private static final long SMALL_SIZE_BYTES = 8 << 20;
 
-    record Candidate(DataFile file, boolean isUnsorted) {}
+    record Candidate(DataFile file, boolean needsRewrite) {}
 
     /** The candidates of one manifest, in parallel lists. */
-    private record ManifestCandidates(LongArrayList partitionHashes, IntArrayList fileIndexes, BitSet unsortedFlags) {}
+    private record ManifestCandidates(LongArrayList partitionHashes, IntArrayList fileIndexes, IntArrayList weights) {}
 
     private final SortOrder order;
     private final int shardMask;
     private Map<Object, ManifestCandidates> candidatesByManifest = new HashMap<>();
 
-    /** By partition hash. A small file weighs 1. An unsorted one weighs MIN_FILE_COUNT, since it is rewritten even alone. */
+    /** By partition hash. A small file weighs 1. One that is rewritten even alone weighs MIN_FILE_COUNT or EARLY_FILE_COUNT. */
     private final Long2IntOpenHashMap weightsByHash = new Long2IntOpenHashMap();
 
     /** The partitions that weigh at least MIN_FILE_COUNT. */
@@ -60,6 +65,11 @@ final class CandidateIndex {
 
     static boolean isSmallFile(long rowCount, long sizeBytes) {
         return rowCount < SMALL_ROW_COUNT && sizeBytes < SMALL_SIZE_BYTES;
+    }
+
+    static boolean isMostlyDeleted(DataFile file) {
+        return file.getLiveRowCount() < EARLY_LIVE_FRACTION * file.rowCount()
+                && !isSmallFile(file.rowCount(), file.sizeBytes());
     }
 
     SortOrder getOrder() {
@@ -99,7 +109,7 @@ final class CandidateIndex {
                     DataFile file = manifest.getFile(candidates.fileIndexes.getInt(index));
                     candidatesByPartition
                             .computeIfAbsent(file.partitionValues(), _ -> new ArrayList<>())
-                            .add(new Candidate(file, candidates.unsortedFlags.get(index)));
+                            .add(new Candidate(file, candidates.weights.getInt(index) > 1));
                 }
             }
             FileReferences.yieldCarrier();
@@ -131,14 +141,19 @@ final class CandidateIndex {
     }
 
     private ManifestCandidates readCandidates(Manifest manifest) {
-        ManifestCandidates candidates = new ManifestCandidates(new LongArrayList(), new IntArrayList(), new BitSet());
+        ManifestCandidates candidates =
+                new ManifestCandidates(new LongArrayList(), new IntArrayList(), new IntArrayList());
         IntPredicate hasOrder = order.equals(SortOrder.NONE) ? _ -> true : order.createFileTest(manifest);
         for (int index = 0; index < manifest.getFileCount(); index++) {
-            boolean isUnsorted = !hasOrder.test(index);
-            if (isUnsorted || isSmallFile(manifest.getRowCount(index), manifest.getSizeBytes(index))) {
+            boolean needsRewrite = !hasOrder.test(index)
+                    || manifest.getLiveRowCount(index) < MIN_LIVE_FRACTION * manifest.getRowCount(index);
+            if (needsRewrite || isSmallFile(manifest.getRowCount(index), manifest.getSizeBytes(index))) {
                 long partitionHash = ShardAssignment.hashPartition(manifest.getPartitionValues(index));
                 if (ShardAssignment.containsPartition(shardMask, partitionHash)) {
-                    candidates.unsortedFlags.set(candidates.fileIndexes.size(), isUnsorted);
+                    candidates.weights.add(
+                            !needsRewrite
+                                    ? 1
+                                    : isMostlyDeleted(manifest.getFile(index)) ? EARLY_FILE_COUNT : MIN_FILE_COUNT);
                     candidates.partitionHashes.add(partitionHash);
                     candidates.fileIndexes.add(index);
                 }
@@ -151,7 +166,7 @@ final class CandidateIndex {
     private void addWeights(ManifestCandidates candidates, int sign) {
         for (int index = 0; index < candidates.fileIndexes.size(); index++) {
             long partitionHash = candidates.partitionHashes.getLong(index);
-            int increment = sign * (candidates.unsortedFlags.get(index) ? MIN_FILE_COUNT : 1);
+            int increment = sign * candidates.weights.getInt(index);
             int weight = weightsByHash.addTo(partitionHash, increment) + increment;
             setMembership(mergeableHashes, partitionHash, weight >= MIN_FILE_COUNT);
             setMembership(growingHashes, partitionHash, weight >= EARLY_FILE_COUNT);

@@ -89,17 +89,17 @@ final class CompactionPlanner {
 
     /** Plans no further merge of files, whose merge has exceeded a limit and would do so in every round. */
     synchronized void excludeFiles(List<DataFile> files) {
-        files.forEach(file -> excludedIds.add(file.fileId()));
+        files.forEach(file -> excludedIds.add(file.getContentId()));
     }
 
     /** Plans files, whose merge has run out of space, in groups of half as many files. */
     synchronized void halveGroup(List<DataFile> files) {
-        files.forEach(file -> maxCountsById.put(file.fileId(), Math.ceilDiv(files.size(), 2)));
+        files.forEach(file -> maxCountsById.put(file.getContentId(), Math.ceilDiv(files.size(), 2)));
     }
 
     /** Leaves files, whose merge has failed, to the rounds, so that they do not block the early merges of newer files. */
     synchronized void deferFiles(List<DataFile> files) {
-        files.forEach(file -> deferredIds.add(file.fileId()));
+        files.forEach(file -> deferredIds.add(file.getContentId()));
     }
 
     /** Plans the merges of the candidates that the previous round saw too. */
@@ -112,7 +112,7 @@ final class CompactionPlanner {
                 List<List<Candidate>> partitions = index.listMergeablePartitions(table);
                 partitions.stream()
                         .flatMap(List::stream)
-                        .forEach(candidate -> candidateIds.add(candidate.file().fileId()));
+                        .forEach(candidate -> candidateIds.add(candidate.file().getContentId()));
                 merges.addAll(
                         planMerges(table, index.getOrder(), partitions.stream().map(this::selectObservedFiles)));
             }
@@ -169,12 +169,13 @@ final class CompactionPlanner {
 
     private List<Candidate> selectObservedFiles(List<Candidate> partition) {
         return partition.stream()
-                .filter(candidate -> observedIds.contains(candidate.file().fileId())
-                        && !excludedIds.contains(candidate.file().fileId()))
+                .filter(candidate -> observedIds.contains(candidate.file().getContentId())
+                        && !excludedIds.contains(candidate.file().getContentId()))
                 .toList();
     }
 
-    /** Returns the smallest files of partition that satisfy EARLY_GROWTH_FACTOR, if EARLY_FILE_COUNT writes added them. */
+    /** Returns the smallest files of partition that satisfy EARLY_GROWTH_FACTOR, if EARLY_FILE_COUNT writes added them,
+     * and the files that are mostly deleted. */
     private List<Candidate> selectEarlyFiles(
             MetadataSnapshot snapshot, TableMetadata table, List<Candidate> partition) {
         List<Candidate> selected = new ArrayList<>();
@@ -182,22 +183,31 @@ final class CompactionPlanner {
         for (Candidate candidate : partition) {
             DataFile file = candidate.file();
             if (CandidateIndex.isSmallFile(file.rowCount(), file.sizeBytes())
-                    && !excludedIds.contains(file.fileId())
-                    && !deferredIds.contains(file.fileId())
-                    && !snapshot.getFileLocks().isAnyLocked(table.getId(), List.of(file.fileId()))) {
+                    && allowsEarlyMerge(file)
+                    && (file.deletionVector() != null
+                            || !snapshot.getFileLocks().isAnyLocked(table.getId(), List.of(file.fileId())))) {
                 selected.add(candidate);
-                rowCount += file.rowCount();
+                rowCount += file.getLiveRowCount();
             }
         }
-        selected.sort(Comparator.comparingLong(candidate -> candidate.file().rowCount()));
-        while (!selected.isEmpty() && selected.getLast().file().rowCount() * EARLY_GROWTH_FACTOR > rowCount) {
-            rowCount -= selected.removeLast().file().rowCount();
+        selected.sort(Comparator.comparingLong(candidate -> candidate.file().getLiveRowCount()));
+        while (!selected.isEmpty() && selected.getLast().file().getLiveRowCount() * EARLY_GROWTH_FACTOR > rowCount) {
+            rowCount -= selected.removeLast().file().getLiveRowCount();
         }
         long writeCount = selected.stream()
-                .mapToLong(candidate -> FileIds.getWriteId(candidate.file().fileId()))
+                .mapToLong(candidate -> FileIds.getWriteId(candidate.file().getContentId()))
                 .distinct()
                 .count();
-        return writeCount >= EARLY_FILE_COUNT ? selected : List.of();
+        return Stream.concat(
+                        writeCount >= EARLY_FILE_COUNT ? selected.stream() : Stream.empty(),
+                        partition.stream()
+                                .filter(candidate -> CandidateIndex.isMostlyDeleted(candidate.file())
+                                        && allowsEarlyMerge(candidate.file())))
+                .toList();
+    }
+
+    private boolean allowsEarlyMerge(DataFile file) {
+        return !excludedIds.contains(file.getContentId()) && !deferredIds.contains(file.getContentId());
     }
 
     private List<Merge> planMerges(TableMetadata table, SortOrder order, Stream<List<Candidate>> partitions) {
@@ -217,7 +227,7 @@ final class CompactionPlanner {
         GroupSize size = GroupSize.EMPTY;
         int maxCount = MAX_FILE_COUNT;
         for (Candidate candidate : candidates.stream()
-                .sorted(Comparator.comparingLong(each -> each.file().fileId()))
+                .sorted(Comparator.comparingLong(each -> each.file().getContentId()))
                 .toList()) {
             maxCount = Math.min(maxCount, getMaxCount(candidate));
             if (group.size() >= maxCount
@@ -237,8 +247,8 @@ final class CompactionPlanner {
     /** A file that is only small would never be merged in a group of fewer than MIN_FILE_COUNT. */
     private int getMaxCount(Candidate candidate) {
         return Math.max(
-                maxCountsById.getOrDefault(candidate.file().fileId(), MAX_FILE_COUNT),
-                candidate.isUnsorted() ? 1 : MIN_FILE_COUNT);
+                maxCountsById.getOrDefault(candidate.file().getContentId(), MAX_FILE_COUNT),
+                candidate.needsRewrite() ? 1 : MIN_FILE_COUNT);
     }
 
     /** Combines groups of different partitions within the limits of one group, since every worker receives each commit. */
@@ -268,7 +278,7 @@ final class CompactionPlanner {
     }
 
     private static void addIfWorthwhile(List<List<Candidate>> groups, List<Candidate> group) {
-        if (group.size() >= MIN_FILE_COUNT || group.stream().anyMatch(Candidate::isUnsorted)) {
+        if (group.size() >= MIN_FILE_COUNT || group.stream().anyMatch(Candidate::needsRewrite)) {
             groups.add(group);
         }
     }

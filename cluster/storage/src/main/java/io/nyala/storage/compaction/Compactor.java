@@ -8,6 +8,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.relation.TableMetadata;
@@ -32,6 +33,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +48,9 @@ public final class Compactor {
 
     /** Multiplied by the number of workers, so that the rounds of a whole cluster make at most 50 commits a second. */
     private static final Duration PAUSE_PER_COMMIT = Duration.ofMillis(20);
+
+    /** A merge leaves the files that row changes keep locked for this long. */
+    private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(2);
 
     /** The number of files by which the downloads of small files run ahead of a merge. */
     private static final int PREFETCH_FILE_COUNT = 4;
@@ -92,11 +98,15 @@ public final class Compactor {
         if (table == null || !SortOrder.getEffectiveOrder(table).equals(planned.order())) {
             return;
         }
-        Merge merge = removeConflictingGroups(snapshot, table, planned);
+        boolean isContended = MergeLocker.resolveEntries(table, planned).listFiles().stream()
+                .anyMatch(file -> file.deletionVector() != null);
+        Merge merge = isContended ? planned : removeConflictingGroups(snapshot, table, planned);
         int groupCount = merge.groups().size();
         try {
             if (groupCount > 0) {
-                int addedFileCount = mergeFiles(snapshot, table, merge);
+                int addedFileCount = isContended
+                        ? mergeUnderLocks(merge)
+                        : mergeFiles(snapshot, table, merge, services.metadata().beginWrite());
                 if (isPaced) {
                     pauseAfterCommit(addedFileCount);
                 }
@@ -121,6 +131,39 @@ public final class Compactor {
         }
     }
 
+    /** Merges the groups as they become free, and returns the number of added files. */
+    private int mergeUnderLocks(Merge merge) {
+        MergeLocker locker = new MergeLocker(services.metadata());
+        long deadlineNanos = System.nanoTime() + LOCK_TIMEOUT.toNanos();
+        int addedFileCount = 0;
+        for (Merge remaining = merge; !remaining.groups().isEmpty(); ) {
+            long writeId = services.metadata().beginWrite();
+            Merge locked = merge.withGroups(List.of());
+            try {
+                locked = locker.lockFreeGroups(remaining, writeId, deadlineNanos);
+            } finally {
+                if (locked.groups().isEmpty()) {
+                    services.metadata().abortWrite(writeId);
+                }
+            }
+            MetadataSnapshot snapshot = services.metadata().getSnapshot();
+            TableMetadata table = snapshot.findTable(merge.tableId()).orElse(null);
+            if (locked.groups().isEmpty()) {
+                break;
+            } else if (table == null) {
+                services.metadata().abortWrite(writeId);
+                break;
+            }
+            addedFileCount += mergeFiles(snapshot, table, locked, writeId);
+            Set<Long> mergedIds =
+                    locked.listFiles().stream().map(DataFile::getContentId).collect(Collectors.toSet());
+            remaining = remaining.withGroups(remaining.groups().stream()
+                    .filter(group -> group.stream().map(DataFile::getContentId).noneMatch(mergedIds::contains))
+                    .toList());
+        }
+        return addedFileCount;
+    }
+
     private void pauseAfterCommit(int addedFileCount) {
         long workerCount = services.membership().getView().getAvailableWorkers().size();
         Throttle.sleepFor(PAUSE_PER_COMMIT
@@ -143,10 +186,10 @@ public final class Compactor {
     }
 
     /** Returns the number of added files. The commit is refused if one of the files has been locked or has left the table meanwhile. */
-    private int mergeFiles(MetadataSnapshot snapshot, TableMetadata table, Merge merge) {
+    private int mergeFiles(MetadataSnapshot snapshot, TableMetadata table, Merge merge, long writeId) {
         List<DataFile> files = merge.listFiles();
         boolean isSorted = !merge.order().equals(SortOrder.NONE);
-        long writeId = services.metadata().beginWrite();
+
         Change.ReplaceFiles change;
         try {
             change = store.runUnlessBlocked(() -> isSorted
@@ -182,12 +225,13 @@ public final class Compactor {
         WriteLayout layout = WriteLayout.of(table);
         List<Column> columns = layout.getStoredColumns();
         PendingFile output = new PendingFile(store.createTemporaryPath(layout.getPlacementGroup()), layout);
-        try (MergedRows rows = new MergedRows(table, columns, files, createOpener(snapshot, files))) {
+        try (MergedRows rows =
+                new MergedRows(table, columns, files, createOpener(snapshot, files), this::readDeletedRows)) {
             // Opening a file may wait for its download, so it happens on this thread.
             while (!output.isFooterFull() && rows.hasNext()) {
                 Futures.awaitResult(CompletableFuture.runAsync(() -> copyRows(rows, output), store.getFileExecutor()));
             }
-            if (rows.getOpenedFileCount() == 1) {
+            if (rows.getOpenedFileCount() == 1 && files.size() > 1) {
                 throw new NyalaException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED, "the rows of one file fill the footer of the merged file");
             }
@@ -217,7 +261,8 @@ public final class Compactor {
 
     private List<NewFile> writeSortedFiles(
             MetadataSnapshot snapshot, TableMetadata table, List<DataFile> files, long writeId) {
-        try (MergedRows rows = new MergedRows(table, table.getColumns(), files, createOpener(snapshot, files))) {
+        try (MergedRows rows = new MergedRows(
+                table, table.getColumns(), files, createOpener(snapshot, files), this::readDeletedRows)) {
             return sortingWriter.writeRows(table, () -> rows, writeId);
         }
     }
@@ -249,6 +294,10 @@ public final class Compactor {
         return holderNames.contains(services.getLocalName())
                 ? store.openLocalFile(file)
                 : Futures.awaitResult(store.openRemoteFile(file, holderNames));
+    }
+
+    private RoaringBitmap readDeletedRows(DeletionVector vector) {
+        return Futures.awaitResult(store.readDeletedRows(vector, List.of()));
     }
 
     /** Copies the rest of the current file. */

@@ -58,7 +58,11 @@ public record FooterBounds(ClusterServices services, FileStore store) {
                         table.getColumnMapping(file.columnMappingId()).namesByColumnId());
                 names.keySet().retainAll(columns.stream().map(Column::id).toList());
                 request.writeFields(
-                        file.fileId(), file.sizeBytes(), file.rowCount(), file.checksum(), new ColumnMapping(names));
+                        file.getContentId(),
+                        file.sizeBytes(),
+                        file.rowCount(),
+                        file.checksum(),
+                        new ColumnMapping(names));
             }
             BytesValue response = Futures.awaitResult(services.sendRequest(
                     holderName,

@@ -4,12 +4,14 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.ReadOptions;
 import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.storage.local.OpenFile;
+import io.nyala.storage.read.LiveRows;
 import io.nyala.vector.Batch;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.Vector;
@@ -18,9 +20,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Reads the rows of some files in turn, as batches of the table's current columns. Confined to one thread at a time. */
 final class MergedRows implements Iterator<Batch>, AutoCloseable {
@@ -28,6 +32,7 @@ final class MergedRows implements Iterator<Batch>, AutoCloseable {
     private final List<Column> columns;
     private final Iterator<DataFile> files;
     private final Function<DataFile, OpenFile> opener;
+    private final Function<DeletionVector, RoaringBitmap> vectorReader;
 
     @GuardedBy("this")
     private @Nullable OpenFile input;
@@ -41,7 +46,13 @@ final class MergedRows implements Iterator<Batch>, AutoCloseable {
     @GuardedBy("this")
     private int openedFileCount;
 
-    MergedRows(TableMetadata table, List<Column> columns, List<DataFile> files, Function<DataFile, OpenFile> opener) {
+    MergedRows(
+            TableMetadata table,
+            List<Column> columns,
+            List<DataFile> files,
+            Function<DataFile, OpenFile> opener,
+            Function<DeletionVector, RoaringBitmap> vectorReader) {
+        this.vectorReader = vectorReader;
         this.table = table;
         this.columns = columns;
         this.files = files.iterator();
@@ -109,6 +120,25 @@ final class MergedRows implements Iterator<Batch>, AutoCloseable {
         reader = () -> {
             Batch batch = batches.readBatch();
             return batch == null ? null : addConstantColumns(batch, mapping, file);
+        };
+        DeletionVector vector = file.deletionVector();
+        if (vector != null) {
+            reader = skipDeletedRows(reader, vectorReader.apply(vector));
+        }
+    }
+
+    private static Supplier<@Nullable Batch> skipDeletedRows(
+            Supplier<@Nullable Batch> source, RoaringBitmap deletedRows) {
+        AtomicInteger nextRow = new AtomicInteger();
+        return () -> {
+            for (Batch batch = source.get(); batch != null; batch = source.get()) {
+                int[] rows = new int[batch.rowCount()];
+                int liveCount = LiveRows.selectRows(deletedRows, nextRow.getAndAdd(rows.length), rows.length, rows);
+                if (liveCount > 0) {
+                    return batch.gatherRows(rows, liveCount);
+                }
+            }
+            return null;
         };
     }
 

@@ -14,6 +14,7 @@ import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.references.FileState;
 import io.nyala.storage.references.IndexedFiles;
+import io.nyala.storage.references.SharedFiles;
 import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
@@ -92,7 +93,8 @@ public final class FileDeleter {
             }
             case FileDeletion.RemovedFiles removed -> {
                 MetadataSnapshot snapshot = services.metadata().getSnapshot();
-                executor.execute(() -> deleteWhenDurable(snapshot, streamLocalFileIds(removed)));
+                executor.execute(() -> deleteWhenDurable(
+                        snapshot, SharedFiles.selectUnreferencedIds(streamLocalFileIds(removed), snapshot)));
             }
             case FileDeletion.ReleasedReplicas released -> {
                 if (released.workerName().equals(services.getLocalName())) {

@@ -204,6 +204,7 @@ public final class GuardedMetadataService implements MetadataService {
                 new Change.OverwritePartitions(overwrite.tableId(), files, overwrite.statistics());
             case Change.ReplaceFiles replace ->
                 new Change.ReplaceFiles(replace.tableId(), replace.removedFileIds(), files);
+            case Change.DeleteRows delete -> new Change.DeleteRows(delete.tableId(), files, delete.entries());
             default -> change;
         };
     }
@@ -213,6 +214,7 @@ public final class GuardedMetadataService implements MetadataService {
             case Change.AddFiles add -> add.files();
             case Change.OverwritePartitions overwrite -> overwrite.files();
             case Change.ReplaceFiles replace -> replace.addedFiles();
+            case Change.DeleteRows delete -> delete.vectorFiles();
             default -> List.of();
         };
     }

@@ -427,7 +427,7 @@ public final class MovedSources {
                         snapshot.getRetiredManifests().stream())
                 .forEach(manifest -> {
                     for (int index = 0; index < manifest.getFileCount(); index++) {
-                        long writeId = FileIds.getWriteId(manifest.getFileId(index));
+                        long writeId = FileIds.getWriteId(manifest.getContentId(index));
                         if (writeIds.contains(writeId)) {
                             committedIds.add(writeId);
                         }

@@ -1,6 +1,7 @@
 package io.nyala.storage.local;
 
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.storage.proto.FileCopy;
 
 /**
@@ -10,6 +11,10 @@ import io.nyala.storage.proto.FileCopy;
  */
 public record FileIdentity(long fileId, long sizeBytes, int checksum) {
     public static FileIdentity of(DataFile file) {
+        return new FileIdentity(file.getContentId(), file.sizeBytes(), file.checksum());
+    }
+
+    public static FileIdentity of(DeletionVector.VectorFile file) {
         return new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum());
     }
 

@@ -7,6 +7,7 @@ import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.write.WrittenFile;
@@ -43,6 +44,7 @@ import io.nyala.storage.proto.TaskStatus;
 import io.nyala.storage.read.ReadAccount;
 import io.nyala.storage.repair.HandoverEstimator;
 import io.nyala.storage.transfer.ClusterServices;
+import io.nyala.storage.transfer.DeletionVectorCache;
 import io.nyala.storage.transfer.DiskReporter;
 import io.nyala.storage.transfer.FileDownloader;
 import io.nyala.storage.transfer.FileReplicator;
@@ -72,6 +74,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The file store of a worker in a cluster: the entry class of this module. */
 public final class StorageService implements FileStore, AutoCloseable {
@@ -94,6 +97,7 @@ public final class StorageService implements FileStore, AutoCloseable {
     private final FileReplicator replicator;
 
     private final RemoteFileCache cache;
+    private final DeletionVectorCache vectorCache;
     private final Maintenance maintenance;
     private final DiskReporter reporter;
     private final MovedSources movedSources;
@@ -125,6 +129,7 @@ public final class StorageService implements FileStore, AutoCloseable {
                 blockingExecutor,
                 services.getLocalName(),
                 config.cacheBytes());
+        vectorCache = new DeletionVectorCache(services, replicas, suspects, blockingExecutor);
         movedSources = new MovedSources(config.importDirectory(), services);
         importServer = new ImportServer(
                 config.importDirectory(),
@@ -197,7 +202,7 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     @Override
     public boolean isReplicaConfirmed(WorkerInfo worker, DataFile file) {
-        return file.isExternal() || reports.isReplicaConfirmed(worker, file.fileId());
+        return file.isExternal() || reports.isReplicaConfirmed(worker, file.getContentId());
     }
 
     /** Throws ReplicaFailureException if the replica is on a blocked disk. */
@@ -206,9 +211,9 @@ public final class StorageService implements FileStore, AutoCloseable {
         if (file.isExternal()) {
             return Objects.requireNonNull(externalFiles).openBlocking(file);
         }
-        Disk disk = replicas.getDisk(file.fileId());
+        Disk disk = replicas.getDisk(file.getContentId());
         return opener.openForMaintenance(
-                disk.getDirectory().getPath(file.fileId()),
+                disk.getDirectory().getPath(file.getContentId()),
                 FileIdentity.of(file),
                 disk.getReadQueue(),
                 error -> reportFailure(file, error));
@@ -219,9 +224,9 @@ public final class StorageService implements FileStore, AutoCloseable {
         if (file.isExternal()) {
             return Objects.requireNonNull(externalFiles).openNonblocking(file, account);
         }
-        Disk disk = replicas.getDisk(file.fileId());
+        Disk disk = replicas.getDisk(file.getContentId());
         return opener.openNonblocking(
-                disk.getDirectory().getPath(file.fileId()),
+                disk.getDirectory().getPath(file.getContentId()),
                 FileIdentity.of(file),
                 disk.getReadQueue(),
                 account,
@@ -229,9 +234,9 @@ public final class StorageService implements FileStore, AutoCloseable {
     }
 
     private ReplicaFailureException reportFailure(DataFile file, IOException error) {
-        suspects.addFile(file.fileId());
-        replicas.getDisk(file.fileId()).getHealth().reportError();
-        return new ReplicaFailureException(services.getLocalName(), file.fileId(), error);
+        suspects.addFile(file.getContentId());
+        replicas.getDisk(file.getContentId()).getHealth().reportError();
+        return new ReplicaFailureException(services.getLocalName(), file.getContentId(), error);
     }
 
     @Override
@@ -242,6 +247,11 @@ public final class StorageService implements FileStore, AutoCloseable {
     @Override
     public void prefetchFile(DataFile file, List<String> workerNames) {
         cache.prefetchFile(FileIdentity.of(file), workerNames);
+    }
+
+    @Override
+    public CompletableFuture<RoaringBitmap> readDeletedRows(DeletionVector vector, List<String> workerNames) {
+        return vectorCache.readDeletedRows(vector, workerNames);
     }
 
     @Override

@@ -170,7 +170,12 @@ class CompactorTest {
 
     private List<Long> readIds() {
         List<Long> ids = new ArrayList<>();
-        try (MergedRows rows = new MergedRows(getTable(), getTable().getColumns(), listFiles(), store::openLocalFile)) {
+        try (MergedRows rows = new MergedRows(
+                getTable(),
+                getTable().getColumns(),
+                listFiles(),
+                store::openLocalFile,
+                vector -> store.readDeletedRows(vector, List.of()).join())) {
             rows.forEachRemaining(batch -> {
                 LongVector column = (LongVector) batch.columns()[0].toFlat();
                 IntStream.range(0, batch.rowCount()).forEach(row -> ids.add(column.values()[row]));

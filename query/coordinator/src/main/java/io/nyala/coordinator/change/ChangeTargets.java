@@ -27,7 +27,7 @@ public final class ChangeTargets {
             case Change.OverwritePartitions change -> change.tableId();
             case Change.DropPartitions change -> change.tableId();
             case Change.SetFileAttributes change -> change.tableId();
-            case Change.DeleteFiles change -> change.tableId();
+            case Change.Deletion change -> change.tableId();
             case Change.LockFiles change -> change.tableId();
             case Change.ReplaceFiles change -> change.tableId();
             case Change.RecordLabel change -> change.tableId();

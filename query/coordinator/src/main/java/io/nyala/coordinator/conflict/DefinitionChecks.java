@@ -64,7 +64,7 @@ final class DefinitionChecks {
         addRole(roles.currentRoleId());
         switch (change) {
             case Change.AddColumn _,
-                    Change.DeleteFiles _,
+                    Change.Deletion _,
                     Change.DropObject _,
                     Change.DropRelation _,
                     Change.SetOwner _,

@@ -94,7 +94,7 @@ public final class ReadSet {
      */
     public void addRowKeys(
             List<? extends Change> changes, MetadataSnapshot committedSnapshot, MetadataSnapshot changedSnapshot) {
-        boolean isRewrite = changes.stream().anyMatch(Change.DeleteFiles.class::isInstance);
+        boolean isRewrite = changes.stream().anyMatch(Change.Deletion.class::isInstance);
         for (Change change : changes) {
             int changeIndex = changeCount++;
             reads.compareWithFirstRead(

@@ -34,7 +34,7 @@ record RemovalChecks(ReadSet readSet, FirstReads reads, MetadataSnapshot committ
      */
     void addChecks(Change change, MetadataSnapshot changedSnapshot) {
         switch (change) {
-            case Change.DeleteFiles delete -> reads.checkNotReplaced(committedSnapshot, delete.tableId());
+            case Change.Deletion delete -> reads.checkNotReplaced(committedSnapshot, delete.tableId());
             case Change.OverwritePartitions overwrite ->
                 committedSnapshot
                         .findTable(overwrite.tableId())

@@ -32,7 +32,7 @@ final class WriteBackChecks {
      */
     void checkColumns(int changeIndex, Change change, boolean isRewrite, TableMetadata readTable, TableMetadata table) {
         boolean addsRows = change instanceof Change.AddFiles || change instanceof Change.OverwritePartitions;
-        boolean selectsRows = change instanceof Change.DeleteFiles
+        boolean selectsRows = change instanceof Change.Deletion
                 || (change instanceof Change.DropPartitions drop
                         && !drop.conditions().isEmpty());
         List<Column> columns = table.getColumns();
@@ -71,7 +71,7 @@ final class WriteBackChecks {
     /** Follows checkColumns. Throws if the transaction now both removes rows of a table and has a shifted insertion into it. */
     void checkRemoval(int changeIndex, Change change) {
         int tableId = ChangeTargets.getObjectId(change);
-        if (change instanceof Change.DeleteFiles
+        if (change instanceof Change.Deletion
                 || change instanceof Change.DropPartitions
                 || change instanceof Change.OverwritePartitions) {
             removalIndexesByTableId.putIfAbsent(tableId, changeIndex);

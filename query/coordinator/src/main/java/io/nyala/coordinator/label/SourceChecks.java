@@ -78,7 +78,7 @@ final class SourceChecks {
     private static boolean changesRows(WriteStatement statement) {
         return statement.changes.stream()
                 .anyMatch(change -> change instanceof Change.AddFiles
-                        || change instanceof Change.DeleteFiles
+                        || change instanceof Change.Deletion
                         || change instanceof Change.OverwritePartitions
                         || change instanceof Change.DropPartitions);
     }

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +21,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changedRowCount the distinct target rows that are updated or deleted
  * @param hasDuplicates whether several source rows change one target row
- * @param deletedCountsByFileId has an entry for each file with a changed row
+ * @param countsByFileId has an entry for each file with a changed row
  */
 record FileChanges(
-        long changedRowCount, long insertedRowCount, boolean hasDuplicates, Map<Long, Long> deletedCountsByFileId) {
+        long changedRowCount, long insertedRowCount, boolean hasDuplicates, Map<Long, Counts> countsByFileId) {
+    /** @param changedRowCount includes deletedRowCount */
+    record Counts(long changedRowCount, long deletedRowCount) {}
+
     /** Returns per file id the count of rows, of deletions and, if mayHaveDuplicates, of distinct rows. */
     static PlanNode createQuery(ChangedRows rows, boolean mayHaveDuplicates, ColumnAllocator allocator) {
         List<AggregateCall> calls = new ArrayList<>(
@@ -36,7 +40,7 @@ record FileChanges(
 
     /** @param batches the result of createQuery */
     static FileChanges decodeBatches(Iterable<Batch> batches) {
-        Map<Long, Long> deletedCounts = new HashMap<>();
+        Map<Long, Counts> counts = new HashMap<>();
         long changedRowCount = 0;
         long insertedRowCount = 0;
         boolean hasDuplicates = false;
@@ -47,7 +51,7 @@ record FileChanges(
                 long rowCount = (Long) row.get(1);
                 long distinctCount = row.size() > 3 ? (Long) row.get(3) : rowCount;
                 if (row.getFirst() instanceof Long fileId) {
-                    deletedCounts.put(fileId, Math.min((Long) row.get(2), distinctCount));
+                    counts.put(fileId, new Counts(distinctCount, Math.min((Long) row.get(2), distinctCount)));
                     changedRowCount += distinctCount;
                     hasDuplicates |= distinctCount < rowCount;
                 } else {
@@ -55,15 +59,27 @@ record FileChanges(
                 }
             }
         }
-        return new FileChanges(changedRowCount, insertedRowCount, hasDuplicates, deletedCounts);
+        return new FileChanges(changedRowCount, insertedRowCount, hasDuplicates, counts);
     }
 
     List<Long> listFileIds() {
-        return deletedCountsByFileId.keySet().stream().sorted().toList();
+        return countsByFileId.keySet().stream().sorted().toList();
     }
 
     long countRemainingRows(DataFile file) {
-        return file.getLiveRowCount() - deletedCountsByFileId.getOrDefault(file.fileId(), 0L);
+        return file.getLiveRowCount() - getCounts(file).deletedRowCount();
+    }
+
+    long countChangedRows(DataFile file) {
+        return getCounts(file).changedRowCount();
+    }
+
+    long countUpdatedRows(DataFile file) {
+        return countChangedRows(file) - getCounts(file).deletedRowCount();
+    }
+
+    private Counts getCounts(DataFile file) {
+        return Objects.requireNonNull(countsByFileId.get(file.fileId()));
     }
 
     private static AggregateCall createCount(

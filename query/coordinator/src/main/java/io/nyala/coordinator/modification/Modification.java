@@ -33,13 +33,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One DELETE, UPDATE or MERGE on one snapshot. It finds the files with changed rows, locks them, and writes their
- * replacements. The changed rows are either computed once and spooled on the coordinator, or again by each step.
+ * deletion vectors or replacements. The changed rows are either computed once and spooled on the coordinator, or again by each step.
  */
 public final class Modification implements AutoCloseable {
     /** Above this many changed rows, repeating their query on the workers beats passing them through the coordinator. */
@@ -65,6 +66,9 @@ public final class Modification implements AutoCloseable {
     private final ChangedRows analyzedRows;
     private ChangedRows rows;
     private @Nullable QueryResult searchResult;
+    /** Null unless searchResult has all changed rows. */
+    private @Nullable ResultSpool spooledRows;
+
     private long rowCount;
 
     public Modification(
@@ -123,22 +127,7 @@ public final class Modification implements AutoCloseable {
                 scope,
                 writer,
                 changes.hasDuplicates() ? RewritePlanner.removeDuplicates(rows, scope.columnAllocator()) : rows);
-        List<Change> fileChanges = new ArrayList<>();
-        if (!fileIds.isEmpty()) {
-            fileChanges.add(new Change.DeleteFiles(table.getId(), fileIds));
-        }
-        List<DataFile> rewrittenFiles = table.findFilesById(fileIds).stream()
-                .filter(file -> changes.countRemainingRows(file) > 0)
-                .toList();
-        if (!rewrittenFiles.isEmpty()) {
-            WriteResult result = runWrite(
-                    planner.createRewrite(Plans.mapList(rewrittenFiles, DataFile::fileId)),
-                    rewrittenFiles.stream()
-                            .mapToLong(changes::countRemainingRows)
-                            .sum());
-            fileChanges.add(new Change.AddFiles(
-                    table.getId(), Plans.mapList(result.files(), TableWrites::removeFileKey), result.statistics()));
-        }
+        List<Change> fileChanges = writeChangedFiles(changes, planner);
         WriteResult insertion =
                 changes.insertedRowCount() > 0 ? runWrite(planner.createInsertion(), changes.insertedRowCount()) : null;
         context.getTransaction().labelWrite(table);
@@ -200,6 +189,7 @@ public final class Modification implements AutoCloseable {
         if (spooling == Spooling.NEVER) {
             return FileChanges.decodeBatches(spool::readBatches);
         } else if (spooling == Spooling.ALWAYS || spool.getRowCount() <= MAX_SPOOLED_ROW_COUNT) {
+            spooledRows = spool;
             rows = rows.withRoot(TableWrites.createScan(
                     "changed rows", rows.listColumns(), spool::readBatches, (double) spool.getRowCount()));
         } else {
@@ -209,6 +199,42 @@ public final class Modification implements AutoCloseable {
                 context.getRunner().runPlan(planCounts(), context.getRunner().getRunOptions(true, false))) {
             return FileChanges.decodeBatches(counts.rows()::readBatches);
         }
+    }
+
+    /** Gives each file with a changed row either a deletion vector or a replacement. */
+    private List<Change> writeChangedFiles(FileChanges changes, RewritePlanner planner) {
+        List<DataFile> files = table.findFilesById(changes.listFileIds());
+        RowDeleter deleter = new RowDeleter(context, scope, table, changes);
+        List<DataFile> markedFiles = deleter.chooseFiles(files);
+        List<Change> fileChanges = new ArrayList<>();
+        if (!markedFiles.isEmpty()) {
+            CompletableFuture<Change.DeleteRows> deletion = deleter.writeVectors(markedFiles, rows, spooledRows);
+            List<DataFile> updatedFiles = Plans.filterList(markedFiles, file -> changes.countUpdatedRows(file) > 0);
+            if (!updatedFiles.isEmpty()) {
+                WriteResult result = runWrite(
+                        planner.createUpdate(Plans.mapList(updatedFiles, DataFile::fileId)),
+                        updatedFiles.stream()
+                                .mapToLong(changes::countUpdatedRows)
+                                .sum());
+                fileChanges.add(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
+            }
+            fileChanges.add(context.awaitResult(deletion));
+        }
+        List<DataFile> removedFiles = Plans.filterList(files, Predicate.not(Set.copyOf(markedFiles)::contains));
+        if (!removedFiles.isEmpty()) {
+            fileChanges.add(new Change.DeleteFiles(table.getId(), Plans.mapList(removedFiles, DataFile::fileId)));
+        }
+        List<DataFile> rewrittenFiles = Plans.filterList(removedFiles, file -> changes.countRemainingRows(file) > 0);
+        if (!rewrittenFiles.isEmpty()) {
+            WriteResult result = runWrite(
+                    planner.createRewrite(Plans.mapList(rewrittenFiles, DataFile::fileId)),
+                    rewrittenFiles.stream()
+                            .mapToLong(changes::countRemainingRows)
+                            .sum());
+            fileChanges.add(new Change.AddFiles(
+                    table.getId(), Plans.mapList(result.files(), TableWrites::removeFileKey), result.statistics()));
+        }
+        return fileChanges;
     }
 
     /** Writes the rows that the statement would insert if its table were empty. Returns nothing if it would fail. */
@@ -238,10 +264,7 @@ public final class Modification implements AutoCloseable {
 
     /** No other session sees a file that is not committed, so it needs no lock. */
     private boolean lockFiles(List<Long> fileIds) {
-        Set<Long> committedIds = scope.committedSnapshot().findTable(table.getId()).stream()
-                .flatMap(committed -> committed.findFilesById(fileIds).stream())
-                .map(DataFile::fileId)
-                .collect(Collectors.toSet());
+        Set<Long> committedIds = RowDeleter.findPresentIds(scope.committedSnapshot(), table.getId(), fileIds);
         return committedIds.isEmpty() || new FileLocker(context).lockRows(table.getId(), committedIds);
     }
 

@@ -38,7 +38,11 @@ record RewritePlanner(SnapshotScope scope, TableWriteRunner writer, ChangedRows 
      * @param scan supplies the old values
      * @param newValues the expression for each column of ChangedRows, which is valid where isChanged is true
      */
-    private record MarkedRows(PlanNode root, TableScan scan, Expression isChanged, Map<Column, Expression> newValues) {}
+    private record MarkedRows(PlanNode root, TableScan scan, Expression isChanged, Map<Column, Expression> newValues) {
+        Expression getNewValue(Column column) {
+            return newValues.getOrDefault(column, column);
+        }
+    }
 
     /** Whether a deterministic condition on each row alone selects the changed rows, so that a rewrite needs no join. */
     static boolean isRowByRow(ChangedRows rows) {
@@ -59,7 +63,7 @@ record RewritePlanner(SnapshotScope scope, TableWriteRunner writer, ChangedRows 
 
     /** Writes the rows that remain of fileIds. Rows of different files stay apart, which keeps the bounds of files narrow. */
     PlanNode createRewrite(List<Long> fileIds) {
-        MarkedRows marked = isRowByRow(rows) ? markByCondition(fileIds) : markByJoin(fileIds);
+        MarkedRows marked = isRowByRow(rows) ? markByCondition(fileIds) : markByJoin(JoinKind.LEFT, fileIds);
         TableMetadata table = rows.table();
         Map<Column, Expression> values = new LinkedHashMap<>();
         List<Column> newRow = new ArrayList<>();
@@ -91,6 +95,23 @@ record RewritePlanner(SnapshotScope scope, TableWriteRunner writer, ChangedRows 
         return TableWrites.addFileKey(writer.createWrite(scope, input, newRow), fileKey);
     }
 
+    /** Writes only the new versions of the updated rows of fileIds. */
+    PlanNode createUpdate(List<Long> fileIds) {
+        MarkedRows marked = isRowByRow(rows) ? markByCondition(fileIds) : markByJoin(JoinKind.INNER, fileIds);
+        Map<Column, Expression> values = new LinkedHashMap<>();
+        for (var column : rows.table().getColumns()) {
+            Column assigned = rows.valuesByColumnId().get(column.id());
+            addValue(
+                    values,
+                    column.name(),
+                    assigned == null ? marked.scan.outputs().get(values.size()) : marked.getNewValue(assigned));
+        }
+        PlanNode input = Plans.createProject(
+                new Filter(new Filter(marked.root, marked.isChanged), new Not(marked.getNewValue(rows.isDeleted()))),
+                values);
+        return writer.createWrite(scope, input, input.getOutputColumns());
+    }
+
     PlanNode createInsertion() {
         Map<Column, Expression> values = new LinkedHashMap<>();
         for (var column : rows.table().getColumns()) {
@@ -113,11 +134,11 @@ record RewritePlanner(SnapshotScope scope, TableWriteRunner writer, ChangedRows 
                 Plans.getAssignments(project));
     }
 
-    private MarkedRows markByJoin(List<Long> fileIds) {
+    private MarkedRows markByJoin(JoinKind kind, List<Long> fileIds) {
         TableScan scan = TableScans.createScanWithRowIds(rows.table(), scope.columnAllocator());
         Column fileId = scan.outputs().get(rows.table().getColumns().size());
         PlanNode join = Plans.createJoin(
-                JoinKind.LEFT,
+                kind,
                 TableScans.selectFiles(scan, fileId, fileIds),
                 TableScans.selectFiles(rows.root(), rows.fileId(), fileIds),
                 List.of(
@@ -127,11 +148,7 @@ record RewritePlanner(SnapshotScope scope, TableWriteRunner writer, ChangedRows 
     }
 
     private static Expression selectValue(MarkedRows marked, Column newValue, Expression oldValue) {
-        return new Case(
-                List.of(marked.isChanged),
-                List.of(marked.newValues.getOrDefault(newValue, newValue)),
-                oldValue,
-                oldValue.type());
+        return new Case(List.of(marked.isChanged), List.of(marked.getNewValue(newValue)), oldValue, oldValue.type());
     }
 
     private Column addValue(Map<Column, Expression> values, String name, Expression value) {

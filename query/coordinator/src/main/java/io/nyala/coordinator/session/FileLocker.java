@@ -4,6 +4,7 @@ import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.FileLocks;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.FileIds;
@@ -123,6 +124,8 @@ public final class FileLocker {
         long checkedVersion = -1;
         OptionalLong blocker = OptionalLong.empty();
         boolean isHeld = false;
+        Reservation reservation =
+                new Reservation(lock, session.getSettings().getMillis(Setting.LOCK_RESERVATION_TIMEOUT));
         while (true) {
             MetadataSnapshot snapshot = metadata.getSnapshot();
             boolean isNewVersion = snapshot.getVersion() > checkedVersion;
@@ -143,6 +146,9 @@ public final class FileLocker {
             if (!hasAnnouncedWait) {
                 hasAnnouncedWait = true;
                 commitChange(new Change.QueueLock(lock));
+            } else if (reservation.update(snapshot.getFileLocks())) {
+                commitChange(new Change.QueueLock(reservation.queuedRequest));
+                awaitedWriteId = 0;
             } else if (blocker.isPresent()) {
                 checkBlocker(snapshot, lock.writeId(), blocker.getAsLong(), isHeld);
             }
@@ -225,6 +231,45 @@ public final class FileLocker {
                             "the catalog service did not confirm a lock; nothing was changed",
                             e)
                     : e;
+        }
+    }
+
+    /** The part of a waiting request that is in the queue. Behind a long transaction, that is only what this has locked. */
+    private static final class Reservation {
+        private final Change.LockFiles request;
+        private Change.LockFiles queuedRequest;
+        /** Doubles after each expiry, so that no request starves. 0 is no limit. */
+        private long timeoutNanos;
+
+        private long holderId;
+        private long holderSinceNanos;
+        private FileLocks checkedLocks = FileLocks.EMPTY;
+
+        Reservation(Change.LockFiles request, long timeoutMillis) {
+            timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+            this.request = request;
+            queuedRequest = request;
+        }
+
+        /** Returns whether queuedRequest has changed. */
+        @SuppressWarnings("ReferenceEquality")
+        boolean update(FileLocks locks) {
+            Change.LockFiles previous = queuedRequest;
+            long currentHolderId =
+                    locks == checkedLocks ? holderId : locks.findHolder(request).orElse(0);
+            checkedLocks = locks;
+            if (currentHolderId != holderId) {
+                holderId = currentHolderId;
+                holderSinceNanos = System.nanoTime();
+                timeoutNanos *= queuedRequest == request ? 1 : 2;
+                queuedRequest = request;
+            } else if (holderId != 0
+                    && timeoutNanos > 0
+                    && queuedRequest == request
+                    && System.nanoTime() - holderSinceNanos > timeoutNanos) {
+                queuedRequest = locks.intersectWithLocks(request, holderId);
+            }
+            return !queuedRequest.equals(previous);
         }
     }
 }

@@ -9,6 +9,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.history.ForkHolds;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.RestoredState;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables of the system schema. Those about data list only the tables that the role may select from. */
 final class ClusterTables {
+    private static final int VECTOR_FILE_MAPPING_ID = -1;
+
     private static final NodeAddress UNKNOWN_ADDRESS = new NodeAddress("unknown.invalid", 1);
 
     private record TablePartition(TableMetadata table, Partition partition) {}
@@ -143,17 +146,18 @@ final class ClusterTables {
                 (catalog, restrictions) -> Stream.concat(
                         streamTablesAndLogs(catalog, restrictions)
                                 .flatMap(table -> table.getManifests().stream()
-                                        .flatMap(manifest -> manifest.getFiles().stream())
+                                        .flatMap(ClusterTables::streamStoredFiles)
+                                        .distinct()
                                         .map(file -> new TableFile(table, file))),
                         streamRetiredFilesOfBackup(catalog)));
         return addTableName(files, TableFile::table)
                 .addLookups(
                         "partition text",
-                        (catalog, row) -> row.table() == null
+                        (catalog, row) -> row.table() == null || row.file().columnMappingId() == VECTOR_FILE_MAPPING_ID
                                 ? null
                                 : formatPartition(
                                         catalog, row.table(), row.file().partitionValues()))
-                .addColumns("file_id int8", row -> row.file().fileId())
+                .addColumns("file_id int8", row -> row.file().getContentId())
                 .addColumns("row_count int8", row -> row.file().getLiveRowCount())
                 .addColumns("size_bytes int8", row -> row.file().sizeBytes())
                 .addLookups(
@@ -164,7 +168,28 @@ final class ClusterTables {
                         (catalog, row) -> getReplicaNames(catalog, row).stream()
                                 .filter(name -> isReplicaLive(catalog.getEnvironment(), name, row.file()))
                                 .count())
-                .addLookups("replicas text[]", ClusterTables::getReplicaNames);
+                .addLookups("replicas text[]", ClusterTables::getReplicaNames)
+                .addColumns(
+                        "deleted_row_count int8",
+                        row -> row.file().rowCount() - row.file().getLiveRowCount())
+                .addColumns(
+                        "kind text",
+                        row -> row.file().columnMappingId() == VECTOR_FILE_MAPPING_ID ? "deletion vectors" : "data");
+    }
+
+    /** Returns the entries of manifest, and a file without rows for each of their vector files. */
+    private static Stream<DataFile> streamStoredFiles(Manifest manifest) {
+        return Stream.concat(
+                manifest.getFiles().stream(),
+                manifest.listVectorFiles().stream()
+                        .map(file -> new DataFile(
+                                file.fileId(),
+                                file.sizeBytes(),
+                                0,
+                                file.checksum(),
+                                file.replicaSetId(),
+                                VECTOR_FILE_MAPPING_ID,
+                                List.of())));
     }
 
     /** A restore needs its backup until these files are fetched too. They have no table, so only a superuser sees them. */
@@ -175,7 +200,7 @@ final class ClusterTables {
             return Stream.empty();
         }
         return snapshot.getRetiredManifests().stream()
-                .flatMap(manifest -> manifest.getFiles().stream())
+                .flatMap(ClusterTables::streamStoredFiles)
                 .filter(file -> RestoredState.needsBackup(snapshot.getReplicaSet(file.replicaSetId())))
                 .map(file -> new TableFile(null, file));
     }

@@ -41,7 +41,7 @@ public final class CommitClients {
             switch (change) {
                 case Change.AddFiles _ -> sharedKeys.add(getContentKey(targetId));
                 case Change.RecordImport _ -> {}
-                case Change.DeleteFiles _, Change.OverwritePartitions _, Change.DropPartitions _ ->
+                case Change.Deletion _, Change.OverwritePartitions _, Change.DropPartitions _ ->
                     exclusiveKeys.add(getContentKey(targetId));
                 case Change.DropRelation _, Change.DropColumn _, Change.RenameRelation _, Change.RenameColumn _ ->
                     exclusiveKeys.addAll(List.of(getContentKey(targetId), getDefinitionKey(targetId)));
@@ -58,7 +58,7 @@ public final class CommitClients {
         boolean writesOnlyRows = changes.stream()
                 .allMatch(change -> change instanceof Change.AddFiles
                         || change instanceof Change.RecordImport
-                        || change instanceof Change.DeleteFiles
+                        || change instanceof Change.Deletion
                         || change instanceof Change.OverwritePartitions);
         // Such a commit removes only rows of its snapshot, which precedes a close that has not arrived yet.
         boolean hasLease = writesOnlyRows && (exclusiveKeys.isEmpty() || !channel.mayHaveDisconnected());

@@ -3,6 +3,7 @@ package io.nyala.execution.cache;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.codec.ValueCodec;
@@ -45,6 +46,10 @@ public final class CacheKeyBuilder {
                 });
         if (file instanceof DataFile data && data.isExternal()) {
             values.add(data.externalSource());
+        }
+        DeletionVector vector = file.deletionVector();
+        if (vector != null) {
+            values.add(List.of(vector.contentId(), (long) vector.file().checksum(), (long) vector.offset()));
         }
         boolean isMappingRepeated = scan == lastScan && mapping == lastMapping;
         List<@Nullable String> names = isMappingRepeated ? lastNames : listStoredNames(scan, mapping);

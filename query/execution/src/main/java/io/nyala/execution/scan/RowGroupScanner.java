@@ -1,5 +1,6 @@
 package io.nyala.execution.scan;
 
+import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.scan.RowGroupPart.Stage;
@@ -11,6 +12,7 @@ import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.parquet.read.RowSelection;
 import io.nyala.storage.local.OpenFile;
+import io.nyala.storage.read.LiveRows;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DictionaryVector;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Reads row groups with late materialization: each predicate decodes its columns only for the rows that passed the
@@ -75,6 +78,7 @@ final class RowGroupScanner {
 
     private @Nullable ParquetInput input;
     private @Nullable SplitCursor openCursor;
+    private @Nullable RoaringBitmap deletedRows;
     private @Nullable RowGroupPart openPart;
     private int maxStepRowCount;
     private boolean isSelective;
@@ -101,6 +105,7 @@ final class RowGroupScanner {
         input = file == null ? null : file.input();
         if (cursor != openCursor) {
             openCursor = null;
+            deletedRows = cursor.deletedRows == null ? null : Futures.awaitResult(cursor.deletedRows);
             for (ScanColumnSource column : columns) {
                 column.openFile(
                         cursor.split, file == null ? null : file.footer().schema());
@@ -323,8 +328,9 @@ final class RowGroupScanner {
 
     /** Leaves the passing rows in selectedRows, and returns their count. */
     private int filterRows(Vector[] vectors, int firstRow, int rowCount) {
-        int[] rows = RowRanges.getSequence(rowCount);
-        int selectedCount = rowCount;
+        // Deleted rows go first, since a predicate could raise an error for one of them.
+        int selectedCount = selectLiveRows(firstRow, rowCount);
+        int[] rows = selectedCount == rowCount ? RowRanges.getSequence(rowCount) : survivingRows;
         for (int stepIndex = 0; stepIndex < activeSteps.size() && selectedCount > 0; stepIndex++) {
             int passedCount = applyStep(activeSteps.get(stepIndex), vectors, firstRow, rows, selectedCount);
             if (passedCount < selectedCount && passedCount > 0) {
@@ -335,6 +341,23 @@ final class RowGroupScanner {
         isSelective = selectedCount <= rowCount / 4;
         selectedRows = rows;
         return selectedCount;
+    }
+
+    /** Returns the number of rows that are not deleted. If it is below rowCount, they are in survivingRows. */
+    private int selectLiveRows(int firstRow, int rowCount) {
+        if (deletedRows == null) {
+            return rowCount;
+        }
+        reserveSelections(rowCount);
+        int firstRowIndex = Math.toIntExact(Objects.requireNonNull(openPart).firstRowIndex + firstRow);
+        return LiveRows.selectRows(deletedRows, firstRowIndex, rowCount, survivingRows);
+    }
+
+    private void reserveSelections(int rowCount) {
+        if (passedIndexes.length < rowCount) {
+            passedIndexes = new int[rowCount];
+            survivingRows = new int[rowCount];
+        }
     }
 
     private @Nullable Batch decodeRows(int firstRow, int rowCount, int groupRowCount) {
@@ -356,10 +379,7 @@ final class RowGroupScanner {
 
     /** Leaves the indexes, among the selected rows, of those that pass in passedIndexes, and returns their count. */
     private int applyStep(FilterStep step, Vector[] vectors, int firstRow, int[] rows, int selectedCount) {
-        if (passedIndexes.length < selectedCount) {
-            passedIndexes = new int[selectedCount];
-            survivingRows = new int[selectedCount];
-        }
+        reserveSelections(selectedCount);
         loadColumns(step.predicate.columnIndexes(), vectors, firstRow, rows, selectedCount);
         int passedCount = step.filter.filterRows(
                 new Batch(vectors.clone(), selectedCount),

@@ -319,7 +319,7 @@ final class ScanQueue implements SourceFactory {
                                 && cursors.size() < MAX_INTERLEAVED_COUNT
                                 && next.remoteWorkerNames().isEmpty()))) {
             splitIndex++;
-            cursors.add(new SplitCursor(next));
+            cursors.add(new SplitCursor(next, next.readDeletedRows(store)));
         }
         return interleaves
                 ? Collections.min(cursors, Comparator.comparingInt(cursor -> cursor.unfinishedPieceCount))

@@ -123,8 +123,14 @@ final class ScanSource implements Source {
         }
     }
 
-    /** Returns null, and parks current, if its file has yet to be opened. */
+    /** Returns null, and parks current, if its file has yet to be opened, or its deletion vector to be read. */
     private @Nullable Queue<RowGroupPart> openParts(ScanPiece current) {
+        CompletableFuture<?> deletedRows = current.cursor.deletedRows;
+        if (deletedRows != null && !deletedRows.isDone()) {
+            detachPiece(current, true);
+            queue.parkUntil(current, deletedRows);
+            return null;
+        }
         if (!queue.readsFiles()) {
             getScanner().openFile(current.cursor, null);
             RowGroup rows = new RowGroup((int) (current.endRow - current.firstRow), List.of(), true);

@@ -192,7 +192,7 @@ public sealed interface Statement {
      *
      * @param command "ANALYZE" or "VACUUM"
      */
-    record Maintenance(String command, List<QualifiedName> tables) implements Statement {}
+    record Maintenance(String command, boolean isFull, List<QualifiedName> tables) implements Statement {}
 
     /** CALL name(arguments). */
     record CallProcedure(QualifiedName name, List<SqlExpression> arguments) implements Statement {}

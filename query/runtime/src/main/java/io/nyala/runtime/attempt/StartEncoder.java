@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.format.Feature;
 import io.nyala.plan.Fragment;
@@ -112,17 +113,19 @@ final class StartEncoder {
                 .forEach((scanId, files) -> splits.put(
                         scanId,
                         files.stream()
-                                .map(file -> new ScanSplit(file, getMapping(scanId, file), local.getSourceNames(file)))
+                                .map(file -> new ScanSplit(file, getMapping(scanId, file), local.getSourceNames(file))
+                                        .withVectorHolders(this::listHolders))
                                 .toList()));
         schedule.replicatedFiles()
                 .forEach((scanId, files) -> splits.put(
                         scanId,
                         files.stream()
                                 .map(entry -> StartDecoder.createSplit(
-                                        entry.file(),
-                                        getMapping(scanId, entry.file()),
-                                        entry.workerNames(),
-                                        local.getWorker().name()))
+                                                entry.file(),
+                                                getMapping(scanId, entry.file()),
+                                                entry.workerNames(),
+                                                local.getWorker().name())
+                                        .withVectorHolders(this::listHolders))
                                 .toList()));
         return new NodeAssignment(
                 attemptId,
@@ -253,6 +256,15 @@ final class StartEncoder {
         }
         int previousMappingId = -1;
         for (ScanFile file : files) {
+            DeletionVector vector = file.deletionVector();
+            if (vector != null && !scan.containsVectorReplicas(vector.file().replicaSetId())) {
+                int setId = vector.file().replicaSetId();
+                scan.putVectorReplicas(
+                        setId,
+                        FileSpec.newBuilder()
+                                .addAllWorkerNames(listHolders(setId))
+                                .build());
+            }
             if (file.columnMappingId() != previousMappingId) {
                 previousMappingId = file.columnMappingId();
                 scan.putMappings(
@@ -283,5 +295,9 @@ final class StartEncoder {
 
     private ColumnMapping getMapping(int scanId, ScanFile file) {
         return request.query().scans().get(scanId).table().getColumnMapping(file.columnMappingId());
+    }
+
+    private List<String> listHolders(int replicaSetId) {
+        return request.snapshot().getReplicaSet(replicaSetId).workerNames();
     }
 }

@@ -223,7 +223,7 @@ public final class FragmentScheduler {
                     chooser.addWork(node, workNanos);
                 }
                 if (affinity != null) {
-                    affinity.recordAssignment(file.fileId(), node.worker.name());
+                    affinity.recordAssignment(file.getContentId(), node.worker.name());
                 }
                 node.filesByScanId
                         .computeIfAbsent(scan.scanId(), _ -> new ArrayList<>())

@@ -156,7 +156,7 @@ final class ReplicaChooser {
     /** Returns the replica that has cached aggregate states of file, unless another replica is much faster. */
     @Nullable
     Participant findStateHolder(ScanFile file, FileAffinity affinity) {
-        String holderName = affinity.findWorkerName(file.fileId());
+        String holderName = affinity.findWorkerName(file.getContentId());
         if (holderName == null) {
             return null;
         }
@@ -183,7 +183,8 @@ final class ReplicaChooser {
             return List.of();
         }
         List<String> names = getReplicaCandidates(file).stream()
-                .filter(candidate -> !input.exclusions().isReplicaExcluded(candidate.worker.name(), file.fileId()))
+                .filter(candidate ->
+                        !input.exclusions().isReplicaExcluded(candidate.worker.name(), file.getContentId()))
                 .sorted(Comparator.comparingDouble(
                         candidate -> candidate.slowdown * getReplicaPenalty(candidate, file)))
                 .map(candidate -> candidate.worker.name())
@@ -266,13 +267,13 @@ final class ReplicaChooser {
         List<WorkerInfo> workers = input.view().getWorkers();
         // Sessions are spread over all workers, so this coordinator sees its share of the scans.
         double busyShare =
-                input.history().popularity().recordScan(file.fileId()) * workers.size() * (workNanos + skewNanos);
+                input.history().popularity().recordScan(file.getContentId()) * workers.size() * (workNanos + skewNanos);
         List<String> replicaNames = input.replicaSets().listFileHolders(file);
         int copyCount = (int) Math.min(MAX_COPY_COUNT, busyShare / SHARE_PER_COPY - replicaNames.size());
         if (replica.worker.load() < LoadLevels.HOT_REPLICA) {
             return null;
         }
-        SplittableRandom random = new SplittableRandom(file.fileId());
+        SplittableRandom random = new SplittableRandom(file.getContentId());
         Participant best = null;
         double bestCost = replicaCost;
         for (int index = 0; index < copyCount; index++) {
@@ -302,8 +303,8 @@ final class ReplicaChooser {
     private Participant findPreferredReplica(ScanFile file) {
         return Collections.max(
                 getReplicaCandidates(file),
-                Comparator.comparingLong(candidate -> HashCommon.murmurHash3(
-                        HashCommon.mix(file.fileId()) + candidate.worker.name().hashCode())));
+                Comparator.comparingLong(candidate -> HashCommon.murmurHash3(HashCommon.mix(file.getContentId())
+                        + candidate.worker.name().hashCode())));
     }
 
     /** A weighted draw. Taking the least loaded workers would send every coordinator's shuffles to the same ones. */
@@ -354,7 +355,7 @@ final class ReplicaChooser {
     }
 
     private double getReplicaPenalty(Participant candidate, ScanFile file) {
-        if (input.exclusions().isReplicaExcluded(candidate.worker.name(), file.fileId())) {
+        if (input.exclusions().isReplicaExcluded(candidate.worker.name(), file.getContentId())) {
             return Double.POSITIVE_INFINITY;
         }
         return switch (file) {
@@ -383,12 +384,13 @@ final class ReplicaChooser {
                 .filter(name -> !name.equals(RestoredState.BACKUP_MEMBER_NAME))
                 .toList();
         boolean isLost = !workerNames.isEmpty()
-                && workerNames.stream().allMatch(name -> input.exclusions().isReplicaDamaged(name, file.fileId()));
+                && workerNames.stream()
+                        .allMatch(name -> input.exclusions().isReplicaDamaged(name, file.getContentId()));
         return new NyalaException(
                 isLost ? SqlState.DATA_CORRUPTED : SqlState.CANNOT_CONNECT_NOW,
                 "no usable replica of data file %016x.parquet of table %s: it is stored on %s"
                         .formatted(
-                                file.fileId(),
+                                file.getContentId(),
                                 tableName,
                                 String.join(", ", input.replicaSets().listFileHolders(file))));
     }

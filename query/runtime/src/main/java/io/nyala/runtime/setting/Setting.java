@@ -63,11 +63,21 @@ public enum Setting {
             "Labels writes. A repeated transaction commits nothing and sends a notice, and another one on the same table fails with 42710."),
     STATEMENT_TIMEOUT("statement_timeout", "0", DURATION, "Cancels a statement that runs longer. 0 means no timeout."),
     LOCK_TIMEOUT("lock_timeout", "0", DURATION, "How long DELETE, UPDATE and MERGE wait for a lock; 0 is no limit."),
+    LOCK_RESERVATION_TIMEOUT(
+            "lock_reservation_timeout",
+            "1s",
+            DURATION,
+            "A statement that has waited this long for one transaction lets later statements lock its other files meanwhile; 0 is no limit. It doubles with each such transaction."),
     IDLE_LOCK_TIMEOUT(
             "idle_lock_timeout",
             "10min",
             DURATION,
             "A transaction that is idle for this long fails with 40001 once another waits for its locks; 0 is no limit. It is read at the transaction's first lock."),
+    DELETION_VECTORS(
+            "deletion_vectors",
+            "auto",
+            ofChoice("auto", "always", "never"),
+            "How DELETE, UPDATE and MERGE remove rows from a file. always marks them in a deletion vector, never rewrites the file, and auto chooses the cheaper way."),
     WORK_MEM("work_mem", "4MB", TEXT, "Has no effect. The worker's query-memory limits a query."),
     JIT("jit", "off", BOOLEAN, "Has no effect, because no code is generated."),
     ROW_SECURITY("row_security", "on", BOOLEAN, "If off, a statement fails where a row policy would apply."),

@@ -117,7 +117,20 @@ class ConcurrentModificationTest extends ClientTestBase {
     }
 
     @Test
+    void aWaiterBehindAnIdleTransactionDoesNotBlockOtherFiles() throws Exception {
+        execute("BEGIN", "UPDATE t SET n = 1 WHERE id = 1");
+        Future<List<String>> update = startBlocked("UPDATE t SET n = n + 10");
+        try (Connection third = openConnection(2, Map.of())) {
+            query(third, "SET lock_timeout = '60s'; UPDATE t SET n = 5 WHERE id = 3");
+        }
+        execute("COMMIT");
+        update.get();
+        assertThat(listRows()).containsExactly("1|11", "2|10", "3|15");
+    }
+
+    @Test
     void aLaterRequestDoesNotOvertakeAWaiter() throws Exception {
+        query(other, "SET lock_reservation_timeout = 0");
         execute("BEGIN", "UPDATE t SET n = 1 WHERE id = 1");
         Future<List<String>> update = startBlocked("UPDATE t SET n = n + 10 WHERE id > 1");
         try (Connection third = openConnection(2, Map.of())) {

@@ -8,8 +8,8 @@ enum TransactionKind {
     INSERT(Sql.AS_OWNER + "INSERT INTO @a.t (id, w, day) VALUES (2, 20, 2)", Change.AddFiles.class),
     IMPORT("ALTER TABLE @a.t IMPORT FILES FROM 'pairs'", Change.RecordImport.class),
     OVERWRITE("INSERT OVERWRITE @a.t (id, w, day) VALUES (3, 30, 1)", Change.OverwritePartitions.class),
-    UPDATE("UPDATE @a.t SET w = w + 1", Change.DeleteFiles.class),
-    DELETE("DELETE FROM @a.t WHERE id = 1", Change.DeleteFiles.class),
+    UPDATE("UPDATE @a.t SET w = w + 1", Change.Deletion.class),
+    DELETE("DELETE FROM @a.t WHERE id = 1", Change.Deletion.class),
     TRUNCATE(Sql.AS_OWNER + "TRUNCATE @a.t", Change.DropPartitions.class),
     DROP_ABSENT_PARTITION("ALTER TABLE @a.t DROP PARTITION (day = 2)", Change.DropPartitions.class),
     RELOAD_PARTITION(

@@ -39,6 +39,7 @@ public final class ModificationRun {
         new DifferentialRun(nyala, postgres, schemaSeed).loadSchema(schema);
         executeOnBoth("SET TIME ZONE 'UTC'");
         LocalCluster.executeSql(postgres, "SET statement_timeout = '10s'");
+        LocalCluster.executeSql(nyala, "SET deletion_vectors = " + (schemaSeed % 3 == 0 ? "never" : "always"));
         executeOnBoth("BEGIN");
         int effectiveCount = 0;
         int comparedCount = 0;
