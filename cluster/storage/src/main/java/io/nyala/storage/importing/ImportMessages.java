@@ -1,5 +1,6 @@
 package io.nyala.storage.importing;
 
+import io.nyala.storage.proto.ImportEntry;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.metadata.codec.FileCodec;
 import io.nyala.metadata.column.Column;
@@ -95,7 +96,11 @@ final class ImportMessages {
             }
         }
 
-        synchronized LinkImportResponse build() {
+        synchronized void addEntry(ImportEntry entry) {
+response.addEntries(entry);
+}
+
+synchronized LinkImportResponse build() {
             return response.setStatistics(FileCodec.encodeStatistics(statistics))
                     .setFileAttributes(FileCodec.encodeAttributes(fileAttributes))
                     .addAllWarnings(warnings)

@@ -72,17 +72,12 @@ public final class ImportServer {
     private final Path checksumDirectory;
     private final ClusterServices services;
     private final LocalReplicas replicas;
-    private final ReplicaCopier copier;
+    private final SourceReplicator sources;
     private final MovedSources movedSources;
     private final Executor fileExecutor;
-    private final Cache<Inode, BlockChecksums> checksums = Caffeine.newBuilder()
-            .maximumWeight(HeapBudget.IMPORT_CHECKSUM_CACHE.getLimitBytes())
-            .weigher((Inode _, BlockChecksums value) -> 256 + 4 * value.blockChecksums().length)
-            .expireAfterAccess(Duration.ofMinutes(10))
-            .executor(Runnable::run)
-            .build();
+    
     private final Cache<InspectionKey, Inspection> inspections = Caffeine.newBuilder()
-            .maximumSize(256)
+            .maximumSize(2048)
             .softValues()
             .executor(Runnable::run)
             .build();
@@ -97,7 +92,7 @@ public final class ImportServer {
             MovedSources movedSources,
             Executor fileExecutor) {
         this.checksumDirectory = checksumDirectory;
-        this.copier = copier;
+        sources = new SourceReplicator(importDirectory, replicas, copier, Clock.systemUTC());
         this.movedSources = movedSources;
         this.importDirectory = importDirectory;
         this.services = services;
@@ -106,7 +101,7 @@ public final class ImportServer {
     }
 
     public long getCachedBytes() {
-        return checksums.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+        return sources.getCachedBytes();
     }
 
     public void registerHandlers(ExecutorService blockingExecutor) {
@@ -142,7 +137,7 @@ public final class ImportServer {
         try {
             List<String> warnings = new UnownedSources(importDirectory, services, movedSources).resolveSources(request);
             return movedSources.listSettledTree(request.getPath(), () -> listFiles(request, client)).toBuilder()
-                    .addAllKnownWorkerNames(knownNames)
+                    .addAllKnownWorkerNames(TreeListing.hashNames(knownNames) == request.getWorkerNamesHash() ? List.of() : knownNames)
                     .addAllWarnings(warnings)
                     .build();
         } catch (NyalaException e) {
@@ -179,9 +174,9 @@ public final class ImportServer {
             }
             ImportEntry[] entries = new ImportEntry[files.size()];
             runInParallel(files, client, (file, index) -> {
-                SourceChecksums.Checksums content = request.getSkipsChecksums()
+                SourceChecksums.Checksums content = request.getSkipsChecksums() || request.getMayDeferChecksums()
                         ? new SourceChecksums.Checksums(0, 0)
-                        : sourceChecksums.getChecksums(file.path(), _ -> hashSource(file));
+                        : sourceChecksums.getChecksums(file.path(), _ -> sources.hashSource(file));
                 entries[index] = ImportEntry.newBuilder()
                         .setPath(pathFormatter.apply(file.path()))
                         .setSizeBytes(file.attributes().size())
@@ -193,7 +188,7 @@ public final class ImportServer {
                 sourceChecksums.saveChecksums(cacheFile);
             }
             return ListImportResponse.newBuilder()
-                    .setPathExists(true)
+                    .setPathExists(true).setDefersChecksums(request.getMayDeferChecksums())
                     .addAllEntries(List.of(entries))
                     .addAllCommitMarkers(listing.markers())
                     .addAllHiveBasePaths(listing.hiveBasePaths())
@@ -261,7 +256,8 @@ public final class ImportServer {
     }
 
     private LinkImportResponse linkFiles(LinkImportRequest request, Connection client) {
-        WriteLayout layout = ImportMessages.decodeLayout(request);
+        sources.forgetWrites(services.metadata().getSnapshot()::isWriteClosed);
+WriteLayout layout = ImportMessages.decodeLayout(request);
 
         ImportMessages.ResponseBuilder response = new ImportMessages.ResponseBuilder();
 
@@ -270,10 +266,13 @@ public final class ImportServer {
                     request.getLinksList(), replicas.getDisks(), layout.getPlacementGroup());
             runInParallel(request.getLinksList(), client, (link, index) -> {
                 try {
-                    Inode inode = linkFile(link, request, disks.get(index));
+                    ImportEntry entry = sources.storeSource(link, request, disks.get(index));
+if (request.getDefersChecksums()) {
+response.addEntry(entry);
+}
                     if (link.getShouldInspect()) {
                         InspectionKey key = new InspectionKey(
-                                inode, link.getEntry().getChecksum(), layout, request.getExcludedNamesList());
+                                Inode.readFrom(replicas.getPath(link.getFileId())), entry.getChecksum(), layout, request.getExcludedNamesList());
                         Inspection inspection =
                                 inspectFile(replicas.getPath(link.getFileId()), key, request.getKeepsHardLinks());
                         if (request.getRefusesTableFormats()) {
@@ -287,45 +286,20 @@ public final class ImportServer {
                     throw StorageErrors.addFileName(link.getEntry().getPath(), e);
                 }
             });
-            replicas.syncDirectories(request.getLinksList().stream().mapToLong(ImportLink::getFileId));
+            runInParallel(request.getSurplusEntriesList(), client, (entry, _) -> {
+try {
+response.addEntry(sources.hashEntry(entry));
+} catch (NyalaException e) {
+throw StorageErrors.addFileName(entry.getPath(), e);
+}
+});
+replicas.syncDirectories(request.getLinksList().stream().mapToLong(ImportLink::getFileId));
             return response.build();
         } catch (IOException e) {
             throw StorageErrors.createWriteError(e);
         }
     }
 
-    /** A source becomes the replica itself only if the import takes away the last path by which a user could write to it. */
-    private Inode linkFile(ImportLink link, LinkImportRequest request, Disk disk) throws IOException {
-        ImportEntry entry = link.getEntry();
-
-        Path source = importDirectory.resolve(entry.getPath());
-        FileIdentity file = new FileIdentity(link.getFileId(), entry.getSizeBytes(), entry.getChecksum());
-        boolean isLinked = request.getIsMove()
-                && (request.getKeepsHardLinks() || !ReplicaDirectory.hasOtherLinks(source))
-                && replicas.linkFile(file.fileId(), source, disk);
-        if (!isLinked) {
-            copier.checkFreeSpace(file.sizeBytes());
-            if (!replicas.copyFile(file, source, disk)) {
-                throw createChangedError();
-            }
-        }
-        copier.checkWriteIsOpen(file.fileId());
-        Path path = replicas.getPath(link.getFileId());
-        Inode inode = Inode.readFrom(path);
-        if (isLinked) {
-            ChecksumFiles.saveChecksums(path, verifyContent(getChecksums(path, inode), entry));
-        }
-        return inode;
-    }
-
-    private static BlockChecksums verifyContent(BlockChecksums actual, ImportEntry entry) {
-        if (!actual.matchesFile(new FileIdentity(0, entry.getSizeBytes(), entry.getChecksum()))) {
-            throw createChangedError();
-        }
-        return actual;
-    }
-
-    /** A source that was overwritten after it was linked has changed the replica too, so each is read once more. */
     private Acknowledgement takeSources(TakeSourcesRequest request, Connection client) {
         try {
             List<ImportEntry> entries = request.getEntriesList();
@@ -335,28 +309,18 @@ public final class ImportServer {
                     entries.stream().map(ImportEntry::getPath).toList(),
                     taker -> runInParallel(entries, client, (entry, index) -> {
                         try {
-                            Path takenPath = taker.takeSource(index);
-                            if (takenPath != null) {
-                                Inode inode = Inode.readFrom(takenPath);
-                                verifyContent(
-                                        request.getKeepsHardLinks()
-                                                ? getChecksums(takenPath, inode)
-                                                : computeChecksums(takenPath, inode),
-                                        entry);
-                            }
-                        } catch (IOException | NyalaException e) {
+                            sources.takeSource(request, index, taker); } catch (IOException | NyalaException e) {
                             throw StorageErrors.addFileName(entry.getPath(), e);
                         }
                     }));
-            return Acknowledgement.getDefaultInstance();
+            sources.forgetWrites(writeId -> writeId == request.getWriteId());
+return Acknowledgement.getDefaultInstance();
         } catch (IOException e) {
             throw StorageErrors.createWriteError(e);
         }
     }
 
-    private static NyalaException createChangedError() {
-        return new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "it changed during the import");
-    }
+    
 
     /** @param isImmutable whether the user has promised not to write to the inode, so that its links share one inspection */
     private Inspection inspectFile(Path path, InspectionKey key, boolean isImmutable) throws IOException {
@@ -376,30 +340,7 @@ public final class ImportServer {
         return inspection;
     }
 
-    private BlockChecksums getChecksums(Path path, Inode inode) throws IOException {
-        BlockChecksums value = checksums.getIfPresent(inode);
-        return value == null ? computeChecksums(path, inode) : value;
-    }
-
-    private SourceChecksums.Checksums hashSource(SourceFile file) throws IOException {
-        MessageDigest digest = BlobId.createDigest();
-        BlockChecksums value = computeChecksums(file.path(), new Inode(file.attributes()), digest::update);
-        return new SourceChecksums.Checksums(
-                value.fileChecksum(), ByteBuffer.wrap(digest.digest()).getLong());
-    }
-
-    private BlockChecksums computeChecksums(Path path, Inode inode) throws IOException {
-        return computeChecksums(path, inode, _ -> {});
-    }
-
-    private BlockChecksums computeChecksums(Path path, Inode inode, Consumer<ByteBuffer> contentListener)
-            throws IOException {
-        // Before the link, which dirties the inode, this costs no journal commit for a file that is on the disk.
-        replicas.syncFile(path);
-        BlockChecksums value = ChecksumFiles.computeSourceChecksums(path, contentListener);
-        checksums.put(inode, value);
-        return value;
-    }
+    
 
     /** Submits a few short tasks at a time, so that other writes share the executor, and stops at the first error. */
     private <T> void runInParallel(List<T> items, Connection client, FileTask<T> task) {

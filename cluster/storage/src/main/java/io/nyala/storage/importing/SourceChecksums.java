@@ -22,16 +22,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The checksums of one tree's files by inode and change time, so that a listing reads only the files that may have changed
- * since the previous one. Unlike the modification time, no program can set the change time. Thread-safe.
+ * The checksums of one tree's files by SourceVersion, so that a listing reads only the files that may have changed
+ * since the previous one. Thread-safe.
  */
 final class SourceChecksums {
     private static final Logger LOG = LoggerFactory.getLogger(SourceChecksums.class);
     private static final int FORMAT_VERSION = 2;
     private static final int ENTRY_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
-    /** A second write within the resolution of the file system's clock leaves the change time as it is. */
-    private static final Duration TIMESTAMP_RESOLUTION = Duration.ofSeconds(2);
+    
 
     /** As in ImportEntry. */
     record Checksums(int checksum, long digest) {}
@@ -51,7 +50,7 @@ final class SourceChecksums {
     }
 
     static String getCacheFileName(String treePath) {
-        return HexFormat.of().toHexDigits(hashText(treePath));
+        return HexFormat.of().toHexDigits(SourceVersion.hashText(treePath));
     }
 
     /** Ignores a cacheFile that is missing, damaged or of another format version. */
@@ -68,11 +67,9 @@ final class SourceChecksums {
     }
 
     Checksums getChecksums(Path source, ChecksumFunction function) throws IOException {
-        Map<String, Object> attributes =
-                new TreeMap<>(Files.readAttributes(source, "unix:dev,ino,size,lastModifiedTime,ctime"));
-        long key = hashText(attributes.toString());
-        FileTime changeTime = (FileTime) Objects.requireNonNull(attributes.get("ctime"));
-        if (changeTime.toInstant().plus(TIMESTAMP_RESOLUTION).isAfter(clock.instant())) {
+        SourceVersion version = SourceVersion.readFrom(source);
+long key = version.key();
+if (!version.isSettled(clock.instant())) {
             recentlyChangedKeys.add(key);
         }
         Checksums value = checksums.get(key);
@@ -98,7 +95,5 @@ final class SourceChecksums {
         }
     }
 
-    private static long hashText(String text) {
-        return BlobId.computeId(StandardCharsets.UTF_8.encode(text)).high();
-    }
+    
 }

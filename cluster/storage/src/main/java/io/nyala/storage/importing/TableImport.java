@@ -1,5 +1,6 @@
 package io.nyala.storage.importing;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -87,7 +88,7 @@ public final class TableImport {
         TreeListing listing = TreeListing.listImportedFiles(services, options);
         String path = listing.path();
         ColumnCoverage coverage = options.coverage();
-        List<Candidate> candidates = mergeListings(listing.responsesByWorker());
+        List<Candidate> candidates = limitHolders(mergeListings(listing), listing.responsesByWorker().keySet());
         if (options.isRecordOnly()) {
             return new ImportResult(
                     new Change.AddFiles(table.getId(), List.of(), WriteStatistics.EMPTY),
@@ -96,12 +97,16 @@ public final class TableImport {
         List<Map<Column, Object>> pathValues = candidates.stream()
                 .map(candidate -> parsePathValues(path, candidate.entry.getPath(), coverage))
                 .toList();
-        Map<String, LinkImportRequest> requests = createLinkRequests(path, candidates, options);
+        Map<String, LinkImportResponse> responses = ImportRequests.sendRequests(
+services, ClusterServices.LINK_IMPORT_MESSAGE, createLinkRequests(listing, candidates, options), LinkImportResponse.parser());
+if (!listing.hasChecksums()) {
+listing = listing.addChecksums(responses);
+Iterator<Candidate> completedCandidates = mergeListings(listing).iterator();
+candidates = candidates.stream().map(candidate -> new Candidate(completedCandidates.next().entry, candidate.holderNames)).toList();
+}
         List<NewFile> files = new ArrayList<>();
         WriteStatistics statistics = WriteStatistics.EMPTY;
-        for (LinkImportResponse response : ImportRequests.sendRequests(
-                        services, ClusterServices.LINK_IMPORT_MESSAGE, requests, LinkImportResponse.parser())
-                .values()) {
+        for (LinkImportResponse response : responses.values()) {
             response.getWarningsList().forEach(coverage.warningSink());
             statistics = statistics.mergeStatistics(FileCodec.decodeStatistics(response.getStatistics()));
             List<ColumnMapping> mappings = response.getMappingsList().stream()
@@ -178,12 +183,13 @@ public final class TableImport {
         }
     }
 
-    private List<Candidate> mergeListings(Map<String, ListImportResponse> responses) {
-        Map<String, Candidate> candidates = new TreeMap<>();
-        responses.forEach((workerName, response) ->
-                response.getEntriesList().forEach(entry -> addHolder(candidates, entry, workerName)));
-
-        return limitHolders(List.copyOf(candidates.values()), responses.keySet());
+    /** Returns the files in path order. Throws if the workers' files of one path differ, as far as listing shows that. */
+private static List<Candidate> mergeListings(TreeListing listing) {
+Map<String, Candidate> candidates = new TreeMap<>();
+boolean hasChecksums = listing.hasChecksums();
+listing.responsesByWorker().forEach((workerName, response) -> response.getEntriesList()
+.forEach(entry -> addHolder(candidates, hasChecksums ? entry : entry.toBuilder().clearChecksum().clearDigest().build(), workerName)));
+return List.copyOf(candidates.values());
     }
 
     private static void addHolder(Map<String, Candidate> candidates, ImportEntry entry, String workerName) {
@@ -225,9 +231,9 @@ public final class TableImport {
 
     /** The user may overwrite a source in place, and with it every hard link to it. Unless isMove, each holder copies it. */
     private Map<String, LinkImportRequest> createLinkRequests(
-            String rootPath, List<Candidate> candidates, ImportOptions options) {
+            TreeListing listing, List<Candidate> candidates, ImportOptions options) {
         boolean isRootFile =
-                candidates.size() == 1 && candidates.getFirst().entry.getPath().equals(rootPath);
+                candidates.size() == 1 && candidates.getFirst().entry.getPath().equals(listing.path());
         Map<Content, Integer> countsByContent = new HashMap<>();
         candidates.forEach(candidate -> countsByContent.merge(new Content(candidate.entry), 1, Integer::sum));
         LinkImportRequest template = ImportMessages.encodeLayout(WriteLayout.of(table)).toBuilder()
@@ -236,27 +242,38 @@ public final class TableImport {
                 .setRefusesTableFormats(!options.areAllFilesCurrent() && !isRootFile)
                 .setKeepsHardLinks(options.keepsHardLinks())
                 .build();
-        Map<String, LinkImportRequest.Builder> builders = new HashMap<>();
-        for (int index = 0; index < candidates.size(); index++) {
-            Candidate candidate = candidates.get(index);
-            String inspectorName = candidate.holderNames.get(
-                    Math.floorMod(candidate.entry.getChecksum(), candidate.holderNames.size()));
-
-            Integer weight = countsByContent.remove(new Content(candidate.entry));
-            for (String holderName : candidate.holderNames) {
-                builders.computeIfAbsent(holderName, _ -> template.toBuilder())
-                        .addLinks(ImportLink.newBuilder()
-                                .setEntry(candidate.entry)
-                                .setFileId(FileIds.createFileId(writeId, index))
-                                .setShouldInspect(holderName.equals(inspectorName))
-                                .setShouldCopy(!options.isMove())
-                                .setStatisticsWeight(weight == null ? 0 : weight));
-            }
-        }
-        return builders.entrySet().stream()
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey, entry -> entry.getValue().build()));
-    }
+        boolean hasChecksums = listing.hasChecksums();
+Map<String, Integer> indexesByPath = new HashMap<>();
+int[] weights = new int[candidates.size()];
+for (int index = 0; index < candidates.size(); index++) {
+ImportEntry entry = candidates.get(index).entry;
+indexesByPath.put(entry.getPath(), index);
+weights[index] = hasChecksums ? Objects.requireNonNullElse(countsByContent.remove(new Content(entry)), 0) : 1;
+}
+Map<String, LinkImportRequest> requests = new HashMap<>();
+listing.responsesByWorker().forEach((workerName, response) -> {
+LinkImportRequest.Builder request = template.toBuilder().setDefersChecksums(response.getDefersChecksums());
+for (ImportEntry entry : response.getEntriesList()) {
+int index = Objects.requireNonNull(indexesByPath.get(entry.getPath()));
+List<String> holderNames = candidates.get(index).holderNames;
+String inspectorName = holderNames.get(Math.floorMod(hasChecksums ? entry.getChecksum() : HashCommon.mix(index), holderNames.size()));
+if (holderNames.contains(workerName)) {
+request.addLinks(ImportLink.newBuilder()
+.setEntry(entry)
+.setFileId(FileIds.createFileId(writeId, index))
+.setShouldInspect(workerName.equals(inspectorName))
+.setShouldCopy(!options.isMove())
+.setStatisticsWeight(weights[index]));
+} else if (response.getDefersChecksums()) {
+request.addSurplusEntries(entry);
+}
+}
+if (request.getLinksCount() + request.getSurplusEntriesCount() > 0) {
+requests.put(workerName, request.build());
+}
+});
+return requests;
+}
 
     private Map<Column, Object> parsePathValues(String rootPath, String path, ColumnCoverage coverage) {
         try {

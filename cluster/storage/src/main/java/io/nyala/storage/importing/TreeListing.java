@@ -1,5 +1,7 @@
 package io.nyala.storage.importing;
 
+import io.nyala.storage.proto.LinkImportResponse;
+import java.util.Comparator;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
@@ -34,7 +36,8 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
     static TreeListing listTree(ClusterServices services, ImportOptions options, ListImportRequest.Builder request) {
         String path = normalizePath(options.path());
         boolean includesFooters = request.getIncludesFooters();
-        ListImportRequest firstRequest = request.setPath(path)
+        List<String> localNames = services.listWorkerNames();
+ListImportRequest firstRequest = request.setPath(path).setWorkerNamesHash(hashNames(localNames))
                 .setIncludesFooters(false)
                 .setSkipsHiddenFiles(options.skipsHiddenFiles())
                 .setReturnsStagedSources(options.returnsStagedSources())
@@ -43,7 +46,7 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
         Map<String, ListImportResponse> responses = new TreeMap<>();
         Set<String> skippedNames = new TreeSet<>();
         // Without the health service, the local view may lack a worker that the peers know.
-        Set<String> pendingNames = new TreeSet<>(services.listWorkerNames());
+        Set<String> pendingNames = new TreeSet<>(localNames);
         while (!pendingNames.isEmpty()) {
             MetadataSnapshot snapshot = services.metadata().getSnapshot();
             Map<String, ListImportRequest> newRequests = new TreeMap<>();
@@ -105,13 +108,20 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
         return listing;
     }
 
-    /** Lists, with their checksums, the files that an import with options adds. */
+    static long hashNames(List<String> workerNames) {
+return SourceVersion.hashText(String.join("\0", workerNames));
+}
+
+/**
+     * Lists the files that an import with options adds. Their checksums are deferred unless they decide which files those are, or
+     * let the links of one inode share an inspection.
+     */
     static TreeListing listImportedFiles(ClusterServices services, ImportOptions options) {
         ImportedFiles skippedFiles = options.skippedFiles();
         TreeListing listing = listTree(
                 services,
                 options,
-                ListImportRequest.newBuilder().setIncludesDigests(true).setSavesChecksums(skippedFiles != null));
+                ListImportRequest.newBuilder().setIncludesDigests(true).setSavesChecksums(skippedFiles != null).setMayDeferChecksums(skippedFiles == null && !options.isRecordOnly() && !options.keepsHardLinks()));
         return skippedFiles == null ? listing : listing.selectNewFiles(skippedFiles, options.isMove());
     }
 
@@ -138,7 +148,21 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
                         .toList());
     }
 
-    /** Returns a file once for each worker that has it. */
+    /** Returns this listing with the checksums that its workers have deferred. */
+TreeListing addChecksums(Map<String, LinkImportResponse> linkResponses) {
+Map<String, ListImportResponse> responses = new TreeMap<>(responsesByWorker);
+responses.replaceAll((name, response) -> response.getDefersChecksums()
+? ListImportResponse.newBuilder().addAllEntries(linkResponses.getOrDefault(name, LinkImportResponse.getDefaultInstance()).getEntriesList().stream()
+.sorted(Comparator.comparing(ImportEntry::getPath)).toList()).build()
+: response);
+return new TreeListing(path, responses, hasSkippedWorker);
+}
+
+boolean hasChecksums() {
+return responsesByWorker.values().stream().noneMatch(ListImportResponse::getDefersChecksums);
+}
+
+/** Returns a file once for each worker that has it. */
     Stream<ImportEntry> streamEntries() {
         return responsesByWorker.values().stream().flatMap(response -> response.getEntriesList().stream());
     }

@@ -1,5 +1,8 @@
 package io.nyala.storage.local;
 
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.function.Consumer;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.storage.disk.DiskCall;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -107,7 +110,13 @@ public final class LocalReplicas {
         return isCopied;
     }
 
-    /** Copies file from an offline disk that can still be read. Returns whether one had an intact copy. */
+    /** As ReplicaDirectory.copySource, for a new fileId. It chooses the disk as copyFile does. */
+public BlockChecksums copySource(long fileId, Path source, Disk preferredDisk, Consumer<ByteBuffer> contentListener) throws IOException {
+Disk disk = disks.confirmDisk(preferredDisk, Files.size(source));
+return disk.runCall(() -> disk.getDirectory().copySource(fileId, source, contentListener));
+}
+
+/** Copies file from an offline disk that can still be read. Returns whether one had an intact copy. */
     public boolean copyFromOfflineDisk(FileIdentity file) {
         return disks.getDisks().stream()
                 .filter(disk -> !disk.isOnline() && disk.getDirectory().containsFile(file.fileId()))

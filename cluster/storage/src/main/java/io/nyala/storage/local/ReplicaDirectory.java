@@ -1,5 +1,9 @@
 package io.nyala.storage.local;
 
+import java.util.Objects;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
@@ -211,15 +215,30 @@ public final class ReplicaDirectory {
      * nothing, if the copy does not match file.
      */
     public boolean copyFile(FileIdentity file, Path source) throws IOException {
-        Path temporaryPath = createTemporaryPath();
-        try {
-            BlockChecksums checksums = ChecksumFiles.copyVerified(source, temporaryPath, file);
-            if (checksums != null) {
-                DurableFiles.syncPath(temporaryPath);
-                installFile(file.fileId(), temporaryPath);
-                ChecksumFiles.saveChecksums(getPath(file.fileId()), checksums);
-            }
-            return checksums != null;
+return installCopy(file.fileId(), target -> ChecksumFiles.copyVerified(source, target, file)) != null;
+}
+
+/** As copyFile, for a source whose content is not yet known. contentListener receives its bytes. */
+BlockChecksums copySource(long fileId, Path source, Consumer<ByteBuffer> contentListener) throws IOException {
+return Objects.requireNonNull(installCopy(fileId, target -> ChecksumFiles.copySource(source, target, contentListener)));
+}
+
+@FunctionalInterface
+private interface CopyWriter {
+/** Returns null if target must not be installed. */
+@Nullable BlockChecksums writeCopy(Path target) throws IOException;
+}
+
+private @Nullable BlockChecksums installCopy(long fileId, CopyWriter writer) throws IOException {
+Path temporaryPath = createTemporaryPath();
+try {
+BlockChecksums checksums = writer.writeCopy(temporaryPath);
+if (checksums != null) {
+DurableFiles.syncPath(temporaryPath);
+installFile(fileId, temporaryPath);
+ChecksumFiles.saveChecksums(getPath(fileId), checksums);
+}
+return checksums;
         } finally {
             Files.deleteIfExists(temporaryPath);
         }
