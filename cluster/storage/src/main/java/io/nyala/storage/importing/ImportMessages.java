@@ -1,6 +1,5 @@
 package io.nyala.storage.importing;
 
-import io.nyala.storage.proto.ImportEntry;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.metadata.codec.FileCodec;
 import io.nyala.metadata.column.Column;
@@ -10,6 +9,7 @@ import io.nyala.metadata.statistics.ColumnSketch;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.storage.importing.FileInspector.Inspection;
 import io.nyala.storage.layout.WriteLayout;
+import io.nyala.storage.proto.ImportEntry;
 import io.nyala.storage.proto.ImportLink;
 import io.nyala.storage.proto.InspectedFile;
 import io.nyala.storage.proto.LinkImportRequest;
@@ -97,10 +97,10 @@ final class ImportMessages {
         }
 
         synchronized void addEntry(ImportEntry entry) {
-response.addEntries(entry);
-}
+            response.addEntries(entry);
+        }
 
-synchronized LinkImportResponse build() {
+        synchronized LinkImportResponse build() {
             return response.setStatistics(FileCodec.encodeStatistics(statistics))
                     .setFileAttributes(FileCodec.encodeAttributes(fileAttributes))
                     .addAllWarnings(warnings)

@@ -4,10 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nyala.common.FileLookups;
 import io.nyala.common.Futures;
-import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.blob.BlobId;
 import io.nyala.parquet.ChannelInput;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.FooterParser;
@@ -17,13 +15,9 @@ import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.importing.FileInspector.Inspection;
 import io.nyala.storage.importing.SourceTree.SourceFile;
 import io.nyala.storage.layout.WriteLayout;
-import io.nyala.storage.local.BlockChecksums;
-import io.nyala.storage.local.ChecksumFiles;
 import io.nyala.storage.local.Disk;
-import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.Inode;
 import io.nyala.storage.local.LocalReplicas;
-import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.ImportEntry;
 import io.nyala.storage.proto.ImportLink;
@@ -36,12 +30,9 @@ import io.nyala.storage.proto.TakeSourcesRequest;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.time.Clock;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +41,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -75,7 +65,7 @@ public final class ImportServer {
     private final SourceReplicator sources;
     private final MovedSources movedSources;
     private final Executor fileExecutor;
-    
+
     private final Cache<InspectionKey, Inspection> inspections = Caffeine.newBuilder()
             .maximumSize(2048)
             .softValues()
@@ -137,7 +127,8 @@ public final class ImportServer {
         try {
             List<String> warnings = new UnownedSources(importDirectory, services, movedSources).resolveSources(request);
             return movedSources.listSettledTree(request.getPath(), () -> listFiles(request, client)).toBuilder()
-                    .addAllKnownWorkerNames(TreeListing.hashNames(knownNames) == request.getWorkerNamesHash() ? List.of() : knownNames)
+                    .addAllKnownWorkerNames(
+                            TreeListing.hashNames(knownNames) == request.getWorkerNamesHash() ? List.of() : knownNames)
                     .addAllWarnings(warnings)
                     .build();
         } catch (NyalaException e) {
@@ -188,7 +179,8 @@ public final class ImportServer {
                 sourceChecksums.saveChecksums(cacheFile);
             }
             return ListImportResponse.newBuilder()
-                    .setPathExists(true).setDefersChecksums(request.getMayDeferChecksums())
+                    .setPathExists(true)
+                    .setDefersChecksums(request.getMayDeferChecksums())
                     .addAllEntries(List.of(entries))
                     .addAllCommitMarkers(listing.markers())
                     .addAllHiveBasePaths(listing.hiveBasePaths())
@@ -257,7 +249,7 @@ public final class ImportServer {
 
     private LinkImportResponse linkFiles(LinkImportRequest request, Connection client) {
         sources.forgetWrites(services.metadata().getSnapshot()::isWriteClosed);
-WriteLayout layout = ImportMessages.decodeLayout(request);
+        WriteLayout layout = ImportMessages.decodeLayout(request);
 
         ImportMessages.ResponseBuilder response = new ImportMessages.ResponseBuilder();
 
@@ -267,12 +259,15 @@ WriteLayout layout = ImportMessages.decodeLayout(request);
             runInParallel(request.getLinksList(), client, (link, index) -> {
                 try {
                     ImportEntry entry = sources.storeSource(link, request, disks.get(index));
-if (request.getDefersChecksums()) {
-response.addEntry(entry);
-}
+                    if (request.getDefersChecksums()) {
+                        response.addEntry(entry);
+                    }
                     if (link.getShouldInspect()) {
                         InspectionKey key = new InspectionKey(
-                                Inode.readFrom(replicas.getPath(link.getFileId())), entry.getChecksum(), layout, request.getExcludedNamesList());
+                                Inode.readFrom(replicas.getPath(link.getFileId())),
+                                entry.getChecksum(),
+                                layout,
+                                request.getExcludedNamesList());
                         Inspection inspection =
                                 inspectFile(replicas.getPath(link.getFileId()), key, request.getKeepsHardLinks());
                         if (request.getRefusesTableFormats()) {
@@ -287,13 +282,13 @@ response.addEntry(entry);
                 }
             });
             runInParallel(request.getSurplusEntriesList(), client, (entry, _) -> {
-try {
-response.addEntry(sources.hashEntry(entry));
-} catch (NyalaException e) {
-throw StorageErrors.addFileName(entry.getPath(), e);
-}
-});
-replicas.syncDirectories(request.getLinksList().stream().mapToLong(ImportLink::getFileId));
+                try {
+                    response.addEntry(sources.hashEntry(entry));
+                } catch (NyalaException e) {
+                    throw StorageErrors.addFileName(entry.getPath(), e);
+                }
+            });
+            replicas.syncDirectories(request.getLinksList().stream().mapToLong(ImportLink::getFileId));
             return response.build();
         } catch (IOException e) {
             throw StorageErrors.createWriteError(e);
@@ -309,18 +304,17 @@ replicas.syncDirectories(request.getLinksList().stream().mapToLong(ImportLink::g
                     entries.stream().map(ImportEntry::getPath).toList(),
                     taker -> runInParallel(entries, client, (entry, index) -> {
                         try {
-                            sources.takeSource(request, index, taker); } catch (IOException | NyalaException e) {
+                            sources.takeSource(request, index, taker);
+                        } catch (IOException | NyalaException e) {
                             throw StorageErrors.addFileName(entry.getPath(), e);
                         }
                     }));
             sources.forgetWrites(writeId -> writeId == request.getWriteId());
-return Acknowledgement.getDefaultInstance();
+            return Acknowledgement.getDefaultInstance();
         } catch (IOException e) {
             throw StorageErrors.createWriteError(e);
         }
     }
-
-    
 
     /** @param isImmutable whether the user has promised not to write to the inode, so that its links share one inspection */
     private Inspection inspectFile(Path path, InspectionKey key, boolean isImmutable) throws IOException {
@@ -339,8 +333,6 @@ return Acknowledgement.getDefaultInstance();
         }
         return inspection;
     }
-
-    
 
     /** Submits a few short tasks at a time, so that other writes share the executor, and stops at the first error. */
     private <T> void runInParallel(List<T> items, Connection client, FileTask<T> task) {

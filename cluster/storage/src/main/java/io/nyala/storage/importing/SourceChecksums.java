@@ -1,22 +1,16 @@
 package io.nyala.storage.importing;
 
-import io.nyala.metadata.blob.BlobId;
 import io.nyala.storage.local.BlockChecksums;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,8 +23,6 @@ final class SourceChecksums {
     private static final Logger LOG = LoggerFactory.getLogger(SourceChecksums.class);
     private static final int FORMAT_VERSION = 2;
     private static final int ENTRY_BYTES = 2 * Long.BYTES + Integer.BYTES;
-
-    
 
     /** As in ImportEntry. */
     record Checksums(int checksum, long digest) {}
@@ -68,8 +60,8 @@ final class SourceChecksums {
 
     Checksums getChecksums(Path source, ChecksumFunction function) throws IOException {
         SourceVersion version = SourceVersion.readFrom(source);
-long key = version.key();
-if (!version.isSettled(clock.instant())) {
+        long key = version.key();
+        if (!version.isSettled(clock.instant())) {
             recentlyChangedKeys.add(key);
         }
         Checksums value = checksums.get(key);
@@ -94,6 +86,4 @@ if (!version.isSettled(clock.instant())) {
             LOG.warn("Could not save the checksums of imported files in {}: {}", cacheFile, e.toString());
         }
     }
-
-    
 }

@@ -1,40 +1,41 @@
 package io.nyala.storage.importing;
 
-import io.nyala.storage.transfer.ReplicaCopier;
-import java.nio.file.Path;
-import java.time.InstantSource;
-import io.nyala.storage.local.LocalReplicas;
-import io.nyala.storage.local.Disk;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.function.LongPredicate;
-import io.nyala.storage.proto.ImportLink;
-import io.nyala.storage.proto.TakeSourcesRequest;
-import io.nyala.storage.local.Inode;
 import com.github.benmanes.caffeine.cache.Cache;
-import io.nyala.metadata.file.FileIds;
-import io.nyala.metadata.blob.BlobId;
-import java.nio.ByteBuffer;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import io.nyala.storage.proto.LinkImportRequest;
-import java.io.IOException;
+import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
-import java.util.concurrent.ConcurrentHashMap;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.blob.BlobId;
+import io.nyala.metadata.file.FileIds;
 import io.nyala.storage.local.BlockChecksums;
-import java.security.MessageDigest;
+import io.nyala.storage.local.ChecksumFiles;
+import io.nyala.storage.local.Disk;
 import io.nyala.storage.local.FileIdentity;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import io.nyala.storage.local.Inode;
+import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.proto.ImportEntry;
-import java.nio.file.NoSuchFileException;
-import io.nyala.storage.local.ChecksumFiles;
-import java.time.Instant;
-import java.time.Duration;
-import java.util.function.Consumer;
-import io.nyala.common.SqlState;
-import io.nyala.common.HeapBudget;
+import io.nyala.storage.proto.ImportLink;
+import io.nyala.storage.proto.LinkImportRequest;
+import io.nyala.storage.proto.TakeSourcesRequest;
+import io.nyala.storage.transfer.ReplicaCopier;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
 /** Makes replicas of the sources of imports, and refuses a source that changes meanwhile. Thread-safe; its methods block. */
 final class SourceReplicator {
     private final Path importDirectory;
@@ -76,15 +77,22 @@ final class SourceReplicator {
     /** Returns entry with its checksum and digest. */
     ImportEntry hashEntry(ImportEntry entry) throws IOException {
         MessageDigest digest = BlobId.createDigest();
-        return completeEntry(entry, ChecksumFiles.computeSourceChecksums(importDirectory.resolve(entry.getPath()), digest::update), digest);
+        return completeEntry(
+                entry,
+                ChecksumFiles.computeSourceChecksums(importDirectory.resolve(entry.getPath()), digest::update),
+                digest);
     }
 
     /** Stores the replica of link, if possible on disk, and returns the link's entry with its checksum and digest. */
     ImportEntry storeSource(ImportLink link, LinkImportRequest request, Disk disk) throws IOException {
         Path source = importDirectory.resolve(link.getEntry().getPath());
-        // A source becomes the replica itself only if the import takes away the last path by which a user could write to it.
-        boolean mayLink = request.getIsMove() && (request.getKeepsHardLinks() || !ReplicaDirectory.hasOtherLinks(source));
-        return request.getDefersChecksums() ? storeUnreadSource(link, source, mayLink, disk) : storeListedSource(link, source, mayLink, disk);
+        // A source becomes the replica itself only if the import takes away the last path by which a user could write
+        // to it.
+        boolean mayLink =
+                request.getIsMove() && (request.getKeepsHardLinks() || !ReplicaDirectory.hasOtherLinks(source));
+        return request.getDefersChecksums()
+                ? storeUnreadSource(link, source, mayLink, disk)
+                : storeListedSource(link, source, mayLink, disk);
     }
 
     /**
@@ -98,7 +106,11 @@ final class SourceReplicator {
         if (takenPath != null) {
             Inode inode = Inode.readFrom(takenPath);
             if (!inode.equals(unchangedInode)) {
-                verifyContent(request.getKeepsHardLinks() ? getChecksums(takenPath, inode) : computeChecksums(takenPath, inode, _ -> {}), entry);
+                verifyContent(
+                        request.getKeepsHardLinks()
+                                ? getChecksums(takenPath, inode)
+                                : computeChecksums(takenPath, inode, _ -> {}),
+                        entry);
             }
         }
     }
@@ -168,7 +180,8 @@ final class SourceReplicator {
         ChecksumFiles.saveChecksums(path, content);
         if (wasSettled) {
             linkedVersionsByWriteId
-                    .computeIfAbsent(FileIds.getWriteId(link.getFileId()), _ -> LongSets.synchronize(new LongOpenHashSet()))
+                    .computeIfAbsent(
+                            FileIds.getWriteId(link.getFileId()), _ -> LongSets.synchronize(new LongOpenHashSet()))
                     .add(version.key());
         }
         return completeEntry(link.getEntry(), content, digest);
@@ -178,7 +191,10 @@ final class SourceReplicator {
         if (content.sizeBytes() != entry.getSizeBytes()) {
             throw createChangedError();
         }
-        return entry.toBuilder().setChecksum(content.fileChecksum()).setDigest(finishDigest(digest)).build();
+        return entry.toBuilder()
+                .setChecksum(content.fileChecksum())
+                .setDigest(finishDigest(digest))
+                .build();
     }
 
     private static long finishDigest(MessageDigest digest) {
@@ -201,7 +217,8 @@ final class SourceReplicator {
         return value == null ? computeChecksums(path, inode, _ -> {}) : value;
     }
 
-    private BlockChecksums computeChecksums(Path path, Inode inode, Consumer<ByteBuffer> contentListener) throws IOException {
+    private BlockChecksums computeChecksums(Path path, Inode inode, Consumer<ByteBuffer> contentListener)
+            throws IOException {
         // Before the link, which dirties the inode, this costs no journal commit for a file that is on the disk.
         replicas.syncFile(path);
         BlockChecksums value = ChecksumFiles.computeSourceChecksums(path, contentListener);

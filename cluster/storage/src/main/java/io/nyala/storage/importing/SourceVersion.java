@@ -1,16 +1,17 @@
 package io.nyala.storage.importing;
 
-import java.util.Objects;
-import java.nio.file.attribute.FileTime;
-import java.io.IOException;
-import java.util.TreeMap;
-import java.nio.file.Path;
 import io.nyala.metadata.blob.BlobId;
-import java.time.Instant;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.Map;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
 /**
  * Changes with each write to a file, and with each link or rename. Unlike the modification time, no program can set the
  * change time.
@@ -22,8 +23,11 @@ record SourceVersion(long key, Instant changeTime) {
     private static final Duration TIMESTAMP_RESOLUTION = Duration.ofSeconds(2);
 
     static SourceVersion readFrom(Path source) throws IOException {
-        Map<String, Object> attributes = new TreeMap<>(Files.readAttributes(source, "unix:dev,ino,size,lastModifiedTime,ctime"));
-        return new SourceVersion(hashText(attributes.toString()), ((FileTime) Objects.requireNonNull(attributes.get("ctime"))).toInstant());
+        Map<String, Object> attributes =
+                new TreeMap<>(Files.readAttributes(source, "unix:dev,ino,size,lastModifiedTime,ctime"));
+        return new SourceVersion(
+                hashText(attributes.toString()),
+                ((FileTime) Objects.requireNonNull(attributes.get("ctime"))).toInstant());
     }
 
     static long hashText(String text) {

@@ -53,7 +53,9 @@ public final class TableFormats {
 
     /** Throws if path, as written or with its symbolic links resolved, is such a tree or lies inside one. */
     static void checkAncestors(Path path) throws IOException {
-        for (Path start : Stream.of(path.toAbsolutePath().normalize(), path.toRealPath()).distinct().toList()) {
+        for (Path start : Stream.of(path.toAbsolutePath().normalize(), path.toRealPath())
+                .distinct()
+                .toList()) {
             for (Path ancestor = start; ancestor != null; ancestor = ancestor.getParent()) {
                 checkDirectory(ancestor);
             }

@@ -1,6 +1,5 @@
 package io.nyala.storage.importing;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -30,6 +29,7 @@ import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.FileReplicator;
 import io.nyala.storage.transfer.ReplicaPlacement;
 import io.nyala.vector.codec.ValueCodec;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -88,7 +88,8 @@ public final class TableImport {
         TreeListing listing = TreeListing.listImportedFiles(services, options);
         String path = listing.path();
         ColumnCoverage coverage = options.coverage();
-        List<Candidate> candidates = limitHolders(mergeListings(listing), listing.responsesByWorker().keySet());
+        List<Candidate> candidates =
+                limitHolders(mergeListings(listing), listing.responsesByWorker().keySet());
         if (options.isRecordOnly()) {
             return new ImportResult(
                     new Change.AddFiles(table.getId(), List.of(), WriteStatistics.EMPTY),
@@ -98,12 +99,17 @@ public final class TableImport {
                 .map(candidate -> parsePathValues(path, candidate.entry.getPath(), coverage))
                 .toList();
         Map<String, LinkImportResponse> responses = ImportRequests.sendRequests(
-services, ClusterServices.LINK_IMPORT_MESSAGE, createLinkRequests(listing, candidates, options), LinkImportResponse.parser());
-if (!listing.hasChecksums()) {
-listing = listing.addChecksums(responses);
-Iterator<Candidate> completedCandidates = mergeListings(listing).iterator();
-candidates = candidates.stream().map(candidate -> new Candidate(completedCandidates.next().entry, candidate.holderNames)).toList();
-}
+                services,
+                ClusterServices.LINK_IMPORT_MESSAGE,
+                createLinkRequests(listing, candidates, options),
+                LinkImportResponse.parser());
+        if (!listing.hasChecksums()) {
+            listing = listing.addChecksums(responses);
+            Iterator<Candidate> completedCandidates = mergeListings(listing).iterator();
+            candidates = candidates.stream()
+                    .map(candidate -> new Candidate(completedCandidates.next().entry, candidate.holderNames))
+                    .toList();
+        }
         List<NewFile> files = new ArrayList<>();
         WriteStatistics statistics = WriteStatistics.EMPTY;
         for (LinkImportResponse response : responses.values()) {
@@ -184,12 +190,21 @@ candidates = candidates.stream().map(candidate -> new Candidate(completedCandida
     }
 
     /** Returns the files in path order. Throws if the workers' files of one path differ, as far as listing shows that. */
-private static List<Candidate> mergeListings(TreeListing listing) {
-Map<String, Candidate> candidates = new TreeMap<>();
-boolean hasChecksums = listing.hasChecksums();
-listing.responsesByWorker().forEach((workerName, response) -> response.getEntriesList()
-.forEach(entry -> addHolder(candidates, hasChecksums ? entry : entry.toBuilder().clearChecksum().clearDigest().build(), workerName)));
-return List.copyOf(candidates.values());
+    private static List<Candidate> mergeListings(TreeListing listing) {
+        Map<String, Candidate> candidates = new TreeMap<>();
+        boolean hasChecksums = listing.hasChecksums();
+        listing.responsesByWorker()
+                .forEach((workerName, response) -> response.getEntriesList()
+                        .forEach(entry -> addHolder(
+                                candidates,
+                                hasChecksums
+                                        ? entry
+                                        : entry.toBuilder()
+                                                .clearChecksum()
+                                                .clearDigest()
+                                                .build(),
+                                workerName)));
+        return List.copyOf(candidates.values());
     }
 
     private static void addHolder(Map<String, Candidate> candidates, ImportEntry entry, String workerName) {
@@ -243,37 +258,39 @@ return List.copyOf(candidates.values());
                 .setKeepsHardLinks(options.keepsHardLinks())
                 .build();
         boolean hasChecksums = listing.hasChecksums();
-Map<String, Integer> indexesByPath = new HashMap<>();
-int[] weights = new int[candidates.size()];
-for (int index = 0; index < candidates.size(); index++) {
-ImportEntry entry = candidates.get(index).entry;
-indexesByPath.put(entry.getPath(), index);
-weights[index] = hasChecksums ? Objects.requireNonNullElse(countsByContent.remove(new Content(entry)), 0) : 1;
-}
-Map<String, LinkImportRequest> requests = new HashMap<>();
-listing.responsesByWorker().forEach((workerName, response) -> {
-LinkImportRequest.Builder request = template.toBuilder().setDefersChecksums(response.getDefersChecksums());
-for (ImportEntry entry : response.getEntriesList()) {
-int index = Objects.requireNonNull(indexesByPath.get(entry.getPath()));
-List<String> holderNames = candidates.get(index).holderNames;
-String inspectorName = holderNames.get(Math.floorMod(hasChecksums ? entry.getChecksum() : HashCommon.mix(index), holderNames.size()));
-if (holderNames.contains(workerName)) {
-request.addLinks(ImportLink.newBuilder()
-.setEntry(entry)
-.setFileId(FileIds.createFileId(writeId, index))
-.setShouldInspect(workerName.equals(inspectorName))
-.setShouldCopy(!options.isMove())
-.setStatisticsWeight(weights[index]));
-} else if (response.getDefersChecksums()) {
-request.addSurplusEntries(entry);
-}
-}
-if (request.getLinksCount() + request.getSurplusEntriesCount() > 0) {
-requests.put(workerName, request.build());
-}
-});
-return requests;
-}
+        Map<String, Integer> indexesByPath = new HashMap<>();
+        int[] weights = new int[candidates.size()];
+        for (int index = 0; index < candidates.size(); index++) {
+            ImportEntry entry = candidates.get(index).entry;
+            indexesByPath.put(entry.getPath(), index);
+            weights[index] =
+                    hasChecksums ? Objects.requireNonNullElse(countsByContent.remove(new Content(entry)), 0) : 1;
+        }
+        Map<String, LinkImportRequest> requests = new HashMap<>();
+        listing.responsesByWorker().forEach((workerName, response) -> {
+            LinkImportRequest.Builder request = template.toBuilder().setDefersChecksums(response.getDefersChecksums());
+            for (ImportEntry entry : response.getEntriesList()) {
+                int index = Objects.requireNonNull(indexesByPath.get(entry.getPath()));
+                List<String> holderNames = candidates.get(index).holderNames;
+                String inspectorName = holderNames.get(
+                        Math.floorMod(hasChecksums ? entry.getChecksum() : HashCommon.mix(index), holderNames.size()));
+                if (holderNames.contains(workerName)) {
+                    request.addLinks(ImportLink.newBuilder()
+                            .setEntry(entry)
+                            .setFileId(FileIds.createFileId(writeId, index))
+                            .setShouldInspect(workerName.equals(inspectorName))
+                            .setShouldCopy(!options.isMove())
+                            .setStatisticsWeight(weights[index]));
+                } else if (response.getDefersChecksums()) {
+                    request.addSurplusEntries(entry);
+                }
+            }
+            if (request.getLinksCount() + request.getSurplusEntriesCount() > 0) {
+                requests.put(workerName, request.build());
+            }
+        });
+        return requests;
+    }
 
     private Map<Column, Object> parsePathValues(String rootPath, String path, ColumnCoverage coverage) {
         try {

@@ -1,7 +1,5 @@
 package io.nyala.storage.importing;
 
-import io.nyala.storage.proto.LinkImportResponse;
-import java.util.Comparator;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
@@ -13,10 +11,12 @@ import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.UnannotatedStrings;
 import io.nyala.storage.proto.ImportEntry;
+import io.nyala.storage.proto.LinkImportResponse;
 import io.nyala.storage.proto.ListImportRequest;
 import io.nyala.storage.proto.ListImportResponse;
 import io.nyala.storage.transfer.ClusterServices;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +37,8 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
         String path = normalizePath(options.path());
         boolean includesFooters = request.getIncludesFooters();
         List<String> localNames = services.listWorkerNames();
-ListImportRequest firstRequest = request.setPath(path).setWorkerNamesHash(hashNames(localNames))
+        ListImportRequest firstRequest = request.setPath(path)
+                .setWorkerNamesHash(hashNames(localNames))
                 .setIncludesFooters(false)
                 .setSkipsHiddenFiles(options.skipsHiddenFiles())
                 .setReturnsStagedSources(options.returnsStagedSources())
@@ -109,10 +110,10 @@ ListImportRequest firstRequest = request.setPath(path).setWorkerNamesHash(hashNa
     }
 
     static long hashNames(List<String> workerNames) {
-return SourceVersion.hashText(String.join("\0", workerNames));
-}
+        return SourceVersion.hashText(String.join("\0", workerNames));
+    }
 
-/**
+    /**
      * Lists the files that an import with options adds. Their checksums are deferred unless they decide which files those are, or
      * let the links of one inode share an inspection.
      */
@@ -121,7 +122,11 @@ return SourceVersion.hashText(String.join("\0", workerNames));
         TreeListing listing = listTree(
                 services,
                 options,
-                ListImportRequest.newBuilder().setIncludesDigests(true).setSavesChecksums(skippedFiles != null).setMayDeferChecksums(skippedFiles == null && !options.isRecordOnly() && !options.keepsHardLinks()));
+                ListImportRequest.newBuilder()
+                        .setIncludesDigests(true)
+                        .setSavesChecksums(skippedFiles != null)
+                        .setMayDeferChecksums(
+                                skippedFiles == null && !options.isRecordOnly() && !options.keepsHardLinks()));
         return skippedFiles == null ? listing : listing.selectNewFiles(skippedFiles, options.isMove());
     }
 
@@ -149,20 +154,27 @@ return SourceVersion.hashText(String.join("\0", workerNames));
     }
 
     /** Returns this listing with the checksums that its workers have deferred. */
-TreeListing addChecksums(Map<String, LinkImportResponse> linkResponses) {
-Map<String, ListImportResponse> responses = new TreeMap<>(responsesByWorker);
-responses.replaceAll((name, response) -> response.getDefersChecksums()
-? ListImportResponse.newBuilder().addAllEntries(linkResponses.getOrDefault(name, LinkImportResponse.getDefaultInstance()).getEntriesList().stream()
-.sorted(Comparator.comparing(ImportEntry::getPath)).toList()).build()
-: response);
-return new TreeListing(path, responses, hasSkippedWorker);
-}
+    TreeListing addChecksums(Map<String, LinkImportResponse> linkResponses) {
+        Map<String, ListImportResponse> responses = new TreeMap<>(responsesByWorker);
+        responses.replaceAll((name, response) -> response.getDefersChecksums()
+                ? ListImportResponse.newBuilder()
+                        .addAllEntries(
+                                linkResponses
+                                        .getOrDefault(name, LinkImportResponse.getDefaultInstance())
+                                        .getEntriesList()
+                                        .stream()
+                                        .sorted(Comparator.comparing(ImportEntry::getPath))
+                                        .toList())
+                        .build()
+                : response);
+        return new TreeListing(path, responses, hasSkippedWorker);
+    }
 
-boolean hasChecksums() {
-return responsesByWorker.values().stream().noneMatch(ListImportResponse::getDefersChecksums);
-}
+    boolean hasChecksums() {
+        return responsesByWorker.values().stream().noneMatch(ListImportResponse::getDefersChecksums);
+    }
 
-/** Returns a file once for each worker that has it. */
+    /** Returns a file once for each worker that has it. */
     Stream<ImportEntry> streamEntries() {
         return responsesByWorker.values().stream().flatMap(response -> response.getEntriesList().stream());
     }

@@ -1,8 +1,8 @@
 package io.nyala.storage.local;
 
-import java.io.OutputStream;
 import io.nyala.parquet.ChannelInput;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -47,17 +47,18 @@ public final class ChecksumFiles {
     }
 
     /** Copies source to the new file target in one pass, without fsync, and also passes its bytes to contentListener. */
-static BlockChecksums copySource(Path source, Path target, Consumer<ByteBuffer> contentListener) throws IOException {
-try (FileChannel input = FileChannel.open(source, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
-OutputStream output = Files.newOutputStream(target, StandardOpenOption.CREATE_NEW)) {
-return BlockChecksums.computeChecksums(Channels.newInputStream(input), input.size(), (_, bytes) -> {
-output.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
-contentListener.accept(bytes);
-});
-}
-}
+    static BlockChecksums copySource(Path source, Path target, Consumer<ByteBuffer> contentListener)
+            throws IOException {
+        try (FileChannel input = FileChannel.open(source, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
+                OutputStream output = Files.newOutputStream(target, StandardOpenOption.CREATE_NEW)) {
+            return BlockChecksums.computeChecksums(Channels.newInputStream(input), input.size(), (_, bytes) -> {
+                output.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
+                contentListener.accept(bytes);
+            });
+        }
+    }
 
-/** Copies source to the new file target, without fsync. Returns null if the copy does not match file. */
+    /** Copies source to the new file target, without fsync. Returns null if the copy does not match file. */
     public static @Nullable BlockChecksums copyVerified(Path source, Path target, FileIdentity file)
             throws IOException {
         return copyVerified(source, target, file, ReadListener.NONE);

@@ -1,19 +1,19 @@
 package io.nyala.storage.local;
 
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.util.function.Consumer;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.storage.disk.DiskCall;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -111,12 +111,13 @@ public final class LocalReplicas {
     }
 
     /** As ReplicaDirectory.copySource, for a new fileId. It chooses the disk as copyFile does. */
-public BlockChecksums copySource(long fileId, Path source, Disk preferredDisk, Consumer<ByteBuffer> contentListener) throws IOException {
-Disk disk = disks.confirmDisk(preferredDisk, Files.size(source));
-return disk.runCall(() -> disk.getDirectory().copySource(fileId, source, contentListener));
-}
+    public BlockChecksums copySource(long fileId, Path source, Disk preferredDisk, Consumer<ByteBuffer> contentListener)
+            throws IOException {
+        Disk disk = disks.confirmDisk(preferredDisk, Files.size(source));
+        return disk.runCall(() -> disk.getDirectory().copySource(fileId, source, contentListener));
+    }
 
-/** Copies file from an offline disk that can still be read. Returns whether one had an intact copy. */
+    /** Copies file from an offline disk that can still be read. Returns whether one had an intact copy. */
     public boolean copyFromOfflineDisk(FileIdentity file) {
         return disks.getDisks().stream()
                 .filter(disk -> !disk.isOnline() && disk.getDirectory().containsFile(file.fileId()))

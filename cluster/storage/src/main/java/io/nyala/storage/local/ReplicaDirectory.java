@@ -1,9 +1,5 @@
 package io.nyala.storage.local;
 
-import java.util.Objects;
-import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
@@ -18,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
@@ -28,8 +25,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -215,30 +215,32 @@ public final class ReplicaDirectory {
      * nothing, if the copy does not match file.
      */
     public boolean copyFile(FileIdentity file, Path source) throws IOException {
-return installCopy(file.fileId(), target -> ChecksumFiles.copyVerified(source, target, file)) != null;
-}
+        return installCopy(file.fileId(), target -> ChecksumFiles.copyVerified(source, target, file)) != null;
+    }
 
-/** As copyFile, for a source whose content is not yet known. contentListener receives its bytes. */
-BlockChecksums copySource(long fileId, Path source, Consumer<ByteBuffer> contentListener) throws IOException {
-return Objects.requireNonNull(installCopy(fileId, target -> ChecksumFiles.copySource(source, target, contentListener)));
-}
+    /** As copyFile, for a source whose content is not yet known. contentListener receives its bytes. */
+    BlockChecksums copySource(long fileId, Path source, Consumer<ByteBuffer> contentListener) throws IOException {
+        return Objects.requireNonNull(
+                installCopy(fileId, target -> ChecksumFiles.copySource(source, target, contentListener)));
+    }
 
-@FunctionalInterface
-private interface CopyWriter {
-/** Returns null if target must not be installed. */
-@Nullable BlockChecksums writeCopy(Path target) throws IOException;
-}
+    @FunctionalInterface
+    private interface CopyWriter {
+        /** Returns null if target must not be installed. */
+        @Nullable
+        BlockChecksums writeCopy(Path target) throws IOException;
+    }
 
-private @Nullable BlockChecksums installCopy(long fileId, CopyWriter writer) throws IOException {
-Path temporaryPath = createTemporaryPath();
-try {
-BlockChecksums checksums = writer.writeCopy(temporaryPath);
-if (checksums != null) {
-DurableFiles.syncPath(temporaryPath);
-installFile(fileId, temporaryPath);
-ChecksumFiles.saveChecksums(getPath(fileId), checksums);
-}
-return checksums;
+    private @Nullable BlockChecksums installCopy(long fileId, CopyWriter writer) throws IOException {
+        Path temporaryPath = createTemporaryPath();
+        try {
+            BlockChecksums checksums = writer.writeCopy(temporaryPath);
+            if (checksums != null) {
+                DurableFiles.syncPath(temporaryPath);
+                installFile(fileId, temporaryPath);
+                ChecksumFiles.saveChecksums(getPath(fileId), checksums);
+            }
+            return checksums;
         } finally {
             Files.deleteIfExists(temporaryPath);
         }

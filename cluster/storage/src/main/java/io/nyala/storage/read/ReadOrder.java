@@ -3,6 +3,7 @@ package io.nyala.storage.read;
 import io.nyala.common.share.ShareOwner;
 import io.nyala.common.share.ShareUsage;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -13,7 +14,7 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The order in which a disk serves waiting requests: the first reads of each query, then the further reads of long queries,
+ * The order in which a disk serves waiting requests: the reads of queries that have requested little, then those of long queries,
  * then maintenance. Within a lane, groups get turns by weight; a group's roles and a role's accounts are served
  * round-robin, each in FIFO order.
  * Its DiskQueue's monitor guards it.
@@ -66,6 +67,17 @@ final class ReadOrder<T> {
             return request;
         }
 
+        /** Returns the waiting requests of account. */
+        Collection<T> removeAccount(ReadAccount account) {
+            RoleQueue role = queuesByOwner.get(account.owner);
+            Queue<T> requests = role == null ? null : role.requestsByAccount.remove(account);
+            if (role != null && role.requestsByAccount.isEmpty()) {
+                queuesByOwner.remove(account.owner);
+                waitingRoleCounts.addAmount(account.owner, -1);
+            }
+            return requests == null ? List.of() : requests;
+        }
+
         RoleQueue scheduleTurn(ShareOwner owner, RoleQueue role) {
             waitingRoleCounts.addAmount(owner, 1);
             role.dueTime = virtualTime + (long) (TURN_INTERVAL * waitingRoleCounts.getWeightedAmount(owner));
@@ -82,11 +94,14 @@ final class ReadOrder<T> {
     boolean addRequest(T request, ReadAccount account, long byteCount) {
         Lane queryLane = account.chargeRead(byteCount) <= MAX_SHORT_COST_BYTES ? shortLane : longLane;
         Lane lane = account == ReadAccount.MAINTENANCE ? maintenanceLane : queryLane;
-        lane.queuesByOwner
+        Queue<T> requests = lane.queuesByOwner
                 .computeIfAbsent(account.owner, owner -> lane.scheduleTurn(owner, new RoleQueue()))
                 .requestsByAccount
-                .computeIfAbsent(account, _ -> new ArrayDeque<>())
-                .add(request);
+                .computeIfAbsent(account, _ -> new ArrayDeque<>());
+        if (lane == longLane && requests.isEmpty()) {
+            requests.addAll(shortLane.removeAccount(account));
+        }
+        requests.add(request);
         return lane == shortLane;
     }
 

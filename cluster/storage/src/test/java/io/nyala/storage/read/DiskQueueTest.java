@@ -47,6 +47,20 @@ class DiskQueueTest {
     }
 
     @Test
+    void aQueryThatTurnsOutLongTakesItsWaitingReadsOutOfTheShortLane() {
+        ReadOrder<String> order = new ReadOrder<>();
+        ReadAccount scanAccount = createAccount();
+        for (String name : List.of("scan 1", "scan 2", "scan 3")) {
+            order.addRequest(name, scanAccount, ReadOrder.MAX_SHORT_COST_BYTES / 3);
+        }
+        ReadAccount lookupAccount = createAccount();
+        order.addRequest("lookup", lookupAccount, 0);
+        order.addRequest("lookup", lookupAccount, 0);
+        assertThat(Stream.generate(order::pollRequest).limit(5))
+                .containsExactly("lookup", "lookup", "scan 1", "scan 2", "scan 3");
+    }
+
+    @Test
     void starvesNoLane() {
         ReadOrder<String> order = new ReadOrder<>();
         for (int index = 0; index < 200; index++) {
