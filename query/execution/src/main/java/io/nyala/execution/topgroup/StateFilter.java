@@ -1,5 +1,6 @@
 package io.nyala.execution.topgroup;
 
+import java.util.concurrent.atomic.LongAdder;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.SpillableRows;
@@ -41,6 +42,9 @@ public final class StateFilter implements AutoCloseable {
     /** A slow node must not delay the others for long, since the coordinator recognizes it only once they have finished. */
     private static final Duration MIN_CANDIDATE_TIMEOUT = Duration.ofMillis(500);
 
+    /** Extends the timeout by ten times what a retained row would cost its sender and its receiver. */
+    private static final long TIMEOUT_NANOS_PER_ROW = 2000;
+
     private static final BucketSet NO_CANDIDATES = new BucketSet();
 
     private final GroupRanking ranking;
@@ -53,6 +57,7 @@ public final class StateFilter implements AutoCloseable {
     private final SpillableRows retainedRows;
 
     private final MemoryReservation boundsReservation;
+    private final LongAdder retainedRowCount = new LongAdder();
     private final AtomicInteger boundsCount = new AtomicInteger();
     /** An instance borrows one for each batch, so there are at most as many as threads. */
     private final Deque<BucketBounds> idleBounds = new ConcurrentLinkedDeque<>();
@@ -176,6 +181,7 @@ public final class StateFilter implements AutoCloseable {
         }
         idleBounds.push(bounds);
         retainedRows.addBatch(rows);
+retainedRowCount.add(rows.rowCount());
         return true;
     }
 
@@ -231,7 +237,7 @@ public final class StateFilter implements AutoCloseable {
 
     private CompletableFuture<BucketSet> awaitCandidates(boolean isSelective) {
         if (isSelective) {
-            long timeoutNanos = Math.max(MIN_CANDIDATE_TIMEOUT.toNanos(), System.nanoTime() - startNanos);
+            long timeoutNanos = Math.max(MIN_CANDIDATE_TIMEOUT.toNanos(), System.nanoTime() - startNanos) + TIMEOUT_NANOS_PER_ROW * retainedRowCount.sum() / context.getThreadCount();
             candidatesFuture.completeOnTimeout(NO_CANDIDATES, timeoutNanos, TimeUnit.NANOSECONDS);
         } else {
             candidatesFuture.complete(NO_CANDIDATES);
