@@ -1,6 +1,5 @@
 package io.nyala.execution.topgroup;
 
-import java.util.concurrent.atomic.LongAdder;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.SpillableRows;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,7 +181,7 @@ public final class StateFilter implements AutoCloseable {
         }
         idleBounds.push(bounds);
         retainedRows.addBatch(rows);
-retainedRowCount.add(rows.rowCount());
+        retainedRowCount.add(rows.rowCount());
         return true;
     }
 
@@ -237,7 +237,8 @@ retainedRowCount.add(rows.rowCount());
 
     private CompletableFuture<BucketSet> awaitCandidates(boolean isSelective) {
         if (isSelective) {
-            long timeoutNanos = Math.max(MIN_CANDIDATE_TIMEOUT.toNanos(), System.nanoTime() - startNanos) + TIMEOUT_NANOS_PER_ROW * retainedRowCount.sum() / context.getThreadCount();
+            long timeoutNanos = Math.max(MIN_CANDIDATE_TIMEOUT.toNanos(), System.nanoTime() - startNanos)
+                    + TIMEOUT_NANOS_PER_ROW * retainedRowCount.sum() / context.getThreadCount();
             candidatesFuture.completeOnTimeout(NO_CANDIDATES, timeoutNanos, TimeUnit.NANOSECONDS);
         } else {
             candidatesFuture.complete(NO_CANDIDATES);
