@@ -5,6 +5,7 @@ public final class ScanCost {
     /** Opening one file and reading its footer. */
     public static final double FILE_NANOS = 100_000;
 
+    private static final double ROLLUP_ENTRY_NANOS = 20_000;
     private static final double ROW_NANOS = 5;
     private static final double VALUE_NANOS = 5;
 
@@ -12,5 +13,11 @@ public final class ScanCost {
 
     public static double estimateNanos(long fileCount, long rowCount, int columnCount) {
         return fileCount * FILE_NANOS + (double) rowCount * (ROW_NANOS + VALUE_NANOS * columnCount);
+    }
+
+    public static double estimateFileNanos(PlanNode.TableScan scan, long rowCount) {
+        return (scan.rollup() == null ? FILE_NANOS : ROLLUP_ENTRY_NANOS)
+                + scan.getReadRowShare()
+                        * estimateNanos(0, rowCount, scan.columns().size());
     }
 }

@@ -10,7 +10,11 @@ import io.nyala.benchmark.freight.driver.RunRecord;
 import io.nyala.benchmark.freight.driver.TrafficOptions;
 import io.nyala.benchmark.freight.driver.WorkloadDriver;
 import io.nyala.benchmark.freight.slice.EmulatedMachine.Field;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +67,12 @@ public final class SliceCommand implements Callable<Integer> {
     @Option(names = "--later-rates", split = ",", description = "Further runs on the same workers, without a warm-up")
     private List<Double> laterRates = List.of();
 
+    @Option(names = "--later-settings", split = ",", description = "Like --later-rates, each with one more name=value")
+    private List<String> laterSettings = List.of();
+
+    @Option(names = "--setup-file", description = "SQL to run after the load, such as CREATE ROLLUP")
+    private @Nullable Path setupFile;
+
     @Option(names = "--cluster-argument", description = "Passed on to nyala cluster start")
     private List<String> clusterArguments = new ArrayList<>();
 
@@ -74,10 +84,17 @@ public final class SliceCommand implements Callable<Integer> {
                 Stream.concat(Stream.of("--tls"), clusterArguments.stream()).toList();
         List<TrafficOptions> stages = new ArrayList<>(List.of(traffic));
         laterRates.forEach(rate -> stages.add(traffic.withRate(rate, traffic.durationSeconds)));
+        for (String setting : laterSettings) {
+            stages.add(traffic.withRate(traffic.rate, traffic.durationSeconds));
+            stages.getLast().settings.add(setting);
+        }
         List<Map.Entry<RunRecord, ProcessorAccount>> results = new ArrayList<>();
         try (BenchmarkCluster launched = BenchmarkCluster.startCluster(
                 nyalaCommand, directory.resolve("cluster"), dataOptions.getWorkerCount(), arguments)) {
             List<String> urls = FreightLoader.loadLocalCluster(data, launched, directory, null);
+            if (setupFile != null) {
+                runSetup(urls.getFirst(), Files.readString(setupFile));
+            }
             SliceCluster cluster = new SliceCluster(directory.resolve("cluster"));
             cluster.launcher.stopNodes(cluster.workers);
             cluster.startNodes(nyalaCommand, cluster.workers);
@@ -105,5 +122,14 @@ public final class SliceCommand implements Callable<Integer> {
             result.getValue().printAccount();
         }
         return exitStatus;
+    }
+
+    private static void runSetup(String url, String sql) throws SQLException {
+        try (Connection connection = BenchmarkCluster.openConnection(url);
+                Statement statement = connection.createStatement()) {
+            long startNanos = System.nanoTime();
+            statement.execute(sql);
+            System.out.printf("Setup: %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
+        }
     }
 }

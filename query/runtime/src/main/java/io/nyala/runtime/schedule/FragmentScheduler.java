@@ -203,15 +203,14 @@ public final class FragmentScheduler {
             // A later attempt reads only replicas, so that a failed or slow transfer does not recur.
             boolean mayCopy = (files.size() <= MAX_HOT_SCAN_FILE_COUNT || skewNanos > 0)
                     && isLargeCluster()
+                    && scan.rollup() == null
                     && input.exclusions().isEmpty();
             double routedRowNanos = estimateRoutedRowNanos(scan, files);
             FileAffinity affinity = input.affinitiesByScanId().get(scan.scanId());
-            ToDoubleFunction<ScanFile> workEstimator = file -> (ScanCost.estimateNanos(
-                                    1,
-                                    file.getPhysicalRowCount(),
-                                    scan.columns().size())
-                            + routedRowNanos * (double) file.getLiveRowCount())
-                    / input.processorCount();
+            ToDoubleFunction<ScanFile> workEstimator =
+                    file -> (ScanCost.estimateFileNanos(scan, file.getPhysicalRowCount())
+                                    + routedRowNanos * (double) file.getLiveRowCount())
+                            / input.processorCount();
             chooser.expectWork(files.stream().mapToDouble(workEstimator).sum());
             for (ScanFile file : files) {
                 double workNanos = workEstimator.applyAsDouble(file);
