@@ -15,7 +15,9 @@ import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.proto.AuditRecord;
 import io.nyala.runtime.setting.Setting;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,16 +55,20 @@ final class StatementAudit {
             if (!pending.isPermanentChange(index) || change instanceof Change.AddFiles) {
                 continue;
             }
-            if (changeRecord == null) {
-                changeRecord = createRecord(removeSecrets(statement)).setDetail(commandName);
-                pending.addAuditRecord(index, changeRecord);
+            recordChange(change, index, () -> removeSecrets(statement), before, after);
+        }
+    }
+
+    /** Records those of a worker's own changes that define users' tables, as the refresh of an external schema does. */
+    void recordMaintenance(
+            List<? extends Change> changes, MetadataSnapshot before, MetadataSnapshot after, int firstIndex) {
+        for (Change change : changes) {
+            if (definesTable(change)
+                    && after.findRelation(ChangeTargets.getObjectId(change)).stream()
+                            .noneMatch(relation -> relation.getSchemaId() == Schema.LOGS.id())) {
+                commandName = "maintenance";
+                recordChange(change, firstIndex, () -> "", before, after);
             }
-            AuditRecord.Builder record = changeRecord;
-            Stream.of(before, after)
-                    .flatMap(snapshot -> findName(snapshot, ChangeTargets.getObjectId(change)).stream())
-                    .filter(name -> record.getObjectNamesCount() < MAX_OBJECT_COUNT
-                            && !record.getObjectNamesList().contains(name))
-                    .forEach(record::addObjectNames);
         }
     }
 
@@ -75,6 +81,32 @@ final class StatementAudit {
                             AuditLog.Event.DENIAL,
                             createRecord(context.getText()).setDetail(QueryHistory.truncateText(error.getMessage())));
         }
+    }
+
+    private void recordChange(
+            Change change, int index, Supplier<String> textSupplier, MetadataSnapshot before, MetadataSnapshot after) {
+        if (changeRecord == null) {
+            changeRecord = createRecord(textSupplier.get()).setDetail(commandName);
+            session.getTransaction().getPendingChanges().addAuditRecord(index, changeRecord);
+        }
+        AuditRecord.Builder record = changeRecord;
+        Stream.of(before, after)
+                .flatMap(snapshot -> findName(snapshot, ChangeTargets.getObjectId(change)).stream())
+                .filter(name -> record.getObjectNamesCount() < MAX_OBJECT_COUNT
+                        && !record.getObjectNamesList().contains(name))
+                .forEach(record::addObjectNames);
+    }
+
+    private static boolean definesTable(Change change) {
+        return switch (change) {
+            case Change.CreateTable _,
+                    Change.DropRelation _,
+                    Change.AddColumn _,
+                    Change.DropColumn _,
+                    Change.RenameColumn _,
+                    Change.AlterColumnType _ -> true;
+            default -> false;
+        };
     }
 
     private AuditRecord.Builder createRecord(String text) {

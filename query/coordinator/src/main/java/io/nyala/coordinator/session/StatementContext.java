@@ -195,6 +195,8 @@ public final class StatementContext {
                     firstIndex,
                     previousSnapshot,
                     changedSnapshot.get());
+        } else {
+            audit.recordMaintenance(changes, previousSnapshot, changedSnapshot.get(), firstIndex);
         }
         List<Integer> targetIds =
                 changes.stream().map(ChangeTargets::getObjectId).toList();

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -22,18 +25,32 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** system.audit_log, on a cluster of its own that records it. */
 @Timeout(240)
 class AuditLogTest {
     private static LocalCluster cluster;
 
+    private static Path lakeDirectory;
+
     private Connection admin;
 
     @BeforeAll
     static void startCluster(@TempDir Path root) throws SQLException {
+        lakeDirectory = root.resolve("lake");
         cluster = LocalCluster.start(
-                        root, 2, 1, 512 << 20, Map.of("audit-log-days", "30", "query-history-interval", "300ms"))
+                        root.resolve("cluster"),
+                        2,
+                        1,
+                        512 << 20,
+                        Map.of(
+                                "audit-log-days",
+                                "30",
+                                "query-history-interval",
+                                "300ms",
+                                "external-locations",
+                                "file://" + lakeDirectory))
                 .awaitFeatureLevel();
         cluster.executeSql(0, "CREATE USER kim PASSWORD 'secret-1'; CREATE TABLE payroll (salary int)");
     }
@@ -132,6 +149,21 @@ class AuditLogTest {
     }
 
     @Test
+    void columnThatAScheduledRefreshAddsIsRecorded() throws Exception {
+        writeParquet("a.parquet", "SELECT 1 AS id");
+        query(
+                admin,
+                "CREATE EXTERNAL TABLE e STORED AS PARQUET LOCATION 'file://" + lakeDirectory
+                        + "' WITH (refresh_interval = '1 s')");
+        writeParquet("b.parquet", "SELECT 2 AS id, 3 AS weight");
+        Await.waitUntil("the refresh", () -> query(admin, "TABLE e").size() == 2);
+
+        assertThat(query(admin, "SELECT object_names FROM system.audit_log WHERE detail = 'maintenance'"))
+                .containsExactly("{public.e}");
+        query(admin, "DROP TABLE e");
+    }
+
+    @Test
     void eachChangeHasOneRecordAfterACrash() throws Exception {
         String rolesSql = "SELECT rolname::text FROM pg_roles WHERE rolname ~ '^crash'";
         String recordsSql = "SELECT object_names[1] FROM system.audit_log WHERE text ~ 'ROLE crash'";
@@ -174,5 +206,15 @@ class AuditLogTest {
 
     private static Connection logIn(String userName, String password) throws SQLException {
         return DriverManager.getConnection(cluster.getJdbcUrl(1), userName, password);
+    }
+
+    private void writeParquet(String fileName, String sql) throws IOException, SQLException {
+        Path temporaryFile = Files.createDirectories(lakeDirectory).resolve("." + fileName);
+        try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+            admin.unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (" + sql + ") TO STDOUT (FORMAT parquet)", output);
+        }
+        Files.move(temporaryFile, lakeDirectory.resolve(fileName));
     }
 }
