@@ -101,7 +101,7 @@ final class FragmentBuilder {
                 scan.outputs(),
                 isReplicated,
                 scan.rollup());
-        scans.add(new ScanFiles(pruned.getTable(), files));
+        scans.add(new ScanFiles(pruned.getTable(), files, scan != plannedScan));
         logicalScans.add(scan);
         int nodeCount = scan == plannedScan
                 ? costModel.estimateScanNodeCount(files.size())
@@ -191,7 +191,7 @@ final class FragmentBuilder {
         scans.set(
                 origin.scan().scanId(),
                 new ScanFiles(
-                        scan.table(), files.isEmpty() ? List.of(scan.files().getFirst()) : files));
+                        scan.table(), files.isEmpty() ? List.of(scan.files().getFirst()) : files, true));
     }
 
     /** Ends branch in a fragment that keeps its rows, and returns a branch that reads all their columns. */

@@ -77,7 +77,8 @@ record ScanRestriction(
                     scan.scanId(),
                     new ScanFiles(
                             original.table(),
-                            Plans.filterList(original.files(), file -> fileIds.contains(file.fileId()))));
+                            Plans.filterList(original.files(), file -> fileIds.contains(file.fileId())),
+                            true));
             conjuncts.addAll(Plans.filterList(
                     added, state.pruner().pruneScan(restricted).getRowConjuncts(restricted)::contains));
         }

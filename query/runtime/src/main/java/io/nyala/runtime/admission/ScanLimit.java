@@ -30,7 +30,8 @@ public record ScanLimit(ResourceGroup group) {
     /** @param statement has the bytes that the statement's earlier plans have scanned */
     public void checkEstimate(PlannedQuery query, Supplier<QueryInfo> statement) {
         if (group.findValue(GroupOption.MAX_SCANNED_BYTES).isPresent()) {
-            checkBytes(statement.get(), estimateScannedBytes(query), "would scan an estimated");
+            QueryInfo info = statement.get();
+            checkBytes(info, estimateScannedBytes(query, hasBarrier(info)), "would scan an estimated");
         }
     }
 
@@ -39,22 +40,28 @@ public record ScanLimit(ResourceGroup group) {
     }
 
     private void checkBytes(QueryInfo statement, long furtherBytes, String verb) {
-        long byteCount = statement.getScannedByteCount() + furtherBytes;
+        long byteCount = (hasBarrier(statement) ? 0 : statement.getScannedByteCount()) + furtherBytes;
         if (byteCount <= group.getLimit(GroupOption.MAX_SCANNED_BYTES)) {
             return;
         }
         String limit = group.describeLimit(GroupOption.MAX_SCANNED_BYTES);
         // Behind a security barrier, byteCount depends on rows that the role may not see.
-        String message = statement.getBarrierViewCount() > 0
+        String message = hasBarrier(statement)
                 ? "the query's scans exceed " + limit
                 : "the query %s %s, which exceeds %s".formatted(verb, ByteSizes.formatBytes(byteCount), limit);
         throw new NyalaException(SqlState.CONFIGURATION_LIMIT_EXCEEDED, message)
                 .withHint("Filter on the partition key, or select fewer columns.");
     }
 
-    private static long estimateScannedBytes(PlannedQuery query) {
+    /** The outcome must then not depend on what the statement's conditions skip, or it would show whether a hidden row matches them. */
+    private static boolean hasBarrier(QueryInfo statement) {
+        return statement.getBarrierViewCount() > 0;
+    }
+
+    private static long estimateScannedBytes(PlannedQuery query, boolean hasBarrier) {
         return (long) query.plan().fragments().stream()
                 .flatMap(fragment -> PlanTraversal.findNodes(fragment.root(), PlanNode.TableScan.class).stream())
+                .filter(scan -> !hasBarrier || !query.scans().get(scan.scanId()).canRevealHiddenRows())
                 .mapToDouble(scan -> scan.getReadRowShare()
                         * estimateScanBytes(scan, query.scans().get(scan.scanId())))
                 .sum();

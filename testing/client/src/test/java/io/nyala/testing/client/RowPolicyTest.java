@@ -51,6 +51,7 @@ class RowPolicyTest extends ClientTestBase {
         execute("ALTER POLICY even ON t USING (" + condition + ")");
         for (String rules : List.of("", "check_benefits", "all")) {
             query(reader, "SET disabled_optimizer_rules = '" + rules + "'");
+            query(reader, "SET deletion_vectors = " + (rules.equals("check_benefits") ? "never" : "always"));
             assertThat(query(reader, "SELECT count(*) FROM t JOIN generate_series(0, 2) n ON n = code::int"))
                     .containsExactly("3");
             query(reader, "UPDATE t SET code = code::int::text WHERE 1 / (1 - tenant) = 1");
@@ -92,6 +93,27 @@ class RowPolicyTest extends ClientTestBase {
         execute("INSERT INTO codes VALUES ('2')");
         assertFails(reader, "SELECT id FROM t WHERE id = 5", "21000");
         assertFails(reader, "SELECT id FROM t WHERE id = 99", "21000");
+    }
+
+    /** Only a hidden row has a weight of 7000. */
+    @ParameterizedTest
+    @ValueSource(strings = {"%d", "(SELECT max(n) + %d FROM zero)"})
+    void scanLimitDoesNotDependOnHiddenRows(String bound) throws SQLException {
+        execute(
+                "CREATE TABLE loads PARTITIONED BY (part) AS SELECT 0 AS part, 'public' AS label, 1 AS weight, '' AS note",
+                "INSERT INTO loads SELECT 1, CASE WHEN n = 99 THEN 'secret' ELSE 'public' END, CASE WHEN n = 99 THEN 7000 ELSE 1 END, md5(n::text) FROM generate_series(10, 50000) n",
+                "CREATE TABLE zero AS SELECT 0 AS n",
+                "GRANT SELECT ON loads, zero TO PUBLIC",
+                "ALTER TABLE loads ENABLE ROW LEVEL SECURITY",
+                "CREATE POLICY visible ON loads USING (label = 'public')",
+                "CREATE RESOURCE GROUP " + readerName + " WITH (max_scanned_bytes = '100 kB')",
+                "ALTER ROLE " + readerName + " RESOURCE GROUP " + readerName);
+        query(reader, "SET disabled_optimizer_rules = 'check_benefits'");
+
+        assertFails(reader, "SELECT note FROM loads", "53400");
+        String sql = "SELECT note FROM loads WHERE weight > " + bound;
+        assertThat(query(reader, sql.formatted(7000))).isEmpty();
+        assertThat(query(reader, sql.formatted(6999))).isEmpty();
     }
 
     @Test
