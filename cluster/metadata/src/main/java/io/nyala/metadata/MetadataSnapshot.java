@@ -18,7 +18,9 @@ import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableHistory;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.rpc.NodeIdentity;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -81,6 +83,27 @@ public interface MetadataSnapshot {
 
     default Stream<TableMetadata> getTables() {
         return getRelations().stream().filter(TableMetadata.class::isInstance).map(TableMetadata.class::cast);
+    }
+
+    /** Returns the tables that previous lacks or holds as another instance, in id order. */
+    @SuppressWarnings("ReferenceEquality")
+    default List<TableMetadata> listChangedTables(MetadataSnapshot previous) {
+        List<TableMetadata> tables = new ArrayList<>();
+        Iterator<Relation> previousRelations = previous.getRelations().iterator();
+        Relation previousRelation = null;
+        for (Relation relation : getRelations()) {
+            while (previousRelation != relation
+                    && (previousRelation == null || previousRelation.getId() < relation.getId())
+                    && previousRelations.hasNext()) {
+                previousRelation = previousRelations.next();
+            }
+            if (previousRelation == relation) {
+                previousRelation = null;
+            } else if (relation instanceof TableMetadata table) {
+                tables.add(table);
+            }
+        }
+        return tables;
     }
 
     default String getSchemaName(Relation relation) {

@@ -104,6 +104,9 @@ final class CompactionPlanner {
 
     /** Plans the merges of the candidates that the previous round saw too. */
     synchronized List<Merge> planRound(MetadataSnapshot snapshot, ShardAssignment assignment) {
+        indexesByTableId
+                .keySet()
+                .removeIf(tableId -> snapshot.findTable(tableId).isEmpty());
         List<Merge> merges = new ArrayList<>();
         LongSet candidateIds = new LongOpenHashSet();
         for (TableMetadata table : snapshot.getTables().toList()) {
@@ -132,13 +135,9 @@ final class CompactionPlanner {
         if (previous == null || previous == snapshot) {
             return List.of();
         }
-        indexesByTableId
-                .keySet()
-                .removeIf(tableId -> snapshot.findTable(tableId).isEmpty());
         List<Merge> merges = new ArrayList<>();
-        for (TableMetadata table : snapshot.getTables().toList()) {
-            CandidateIndex index =
-                    previous.findTable(table.getId()).orElse(null) == table ? null : findIndex(table, assignment);
+        for (TableMetadata table : snapshot.listChangedTables(previous)) {
+            CandidateIndex index = findIndex(table, assignment);
             if (index != null) {
                 merges.addAll(planMerges(
                         table,
