@@ -182,7 +182,7 @@ public final class ParquetTree implements TableSource {
         Map<Integer, String> names = new HashMap<>();
         matches.forEach((column, stored) -> {
             ColumnMatcher.checkJsonbWriter(column, stored, footer);
-            summaries.put(column, summarizeColumn(footer, stored, column.type()));
+            summaries.put(column, SourceStatistics.ColumnSummary.ofFooter(footer, stored, column.type()));
             if (!layout.partitionKey().contains(column)) {
                 names.put(column.id(), stored.name());
                 String options = ReadOptions.formatOptions(
@@ -238,24 +238,6 @@ public final class ParquetTree implements TableSource {
         return (value != null && summary.nullCount() > 0)
                 || Stream.of(summary.bounds().minimum(), summary.bounds().maximum())
                         .anyMatch(bound -> bound != null && Values.compareValues(bound, expected) != 0);
-    }
-
-    /** Throws unless type can hold the values of stored. */
-    private static SourceStatistics.ColumnSummary summarizeColumn(
-            ParquetFooter footer, FileColumn.Supported stored, DataType type) {
-        ColumnReader reader = new ColumnReader(stored, type);
-        return new SourceStatistics.ColumnSummary(
-                footer.rowGroups().stream()
-                        .map(reader::getBounds)
-                        .reduce(ValueBounds::mergeBounds)
-                        .orElse(ValueBounds.ONLY_NULL),
-                stored instanceof FileColumn.Leaf leaf
-                        ? footer.rowGroups().stream()
-                                .mapToLong(rowGroup -> Math.max(
-                                        0,
-                                        rowGroup.chunks().get(leaf.chunkIndex()).nullCount()))
-                                .sum()
-                        : 0);
     }
 
     private String getPathInTree(ObjectInfo object) {

@@ -1,5 +1,7 @@
 package io.nyala.external.table;
 
+import io.nyala.vector.type.DataType;
+import io.nyala.parquet.footer.ParquetFooter;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.bounds.BoundColumns;
 import io.nyala.metadata.bounds.BoundsCollector;
@@ -40,7 +42,26 @@ public final class SourceStatistics {
     private static final int MAX_SAMPLED_COLUMN_COUNT = 64;
 
     /** What a writer has recorded about one column of one file. */
-    public record ColumnSummary(ValueBounds bounds, long nullCount) {}
+    public record ColumnSummary(ValueBounds bounds, long nullCount) {
+    /** Throws unless type can hold the values of stored. */
+    public static ColumnSummary ofFooter(
+            ParquetFooter footer, FileColumn.Supported stored, DataType type) {
+        ColumnReader reader = new ColumnReader(stored, type);
+        return new ColumnSummary(
+                footer.rowGroups().stream()
+                        .map(reader::getBounds)
+                        .reduce(ValueBounds::mergeBounds)
+                        .orElse(ValueBounds.ONLY_NULL),
+                stored instanceof FileColumn.Leaf leaf
+                        ? footer.rowGroups().stream()
+                                .mapToLong(rowGroup -> Math.max(
+                                        0,
+                                        rowGroup.chunks().get(leaf.chunkIndex()).nullCount()))
+                                .sum()
+                        : 0);
+    }
+
+}
 
     private record Totals(ValueBounds bounds, long rowCount, long nullCount) {
         Totals mergeTotals(Totals other) {

@@ -31,30 +31,6 @@ import org.apache.iceberg.types.Types;
 
 /** Writes and reads tables with Iceberg's own library. */
 final class IcebergTables {
-    /** The catalog creates it by its name. */
-    @SuppressWarnings("serial")
-    public static final class LocalFileIo implements FileIO {
-        @Override
-        public InputFile newInputFile(String path) {
-            return org.apache.iceberg.Files.localInput(path);
-        }
-
-        @Override
-        public OutputFile newOutputFile(String path) {
-            return org.apache.iceberg.Files.localOutput(path);
-        }
-
-        @Override
-        public void deleteFile(String path) {
-            Path.of(path).toFile().delete();
-        }
-
-        @Override
-        public Map<String, String> properties() {
-            return Map.of();
-        }
-    }
-
     private IcebergTables() {}
 
     static Record createRecord(Types.StructType type, Object... values) {

@@ -1,5 +1,6 @@
 package io.nyala.testing.lake;
 
+import io.nyala.external.export.LocalFileIo;
 import static io.nyala.testing.lake.IcebergTables.appendRow;
 import static io.nyala.testing.lake.IcebergTables.createRecord;
 import static org.apache.iceberg.types.Types.NestedField.optional;
@@ -73,7 +74,7 @@ class IcebergTest extends LakeTestBase {
                         "warehouse",
                         root.resolve("lake").toString(),
                         "io-impl",
-                        IcebergTables.LocalFileIo.class.getName()));
+                        LocalFileIo.class.getName()));
         ServletContextHandler handler = new ServletContextHandler();
         handler.addServlet(new ServletHolder(new RESTCatalogServlet(new RESTCatalogAdapter(catalog))), "/*");
         ports = PortReservation.reservePorts(1);

@@ -1,0 +1,2 @@
+/** Writes and updates the Iceberg tables of nyala export. */
+package io.nyala.external.export;
