@@ -1,37 +1,31 @@
 package io.nyala.external.export;
 
-import io.nyala.parquet.read.BatchFileReader;
+import com.google.protobuf.ByteString;
+import io.nyala.external.table.SourceStatistics;
+import io.nyala.parquet.ChannelInput;
 import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.footer.FooterParser;
+import io.nyala.parquet.footer.ParquetFooter;
+import io.nyala.parquet.read.BatchFileReader;
+import io.nyala.parquet.read.ColumnReader;
+import io.nyala.storage.importing.ColumnMatcher;
+import io.nyala.vector.Batch;
+import io.nyala.vector.type.DataType;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import io.nyala.vector.Batch;
-import java.util.Iterator;
-import java.util.Objects;
-import org.apache.parquet.format.ConvertedType;
-import java.nio.channels.Channels;
-import io.nyala.parquet.footer.ParquetFooter;
-import io.nyala.external.table.SourceStatistics;
-import java.nio.ByteBuffer;
-import java.util.List;
-import io.nyala.parquet.footer.FooterParser;
-import java.io.ByteArrayOutputStream;
-import java.io.InputStream;
-import org.apache.parquet.format.FileMetaData;
-import io.nyala.storage.importing.ColumnMatcher;
-import java.util.Map;
-import io.nyala.parquet.read.ColumnReader;
-import io.nyala.vector.type.DataType;
-import java.io.IOException;
-import org.apache.parquet.format.LogicalType;
-import java.nio.channels.FileChannel;
-import io.nyala.parquet.ChannelInput;
-import org.jspecify.annotations.Nullable;
-import java.nio.ByteOrder;
-import org.apache.parquet.format.SchemaElement;
-import com.google.protobuf.ByteString;
 import java.util.HashMap;
-import org.apache.parquet.format.StringType;
-import java.io.ByteArrayInputStream;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -42,8 +36,13 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.Util;
-import io.nyala.parquet.footer.RowGroup;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a file that COPY TO has written into a data file of an Iceberg table. */
 public final class ExportedParquet {
@@ -57,7 +56,8 @@ public final class ExportedParquet {
         try (ChannelInput input = new ChannelInput(path)) {
             return FooterParser.readFooter(input).schema().columns().stream()
                     .map(ColumnMatcher::requireSupported)
-                    .map(column -> replaceLeafTypes(column.getType(), column.listLeaves().iterator()))
+                    .map(column -> replaceLeafTypes(
+                            column.getType(), column.listLeaves().iterator()))
                     .toList();
         }
     }
@@ -66,7 +66,8 @@ public final class ExportedParquet {
     static void writeFieldIds(Path path, Schema schema) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             InputStream input = Channels.newInputStream(channel.position(channel.size() - TRAILER_BYTES));
-            ByteBuffer trailer = ByteBuffer.wrap(input.readNBytes(TRAILER_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
+            ByteBuffer trailer =
+                    ByteBuffer.wrap(input.readNBytes(TRAILER_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
             long footerPosition = channel.size() - TRAILER_BYTES - trailer.getInt(0);
             channel.position(footerPosition);
             FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(input.readAllBytes()));
@@ -87,9 +88,12 @@ public final class ExportedParquet {
             ParquetFooter footer = FooterParser.readFooter(input);
             PartitionData partition = new PartitionData(spec.partitionType());
             for (int index = 0; index < partition.size(); index++) {
-                Types.NestedField field = schema.findField(spec.fields().get(index).sourceId());
+                Types.NestedField field =
+                        schema.findField(spec.fields().get(index).sourceId());
                 FileColumn.Supported column = getColumn(footer, field);
-                Batch batch = new BatchFileReader(input, footer.rowGroups(), List.of(new ColumnReader(column, column.getType()))).readBatch();
+                Batch batch = new BatchFileReader(
+                                input, footer.rowGroups(), List.of(new ColumnReader(column, column.getType())))
+                        .readBatch();
                 Object value = Objects.requireNonNull(batch).getColumn(0).getValue(column.getType(), 0);
                 partition.set(index, value == null ? null : convertValue(field.type(), value));
             }
@@ -99,7 +103,9 @@ public final class ExportedParquet {
                     .withFileSizeInBytes(input.getSizeBytes())
                     .withPartition(spec.isPartitioned() ? partition : null)
                     .withMetrics(readMetrics(footer, schema))
-                    .withSplitOffsets(footer.rowGroups().stream().map(rowGroup -> rowGroup.chunks().getFirst().position()).toList())
+                    .withSplitOffsets(footer.rowGroups().stream()
+                            .map(rowGroup -> rowGroup.chunks().getFirst().position())
+                            .toList())
                     .build();
         }
     }
@@ -112,10 +118,13 @@ public final class ExportedParquet {
         for (Types.NestedField field : schema.columns()) {
             if (ExportSchemas.ORDERED_TYPES.contains(field.type().typeId())) {
                 FileColumn.Supported column = getColumn(footer, field);
-                SourceStatistics.ColumnSummary summary = SourceStatistics.ColumnSummary.ofFooter(footer, column, column.getType());
+                SourceStatistics.ColumnSummary summary =
+                        SourceStatistics.ColumnSummary.ofFooter(footer, column, column.getType());
                 valueCounts.put(field.fieldId(), footer.getRowCount());
                 nullCounts.put(field.fieldId(), summary.nullCount());
-                if (encodeBound(field.type(), summary.bounds().minimum()) instanceof ByteBuffer lower && encodeBound(field.type(), summary.bounds().maximum()) instanceof ByteBuffer upper) {
+                ByteBuffer lower = encodeBound(field.type(), summary.bounds().minimum());
+                ByteBuffer upper = encodeBound(field.type(), summary.bounds().maximum());
+                if (lower != null && upper != null) {
                     lowerBounds.put(field.fieldId(), lower);
                     upperBounds.put(field.fieldId(), upper);
                 }
@@ -138,7 +147,8 @@ public final class ExportedParquet {
     }
 
     private static FileColumn.Supported getColumn(ParquetFooter footer, Types.NestedField field) {
-        return ColumnMatcher.requireSupported(Objects.requireNonNull(footer.schema().findColumn(field.name())));
+        return ColumnMatcher.requireSupported(
+                Objects.requireNonNull(footer.schema().findColumn(field.name())));
     }
 
     private static void setFieldIds(Iterator<SchemaElement> elements, Types.NestedField field) {
@@ -158,6 +168,8 @@ public final class ExportedParquet {
     private static DataType replaceLeafTypes(DataType type, Iterator<FileColumn.Leaf> leaves) {
         return type.children().isEmpty()
                 ? leaves.next().scalar().type()
-                : type.withChildren(type.children().stream().map(child -> replaceLeafTypes(child, leaves)).toList());
+                : type.withChildren(type.children().stream()
+                        .map(child -> replaceLeafTypes(child, leaves))
+                        .toList());
     }
 }

@@ -1,23 +1,22 @@
 package io.nyala.external.export;
 
-import java.io.Closeable;
-import java.time.Duration;
 import io.nyala.common.NyalaException;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.Objects;
-import java.util.UUID;
-import java.util.Optional;
-import java.util.List;
 import io.nyala.common.SqlState;
-import java.util.ArrayList;
-import java.util.Map;
-import java.io.IOException;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Files;
-import java.util.HashMap;
 import io.nyala.metadata.column.Column;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
@@ -25,6 +24,7 @@ import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.CloseableIterable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One update of an exported Iceberg table. The name of each data file starts with a key that identifies its rows, so the files
@@ -71,9 +71,10 @@ public final class IcebergWriter implements Closeable {
 
     /** Evolves the schema. If that is impossible, it starts a new table without files, and returns false. */
     public boolean setColumns(List<Column> columns, List<String> keyNames) {
-        Optional<TableMetadata> evolved = committed == null || (pending != null && !pending.uuid().equals(committed.uuid()))
-                ? Optional.empty()
-                : ExportSchemas.evolveTable(committed, columns);
+        Optional<TableMetadata> evolved =
+                committed == null || (pending != null && !pending.uuid().equals(committed.uuid()))
+                        ? Optional.empty()
+                        : ExportSchemas.evolveTable(committed, columns);
         if (evolved.isEmpty()) {
             replaceTable(columns, keyNames);
         }
@@ -91,7 +92,8 @@ public final class IcebergWriter implements Closeable {
      *
      * @param addedPaths results of createPath, each with at least one row and the columns of setColumns
      */
-    public Path commitFiles(Set<String> keptKeys, List<Path> addedPaths, String state, Duration retention) throws IOException {
+    public Path commitFiles(Set<String> keptKeys, List<Path> addedPaths, String state, Duration retention)
+            throws IOException {
         filesByKey.keySet().removeAll(keptKeys);
         if (pending == committed && filesByKey.isEmpty() && addedPaths.isEmpty()) {
             return directory.getMetadataFile();
@@ -105,7 +107,11 @@ public final class IcebergWriter implements Closeable {
         }
         overwrite.commit();
         Instant expiry = Instant.now().minus(retention);
-        table.expireSnapshots().expireOlderThan(expiry.toEpochMilli()).retainLast(2).deleteWith(_ -> {}).commit();
+        table.expireSnapshots()
+                .expireOlderThan(expiry.toEpochMilli())
+                .retainLast(2)
+                .deleteWith(_ -> {})
+                .commit();
         TableMetadata metadata = table.operations().current();
         uncommittedPaths.removeAll(Set.copyOf(addedPaths));
         directory.commitMetadata(metadata);
@@ -126,12 +132,19 @@ public final class IcebergWriter implements Closeable {
     }
 
     private void listFiles(TableMetadata metadata) throws IOException {
-        if (!metadata.location().equals(directory.getLocation()) || !metadata.snapshots().stream().allMatch(snapshot -> snapshot.summary().containsKey(STATE_KEY))) {
-            throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the Iceberg table in " + directory.getLocation() + " was moved, or another program has changed it")
+        if (!metadata.location().equals(directory.getLocation())
+                || !metadata.snapshots().stream()
+                        .allMatch(snapshot -> snapshot.summary().containsKey(STATE_KEY))) {
+            throw new NyalaException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "the Iceberg table in " + directory.getLocation()
+                                    + " was moved, or another program has changed it")
                     .withHint("Export to a new directory.");
         }
-        try (CloseableIterable<FileScanTask> tasks = openPendingTable().newScan().planFiles()) {
-            tasks.forEach(task -> filesByKey.put(task.file().location().replaceFirst("(?s).*/([^/]*)_[^/]*", "$1"), task.file()));
+        try (CloseableIterable<FileScanTask> tasks =
+                openPendingTable().newScan().planFiles()) {
+            tasks.forEach(task ->
+                    filesByKey.put(task.file().location().replaceFirst("(?s).*/([^/]*)_[^/]*", "$1"), task.file()));
         }
     }
 

@@ -1,31 +1,30 @@
 package io.nyala.external.export;
 
-import java.util.HashSet;
-import java.io.Closeable;
-import io.nyala.common.NyalaException;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.Set;
-import java.util.List;
-import java.util.regex.Matcher;
-import io.nyala.common.FileLookups;
-import io.nyala.common.SqlState;
-import java.util.stream.Stream;
-import java.io.IOException;
-import java.time.Instant;
-import java.nio.channels.FileChannel;
 import io.nyala.common.DurableFiles;
-import org.jspecify.annotations.Nullable;
+import io.nyala.common.FileLookups;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.nio.channels.FileLock;
+import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.io.CloseableIterable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The directory of an exported Iceberg table, locked against other exports. It has the layout of a table without a catalog, where
@@ -42,7 +41,9 @@ final class TableDirectory implements Closeable {
         root = Files.createDirectories(path).toRealPath();
         Path lockPath = root.resolve(".nyala-export");
         if (!FileLookups.exists(lockPath) && !listFiles(root).isEmpty()) {
-            throw new NyalaException(SqlState.INVALID_PARAMETER_VALUE, path + " is neither empty nor an Iceberg table that nyala export has written");
+            throw new NyalaException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    path + " is neither empty nor an Iceberg table that nyala export has written");
         }
         lockFile = FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lockFile.tryLock() == null) {
@@ -50,7 +51,10 @@ final class TableDirectory implements Closeable {
             throw new NyalaException(SqlState.OBJECT_IN_USE, "another export to " + path + " is running");
         }
         Files.createDirectories(getDataDirectory());
-        version = listFiles(Files.createDirectories(getMetadataDirectory())).stream().mapToLong(TableDirectory::parseVersion).max().orElse(0);
+        version = listFiles(Files.createDirectories(getMetadataDirectory())).stream()
+                .mapToLong(TableDirectory::parseVersion)
+                .max()
+                .orElse(0);
     }
 
     String getLocation() {
@@ -71,7 +75,9 @@ final class TableDirectory implements Closeable {
 
     @Nullable
     TableMetadata readMetadata() {
-        return version == 0 ? null : TableMetadataParser.read(new LocalFileIo(), getMetadataFile().toString());
+        return version == 0
+                ? null
+                : TableMetadataParser.read(new LocalFileIo(), getMetadataFile().toString());
     }
 
     /** The data files of metadata must be durable. */
@@ -83,7 +89,13 @@ final class TableDirectory implements Closeable {
         Path temporaryPath = getMetadataDirectory().resolve(".next");
         Files.deleteIfExists(temporaryPath);
         Files.writeString(temporaryPath, TableMetadataParser.toJson(metadata));
-        for (Path path : List.of(temporaryPath, LocalFileIo.getPath(snapshot.manifestListLocation()), getDataDirectory(), getMetadataDirectory(), root, root.resolve(".."))) {
+        for (Path path : List.of(
+                temporaryPath,
+                LocalFileIo.getPath(snapshot.manifestListLocation()),
+                getDataDirectory(),
+                getMetadataDirectory(),
+                root,
+                root.resolve(".."))) {
             DurableFiles.syncPath(path);
         }
         version++;
@@ -101,7 +113,8 @@ final class TableDirectory implements Closeable {
             usedPaths.add(LocalFileIo.getPath(snapshot.manifestListLocation()));
             for (ManifestFile manifest : snapshot.allManifests(io)) {
                 if (usedPaths.add(LocalFileIo.getPath(manifest.path()))) {
-                    try (CloseableIterable<String> locations = ManifestFiles.readPaths(manifest, io, metadata.specsById())) {
+                    try (CloseableIterable<String> locations =
+                            ManifestFiles.readPaths(manifest, io, metadata.specsById())) {
                         locations.forEach(location -> usedPaths.add(LocalFileIo.getPath(location)));
                     }
                 }
@@ -109,8 +122,12 @@ final class TableDirectory implements Closeable {
         }
         for (Path directory : List.of(getDataDirectory(), getMetadataDirectory())) {
             for (Path path : listFiles(directory)) {
-                boolean isRecent = parseVersion(path) > 0 && (parseVersion(path) >= version - 1 || Files.getLastModifiedTime(path).toInstant().isAfter(expiry));
-                if (!isRecent && !usedPaths.contains(path) && path.toString().matches("(?s).*\\.(parquet|avro|metadata\\.json)")) {
+                boolean isRecent = parseVersion(path) > 0
+                        && (parseVersion(path) >= version - 1
+                                || Files.getLastModifiedTime(path).toInstant().isAfter(expiry));
+                if (!isRecent
+                        && !usedPaths.contains(path)
+                        && path.toString().matches("(?s).*\\.(parquet|avro|metadata\\.json)")) {
                     Files.delete(path);
                 }
             }
@@ -123,10 +140,10 @@ final class TableDirectory implements Closeable {
     }
 
     private Path getHintFile() {
-return getMetadataDirectory().resolve("version-hint.text");
-}
+        return getMetadataDirectory().resolve("version-hint.text");
+    }
 
-/** Returns 0 for any other file than a metadata file. */
+    /** Returns 0 for any other file than a metadata file. */
     private static long parseVersion(Path path) {
         Matcher matcher = VERSION_NAME.matcher(path.getFileName().toString());
         return matcher.matches() ? Long.parseLong(matcher.group(1)) : 0;

@@ -17,7 +17,6 @@ import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.parquet.footer.ReadOptions;
 import io.nyala.parquet.footer.UnannotatedStrings;
-import io.nyala.parquet.read.ColumnReader;
 import io.nyala.storage.importing.ColumnCoverage;
 import io.nyala.storage.importing.ColumnMatcher;
 import io.nyala.storage.importing.PartitionPath;

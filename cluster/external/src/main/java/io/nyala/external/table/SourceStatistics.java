@@ -1,7 +1,5 @@
 package io.nyala.external.table;
 
-import io.nyala.vector.type.DataType;
-import io.nyala.parquet.footer.ParquetFooter;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.bounds.BoundColumns;
 import io.nyala.metadata.bounds.BoundsCollector;
@@ -14,6 +12,7 @@ import io.nyala.metadata.statistics.ColumnStatistics;
 import io.nyala.metadata.statistics.StatisticsCollector;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.parquet.footer.ReadOptions;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.read.BatchFileReader;
@@ -21,6 +20,7 @@ import io.nyala.parquet.read.ColumnReader;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.vector.Batch;
 import io.nyala.vector.ValueBounds;
+import io.nyala.vector.type.DataType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,25 +43,25 @@ public final class SourceStatistics {
 
     /** What a writer has recorded about one column of one file. */
     public record ColumnSummary(ValueBounds bounds, long nullCount) {
-    /** Throws unless type can hold the values of stored. */
-    public static ColumnSummary ofFooter(
-            ParquetFooter footer, FileColumn.Supported stored, DataType type) {
-        ColumnReader reader = new ColumnReader(stored, type);
-        return new ColumnSummary(
-                footer.rowGroups().stream()
-                        .map(reader::getBounds)
-                        .reduce(ValueBounds::mergeBounds)
-                        .orElse(ValueBounds.ONLY_NULL),
-                stored instanceof FileColumn.Leaf leaf
-                        ? footer.rowGroups().stream()
-                                .mapToLong(rowGroup -> Math.max(
-                                        0,
-                                        rowGroup.chunks().get(leaf.chunkIndex()).nullCount()))
-                                .sum()
-                        : 0);
+        /** Throws unless type can hold the values of stored. */
+        public static ColumnSummary ofFooter(ParquetFooter footer, FileColumn.Supported stored, DataType type) {
+            ColumnReader reader = new ColumnReader(stored, type);
+            return new ColumnSummary(
+                    footer.rowGroups().stream()
+                            .map(reader::getBounds)
+                            .reduce(ValueBounds::mergeBounds)
+                            .orElse(ValueBounds.ONLY_NULL),
+                    stored instanceof FileColumn.Leaf leaf
+                            ? footer.rowGroups().stream()
+                                    .mapToLong(rowGroup -> Math.max(
+                                            0,
+                                            rowGroup.chunks()
+                                                    .get(leaf.chunkIndex())
+                                                    .nullCount()))
+                                    .sum()
+                            : 0);
+        }
     }
-
-}
 
     private record Totals(ValueBounds bounds, long rowCount, long nullCount) {
         Totals mergeTotals(Totals other) {

@@ -25,6 +25,7 @@ public final class FileCodec {
         Map<ColumnMapping, Integer> mappingIndexes = new LinkedHashMap<>();
         IdentityHashMap<ColumnMapping, Integer> indexesByIdentity = new IdentityHashMap<>();
         BinaryWriter entries = new BinaryWriter().writeFields(files.size());
+        ByteString previousSource = ByteString.EMPTY;
         for (NewFile file : files) {
             int workerIndex = workerIndexes.computeIfAbsent(file.workerNames(), _ -> workerIndexes.size());
             int mappingIndex = indexesByIdentity.computeIfAbsent(
@@ -34,8 +35,14 @@ public final class FileCodec {
                     file.fileId(), file.sizeBytes(), file.rowCount(), file.checksum(), workerIndex, mappingIndex);
             entries.writeValue(file.partitionValues());
             if (file.workerNames().isEmpty()) {
-                entries.writeFields(file.externalSource());
+                int prefixLength = Math.max(
+                        0,
+                        previousSource
+                                .asReadOnlyByteBuffer()
+                                .mismatch(file.externalSource().asReadOnlyByteBuffer()));
+                entries.writeFields(prefixLength, file.externalSource().substring(prefixLength));
             }
+            previousSource = file.externalSource();
         }
         if (files.stream().anyMatch(file -> file.attributes().getCount() > 0)) {
             entries.writeFields(
@@ -51,9 +58,16 @@ public final class FileCodec {
         BinaryReader reader = new BinaryReader(bytes);
         List<List<String>> workerLists = reader.readList(reader::readStrings);
         List<ColumnMapping> mappings = reader.readList(reader::readColumnMapping);
-        List<NewFile> files = reader.readList(() -> readFile(reader, workerLists, mappings));
+        List<NewFile> files = new ArrayList<>();
+        for (int remainingCount = reader.readInt(); remainingCount > 0; remainingCount--) {
+            files.add(readFile(
+                    reader,
+                    workerLists,
+                    mappings,
+                    files.isEmpty() ? ByteString.EMPTY : files.getLast().externalSource()));
+        }
         if (reader.isAtEnd()) {
-            return files;
+            return List.copyOf(files);
         }
         List<FileAttributes> attributes = decodeAttributes(reader.readBytes());
         return IntStream.range(0, files.size())
@@ -61,7 +75,11 @@ public final class FileCodec {
                 .toList();
     }
 
-    private static NewFile readFile(BinaryReader reader, List<List<String>> workerLists, List<ColumnMapping> mappings) {
+    private static NewFile readFile(
+            BinaryReader reader,
+            List<List<String>> workerLists,
+            List<ColumnMapping> mappings,
+            ByteString previousSource) {
         long fileId = reader.readLong();
         long sizeBytes = reader.readLong();
         long rowCount = reader.readLong();
@@ -76,7 +94,12 @@ public final class FileCodec {
                 mappings.get(reader.readInt()),
                 reader.readValues(),
                 FileAttributes.EMPTY,
-                workerNames.isEmpty() ? reader.readBytes() : ByteString.EMPTY);
+                workerNames.isEmpty()
+                        ? ByteString.copyFrom(previousSource
+                                .substring(0, reader.readInt())
+                                .concat(reader.readBytes())
+                                .toByteArray())
+                        : ByteString.EMPTY);
     }
 
     /** Writes tags only where they differ from the previous file's, and each value as its difference from that file's. */

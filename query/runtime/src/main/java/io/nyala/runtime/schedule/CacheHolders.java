@@ -34,11 +34,14 @@ public final class CacheHolders {
     private final Assignment assignment;
 
     public CacheHolders(MembershipView view) {
-        List<String> names = view.getWorkers().stream()
+        this(view.getWorkers().stream()
                 .filter(worker -> worker.state() != WorkerState.DEAD)
                 .map(WorkerInfo::name)
-                .toList();
-        assignment = getAssignment(names);
+                .toList());
+    }
+
+    CacheHolders(List<String> workerNames) {
+        assignment = getAssignment(workerNames);
     }
 
     /** Returns a key for ReplicaSets that no replica set has. */

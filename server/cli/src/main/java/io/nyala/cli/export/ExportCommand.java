@@ -1,6 +1,5 @@
 package io.nyala.cli.export;
 
-import java.time.Duration;
 import io.nyala.cli.connection.ConnectionOptions;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
@@ -13,20 +12,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
-import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,7 +34,8 @@ import picocli.CommandLine.Spec;
 /** nyala export. One transaction reads all partitions, so the tree holds one version of the table. */
 @Command(
         name = "export",
-        description = "Writes a table as a tree of Parquet files, with a column=value directory per partition, or as an Iceberg table.")
+        description =
+                "Writes a table as a tree of Parquet files, with a column=value directory per partition, or as an Iceberg table.")
 public final class ExportCommand implements Callable<Integer> {
     /** The limit of Linux file systems. An escaped name is ASCII. */
     private static final int MAX_DIRECTORY_NAME_LENGTH = 255;
@@ -59,27 +53,39 @@ public final class ExportCommand implements Callable<Integer> {
             description = "The table, as NAME or SCHEMA.NAME.")
     private String tableName = "";
 
-    @Option(names = "--format", paramLabel = "FORMAT", description = "parquet, the default, or iceberg. A later export to the same Iceberg table writes only the partitions that have changed.")
-private String format = "parquet";
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description =
+                    "parquet, the default, or iceberg. A later export to the same Iceberg table writes only the partitions that have changed.")
+    private String format = "parquet";
 
-@Option(names = "--retain-hours", paramLabel = "HOURS", description = "How long an Iceberg table keeps its snapshots before the last two. Default: 24.")
-private int retainedHours = 24;
+    @Option(
+            names = "--retain-hours",
+            paramLabel = "HOURS",
+            description = "How long an Iceberg table keeps its snapshots before the last two. Default: 24.")
+    private int retainedHours = 24;
 
-@Parameters(paramLabel = "DIRECTORY", description = "The tree to create. It appears only when it is complete.")
+    @Parameters(paramLabel = "DIRECTORY", description = "The tree to create. It appears only when it is complete.")
     private Path root = Path.of("");
 
     @Override
     public Integer call() throws IOException, SQLException {
         if (format.equalsIgnoreCase("iceberg")) {
-try (Connection connection = connectionOptions.openConnection("nyala export")) {
-String summary = IcebergExporter.exportTable(connection, SourceTable.beginRead(connection, tableName), root, Duration.ofHours(retainedHours));
-printWarnings(connection);
-Objects.requireNonNull(spec).commandLine().getOut().println(summary);
-return 0;
-}
-} else if (!format.equalsIgnoreCase("parquet")) {
-throw new NyalaException(SqlState.INVALID_PARAMETER_VALUE, "--format must be parquet or iceberg, but is " + format);
-} else if (FileLookups.exists(root)) {
+            try (Connection connection = connectionOptions.openConnection("nyala export")) {
+                String summary = IcebergExporter.exportTable(
+                        connection,
+                        SourceTable.beginRead(connection, tableName),
+                        root,
+                        Duration.ofHours(retainedHours));
+                printWarnings(connection);
+                Objects.requireNonNull(spec).commandLine().getOut().println(summary);
+                return 0;
+            }
+        } else if (!format.equalsIgnoreCase("parquet")) {
+            throw new NyalaException(
+                    SqlState.INVALID_PARAMETER_VALUE, "--format must be parquet or iceberg, but is " + format);
+        } else if (FileLookups.exists(root)) {
             throw new NyalaException(SqlState.INVALID_PARAMETER_VALUE, root + " already exists");
         }
         Path parent = Files.createDirectories(
@@ -104,37 +110,40 @@ throw new NyalaException(SqlState.INVALID_PARAMETER_VALUE, "--format must be par
     }
 
     private String writeTree(Connection connection, Path tree) throws IOException, SQLException {
-            SourceTable table = SourceTable.beginRead(connection, tableName);
-List<List<PartitionPath.Assignment>> partitions = table.partitions();
-long rowCount = 0;
-            ExportedFiles files = new ExportedFiles(connection);
-            // Spark refuses a tree that has a directory with an empty value.
-            Set<String> storedKeyNames = partitions.stream()
-                    .flatMap(List::stream)
-                    .filter(assignment -> "".equals(assignment.text())
-                            || PartitionPath.formatAssignment(assignment).length() > MAX_DIRECTORY_NAME_LENGTH)
-                    .map(PartitionPath.Assignment::name)
-                    .collect(Collectors.toSet());
-            for (int index = 0; index < partitions.size(); index++) {
-                List<PartitionPath.Assignment> partition = partitions.get(index);
-                List<String> storedNames = new ArrayList<>(table.columnNames());
-                Path directory = tree;
-                for (PartitionPath.Assignment assignment : partition) {
-                    if (!storedKeyNames.contains(assignment.name())) {
-                        directory = directory.resolve(PartitionPath.formatAssignment(assignment));
-                        storedNames.remove(assignment.name());
-                    }
+        SourceTable table = SourceTable.beginRead(connection, tableName);
+        List<List<PartitionPath.Assignment>> partitions = table.partitions();
+        long rowCount = 0;
+        ExportedFiles files = new ExportedFiles(connection);
+        // Spark refuses a tree that has a directory with an empty value.
+        Set<String> storedKeyNames = partitions.stream()
+                .flatMap(List::stream)
+                .filter(assignment -> "".equals(assignment.text())
+                        || PartitionPath.formatAssignment(assignment).length() > MAX_DIRECTORY_NAME_LENGTH)
+                .map(PartitionPath.Assignment::name)
+                .collect(Collectors.toSet());
+        for (int index = 0; index < partitions.size(); index++) {
+            List<PartitionPath.Assignment> partition = partitions.get(index);
+            List<String> storedNames = new ArrayList<>(table.columnNames());
+            Path directory = tree;
+            for (PartitionPath.Assignment assignment : partition) {
+                if (!storedKeyNames.contains(assignment.name())) {
+                    directory = directory.resolve(PartitionPath.formatAssignment(assignment));
+                    storedNames.remove(assignment.name());
                 }
-                String fileName = storedKeyNames.isEmpty() ? "data.parquet" : "data-" + index + ".parquet";
-                // A file omits the columns of its directories, unless the table has no others.
-                String sql =
-                        table.formatQuery((storedNames.isEmpty() ? table.columnNames() : storedNames).stream().map(SqlQuoting::quoteIdentifier), partition);
-                rowCount += files.addFile(Files.createDirectories(directory).resolve(fileName), sql);
             }
-            files.unifySchemas();
-            printWarnings(connection);
-            return "Exported %d rows of %s to %d %s in %s"
-                    .formatted(rowCount, table.sqlName(), partitions.size(), partitions.size() == 1 ? "file" : "files", root);
+            String fileName = storedKeyNames.isEmpty() ? "data.parquet" : "data-" + index + ".parquet";
+            // A file omits the columns of its directories, unless the table has no others.
+            String sql = table.formatQuery(
+                    (storedNames.isEmpty() ? table.columnNames() : storedNames)
+                            .stream().map(SqlQuoting::quoteIdentifier),
+                    partition);
+            rowCount += files.addFile(Files.createDirectories(directory).resolve(fileName), sql);
+        }
+        files.unifySchemas();
+        printWarnings(connection);
+        return "Exported %d rows of %s to %d %s in %s"
+                .formatted(
+                        rowCount, table.sqlName(), partitions.size(), partitions.size() == 1 ? "file" : "files", root);
     }
 
     private void printWarnings(Connection connection) throws SQLException {
@@ -144,5 +153,4 @@ long rowCount = 0;
         }
         messages.forEach(Objects.requireNonNull(spec).commandLine().getErr()::println);
     }
-
 }

@@ -54,25 +54,27 @@ final class ExportedFiles {
                     .mapToObj(index -> chooseScale(index, choice))
                     .toList();
             requestScales(scales);
-}
-}
+        }
+    }
 
-/** Returns the scales of the first file. */
-List<Integer> getScales() {
-return files.getFirst().scales;
-}
+    /** Returns the scales of the first file. */
+    List<Integer> getScales() {
+        return files.getFirst().scales;
+    }
 
-/** Writes the files again that have other scales. */
-void requestScales(List<Integer> scales) throws IOException, SQLException {
-String option = scales.stream()
-                    .map(String::valueOf)
-                    .collect(Collectors.joining(",", ", " + ParquetCopyWriter.SCALES_OPTION + " '", "'"));
-            for (int index = 0; index < files.size(); index++) {
-                ExportedFile file = files.get(index);
-                if (!file.scales.equals(scales)) {
-                    Files.delete(file.path);
-                    copyRows(file.path, file.query, option);
-                    files.set(index, new ExportedFile(file.path, file.query, readScales(file.path))); } }
+    /** Writes the files again that have other scales. */
+    void requestScales(List<Integer> scales) throws IOException, SQLException {
+        String option = scales.stream()
+                .map(String::valueOf)
+                .collect(Collectors.joining(",", ", " + ParquetCopyWriter.SCALES_OPTION + " '", "'"));
+        for (int index = 0; index < files.size(); index++) {
+            ExportedFile file = files.get(index);
+            if (!file.scales.equals(scales)) {
+                Files.delete(file.path);
+                copyRows(file.path, file.query, option);
+                files.set(index, new ExportedFile(file.path, file.query, readScales(file.path)));
+            }
+        }
     }
 
     private int chooseScale(int numericIndex, IntBinaryOperator choice) {

@@ -1,29 +1,29 @@
 package io.nyala.cli.export;
 
-import java.sql.SQLException;
-import java.util.LinkedHashMap;
-import java.time.Duration;
-import java.sql.ResultSet;
-import io.nyala.external.export.IcebergWriter;
-import java.nio.file.Path;
 import io.nyala.external.export.ExportedParquet;
-import io.nyala.vector.type.TypeKind;
-import java.util.stream.Collectors;
-import java.nio.charset.StandardCharsets;
-import java.util.Objects;
-import java.util.UUID;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import io.nyala.storage.importing.PartitionPath;
-import java.util.Map;
-import io.nyala.vector.type.DataType;
-import java.io.IOException;
-import java.util.HashMap;
+import io.nyala.external.export.IcebergWriter;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.column.Column;
+import io.nyala.storage.importing.PartitionPath;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Exports the partitions whose files have changed since the last export to an Iceberg table. Confined to one thread. */
 final class IcebergExporter {
@@ -43,19 +43,23 @@ final class IcebergExporter {
     }
 
     /** Returns a summary. */
-    static String exportTable(Connection connection, SourceTable table, Path root, Duration retention) throws IOException, SQLException {
+    static String exportTable(Connection connection, SourceTable table, Path root, Duration retention)
+            throws IOException, SQLException {
         try (IcebergWriter writer = new IcebergWriter(root)) {
             return new IcebergExporter(connection, table, writer).updateTable(retention);
         }
     }
 
     private String updateTable(Duration retention) throws IOException, SQLException {
-        String tableId = queryMap("SELECT '', %s::regclass::oid".formatted(SqlQuoting.quoteLiteral(table.sqlName()))).getOrDefault("", "");
-        Map<String, String> columnIdsByName = queryMap("SELECT attname, attnum FROM pg_catalog.pg_attribute WHERE attrelid = " + tableId);
+        String tableId = queryMap("SELECT '', %s::regclass::oid".formatted(SqlQuoting.quoteLiteral(table.sqlName())))
+                .getOrDefault("", "");
+        Map<String, String> columnIdsByName =
+                queryMap("SELECT attname, attnum FROM pg_catalog.pg_attribute WHERE attrelid = " + tableId);
         assignKeys(tableId);
         List<String> expressions = chooseExpressions();
 
-        // A file without rows carries the schema. The state is the table's id, and then the scales of its unconstrained numerics.
+        // A file without rows carries the schema. The state is the table's id, and then the scales of its unconstrained
+        // numerics.
         Path schemaPath = writer.createPath("schema");
         files.addFile(schemaPath, table.formatQuery(expressions.stream(), List.of()) + " LIMIT 0");
         List<String> state = List.of(writer.getState().split(",", -1));
@@ -67,19 +71,29 @@ final class IcebergExporter {
         do {
             writeMissingPartitions(expressions);
             files.unifySchemas();
-        } while (!writer.setColumns(readColumns(schemaPath, columnIdsByName), table.keyNames()) && !unwrittenPartitionsByKey.isEmpty());
+        } while (!writer.setColumns(readColumns(schemaPath, columnIdsByName), table.keyNames())
+                && !unwrittenPartitionsByKey.isEmpty());
 
-        String newState = tableId + files.getScales().stream().map(scale -> "," + scale).collect(Collectors.joining());
+        String newState =
+                tableId + files.getScales().stream().map(scale -> "," + scale).collect(Collectors.joining());
         Path metadataFile = writer.commitFiles(unwrittenPartitionsByKey.keySet(), addedPaths, newState, retention);
         return "Exported %d rows of %s in %d of its %d partitions to %s"
-                .formatted(rowCount, table.sqlName(), addedPaths.size(), addedPaths.size() + unwrittenPartitionsByKey.size(), metadataFile);
+                .formatted(
+                        rowCount,
+                        table.sqlName(),
+                        addedPaths.size(),
+                        addedPaths.size() + unwrittenPartitionsByKey.size(),
+                        metadataFile);
     }
 
     private void writeMissingPartitions(List<String> expressions) throws IOException, SQLException {
         for (String key : List.copyOf(unwrittenPartitionsByKey.keySet())) {
             if (!writer.hasFile(key)) {
                 Path path = writer.createPath(key);
-                long fileRowCount = files.addFile(path, table.formatQuery(expressions.stream(), Objects.requireNonNull(unwrittenPartitionsByKey.remove(key))));
+                long fileRowCount = files.addFile(
+                        path,
+                        table.formatQuery(
+                                expressions.stream(), Objects.requireNonNull(unwrittenPartitionsByKey.remove(key))));
                 rowCount += fileRowCount;
                 if (fileRowCount > 0) {
                     addedPaths.add(path);
@@ -90,32 +104,52 @@ final class IcebergExporter {
 
     /** A file id names immutable rows. A partition whose files the role cannot see, as under a row policy, gets a new key each time. */
     private void assignKeys(String tableId) throws SQLException {
-        Map.Entry<String, String> name = queryMap("SELECT nspname, relname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = " + tableId).entrySet().iterator().next();
-        Map<String, String> digestsByPartition = queryMap("""
+        Map.Entry<String, String> name = queryMap(
+                        "SELECT nspname, relname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = "
+                                + tableId)
+                .entrySet()
+                .iterator()
+                .next();
+        Map<String, String> digestsByPartition = queryMap(
+                """
                 SELECT partition, md5(string_agg(concat_ws(' ', file_id, size_bytes, row_count), ',' ORDER BY file_id))
                 FROM system.files WHERE schema_name = %s AND table_name = %s GROUP BY partition
                 """.formatted(SqlQuoting.quoteLiteral(name.getKey()), SqlQuoting.quoteLiteral(name.getValue())));
         for (List<PartitionPath.Assignment> partition : table.partitions()) {
-            String digest = digestsByPartition.get(partition.stream().map(this::formatListedValue).collect(Collectors.joining("/")));
-            String identity = digest + partition.stream().map(PartitionPath::formatAssignment).collect(Collectors.joining("/"));
-            unwrittenPartitionsByKey.put((digest == null ? UUID.randomUUID() : UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8))).toString(), partition);
+            String digest = digestsByPartition.get(
+                    partition.stream().map(this::formatListedValue).collect(Collectors.joining("/")));
+            String identity = digest
+                    + partition.stream().map(PartitionPath::formatAssignment).collect(Collectors.joining("/"));
+            unwrittenPartitionsByKey.put(
+                    (digest == null
+                                    ? UUID.randomUUID()
+                                    : UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)))
+                            .toString(),
+                    partition);
         }
     }
 
     /** Returns the text that system.files has for assignment. */
     private String formatListedValue(PartitionPath.Assignment assignment) {
         String text = assignment.text();
-        return assignment.name() + "=" + (text == null ? "NULL" : "bool".equals(table.typeNames().get(assignment.name())) ? text.substring(0, 1) : text);
+        return assignment.name() + "="
+                + (text == null
+                        ? "NULL"
+                        : "bool".equals(table.typeNames().get(assignment.name())) ? text.substring(0, 1) : text);
     }
 
     /** Iceberg has no intervals. */
     private List<String> chooseExpressions() throws IOException, SQLException {
-        List<String> names = table.columnNames().stream().map(SqlQuoting::quoteIdentifier).toList();
+        List<String> names =
+                table.columnNames().stream().map(SqlQuoting::quoteIdentifier).toList();
         Path path = writer.createPath("types");
         new ExportedFiles(connection).addFile(path, table.formatQuery(names.stream(), List.of()) + " LIMIT 0");
         List<DataType> types = ExportedParquet.readTypes(path);
         return IntStream.range(0, names.size())
-                .mapToObj(index -> (types.get(index).containsKind(kind -> kind == TypeKind.INTERVAL) ? "%1$s::text AS %1$s" : "%s").formatted(names.get(index)))
+                .mapToObj(index -> (types.get(index).containsKind(kind -> kind == TypeKind.INTERVAL)
+                                ? "%1$s::text AS %1$s"
+                                : "%s")
+                        .formatted(names.get(index)))
                 .toList();
     }
 
@@ -123,7 +157,11 @@ final class IcebergExporter {
         List<DataType> types = ExportedParquet.readTypes(path);
         List<Column> columns = new ArrayList<>();
         for (String name : table.columnNames()) {
-            columns.add(new Column(Integer.parseInt(Objects.requireNonNull(columnIdsByName.get(name))), name, types.get(columns.size()), false));
+            columns.add(new Column(
+                    Integer.parseInt(Objects.requireNonNull(columnIdsByName.get(name))),
+                    name,
+                    types.get(columns.size()),
+                    false));
         }
         return columns;
     }

@@ -1,44 +1,28 @@
 package io.nyala.cli.export;
 
-import io.nyala.cli.connection.ConnectionOptions;
-import io.nyala.common.DurableFiles;
-import io.nyala.common.FileLookups;
-import io.nyala.common.FileTrees;
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.storage.importing.PartitionPath;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.StringJoiner;
-import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** The columns and partitions of one version of a table. */
-record SourceTable(String sqlName, List<String> columnNames, List<String> keyNames, Map<String, String> typeNames, List<List<PartitionPath.Assignment>> partitions) {
+record SourceTable(
+        String sqlName,
+        List<String> columnNames,
+        List<String> keyNames,
+        Map<String, String> typeNames,
+        List<List<PartitionPath.Assignment>> partitions) {
     /** The columns of SHOW PARTITIONS after those of the key. */
     private static final int TOTAL_COLUMN_COUNT = 3;
 
@@ -56,9 +40,9 @@ record SourceTable(String sqlName, List<String> columnNames, List<String> keyNam
                 typeNames.put(columnNames.get(index), noRows.getMetaData().getColumnTypeName(index + 1));
             }
             List<List<PartitionPath.Assignment>> partitions = listPartitions(statement, sqlName, keyNames, typeNames);
-return new SourceTable(sqlName, columnNames, keyNames, typeNames, partitions);
-}
-}
+            return new SourceTable(sqlName, columnNames, keyNames, typeNames, partitions);
+        }
+    }
 
     private static String resolveTable(Connection connection, String tableName) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement("SELECT CAST(CAST(? AS regclass) AS text)")) {
@@ -116,7 +100,7 @@ return new SourceTable(sqlName, columnNames, keyNames, typeNames, partitions);
     }
 
     /** @param expressions the select list */
-String formatQuery(Stream<String> expressions, List<PartitionPath.Assignment> partition) {
+    String formatQuery(Stream<String> expressions, List<PartitionPath.Assignment> partition) {
         StringJoiner condition = new StringJoiner(" AND ").setEmptyValue("true");
         for (PartitionPath.Assignment assignment : partition) {
             String text = assignment.text();

@@ -1,19 +1,20 @@
 package io.nyala.testing.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
-import org.junit.jupiter.api.BeforeAll;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
-import io.nyala.external.export.LocalFileIo;
-import java.io.StringWriter;
-import java.io.PrintWriter;
+
 import io.nyala.cli.NyalaCommand;
+import io.nyala.external.export.LocalFileIo;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
 import java.util.Map;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 
 /** Iceberg's own reader, and an external table, read what nyala export writes. */
 class IcebergExportTest extends LakeTestBase {
@@ -24,13 +25,16 @@ class IcebergExportTest extends LakeTestBase {
 
     @Test
     void writesOnlyChangedPartitionsAndEvolvesTheSchema() throws Exception {
-        execute("CREATE TABLE t PARTITIONED BY (region, is_late) AS SELECT i AS id, 'n' || i AS note, 1.5 AS total, (ARRAY['a/b', 'NULL', '', NULL])[i % 4 + 1] AS region, i > 4 AS is_late FROM generate_series(1, 12) i");
+        execute(
+                "CREATE TABLE t PARTITIONED BY (region, is_late) AS SELECT i AS id, 'n' || i AS note, 1.5 AS total, (ARRAY['a/b', 'NULL', '', NULL])[i % 4 + 1] AS region, i > 4 AS is_late FROM generate_series(1, 12) i");
         assertExportMatches("12 rows", "8 of its 8", "v1.");
         assertExportMatches("0 of its 8", "v1.");
         execute("DELETE FROM t WHERE region = ''; INSERT INTO t VALUES (13, 'x', 2.5, 'a/b', true)");
         assertExportMatches("3 rows", "1 of its 6", "v2.");
-        assertThat(loadTable().newScan().filter(Expressions.equal("id", 13)).planFiles()).hasSize(1);
-        assertThat(loadTable().newScan().filter(Expressions.isNull("region")).planFiles()).hasSize(2);
+        assertThat(loadTable().newScan().filter(Expressions.equal("id", 13)).planFiles())
+                .hasSize(1);
+        assertThat(loadTable().newScan().filter(Expressions.isNull("region")).planFiles())
+                .hasSize(2);
 
         execute("ALTER TABLE t DROP note, ADD note text, ALTER id TYPE bigint; ALTER TABLE t RENAME id TO number");
         assertExportMatches("0 of its 6", "v3.");
@@ -39,7 +43,8 @@ class IcebergExportTest extends LakeTestBase {
         assertExportMatches("6 of its 6");
         execute("UPDATE t SET total = 0.125 WHERE number = 13");
         assertThat(runExport(0)).contains("6 of its 6");
-        assertThat(IcebergTables.readRows(loadTable())).contains("13.0|0.125|a/b|true|null", "1.0|1.500|NULL|false|null");
+        assertThat(IcebergTables.readRows(loadTable()))
+                .contains("13.0|0.125|a/b|true|null", "1.0|1.500|NULL|false|null");
         execute("TRUNCATE t");
         assertExportMatches("0 of its 0");
         execute("DROP TABLE t; CREATE TABLE t AS SELECT 'other' AS id, true AS is_late");
@@ -55,8 +60,11 @@ class IcebergExportTest extends LakeTestBase {
                 ALTER TABLE t ADD stops struct(code int, tags map(text, int))[];
                 UPDATE t SET stops = '[{"code": 1, "tags": {"k": 2}}]'::json::struct(code int, tags map(text, int))[]""");
         runExport(0);
-        assertThat(IcebergTables.readRows(loadTable())).singleElement().asString()
-                .startsWith("1500-01-02|2026-01-02T02:04Z|-1.25|0.5|1|{\"a\": 1}|1 mon 00:00:02|").endsWith("|03:04|[1.5, null]|[Record(1, {k=2})]");
+        assertThat(IcebergTables.readRows(loadTable()))
+                .singleElement()
+                .asString()
+                .startsWith("1500-01-02|2026-01-02T02:04Z|-1.25|0.5|1|{\"a\": 1}|1 mon 00:00:02|")
+                .endsWith("|03:04|[1.5, null]|[Record(1, {k=2})]");
         execute("CREATE EXTERNAL TABLE e STORED AS ICEBERG LOCATION 'file://" + directory + "'");
         assertThat(queryRows("TABLE e")).isEqualTo(queryRows("TABLE t"));
     }
@@ -71,19 +79,35 @@ class IcebergExportTest extends LakeTestBase {
 
     private void assertExportMatches(String... expectedTexts) throws Exception {
         assertThat(runExport(0)).contains(expectedTexts);
-        assertThat(IcebergTables.readRows(loadTable())).map(row -> row.replace("true", "t").replace("false", "f")).containsExactlyInAnyOrderElementsOf(queryRows("TABLE t"));
+        assertThat(IcebergTables.readRows(loadTable()))
+                .map(row -> row.replace("true", "t").replace("false", "f"))
+                .containsExactlyInAnyOrderElementsOf(queryRows("TABLE t"));
     }
 
     private Table loadTable() throws IOException {
         String version = Files.readString(directory.resolve("metadata/version-hint.text"));
-        return new BaseTable(new StaticTableOperations(directory + "/metadata/v" + version + ".metadata.json", new LocalFileIo()), "t");
+        return new BaseTable(
+                new StaticTableOperations(directory + "/metadata/v" + version + ".metadata.json", new LocalFileIo()),
+                "t");
     }
 
     private String runExport(int expectedStatus) {
         StringWriter output = new StringWriter();
         PrintWriter writer = new PrintWriter(output, true);
-        int status = NyalaCommand.createCommandLine().setOut(writer).setErr(writer)
-                .execute("export", "--url", cluster.getSqlUrl(0), "--table", schemaName + ".t", "--format", "iceberg", "--retain-hours", "0", directory.toString());
+        int status = NyalaCommand.createCommandLine()
+                .setOut(writer)
+                .setErr(writer)
+                .execute(
+                        "export",
+                        "--url",
+                        cluster.getSqlUrl(0),
+                        "--table",
+                        schemaName + ".t",
+                        "--format",
+                        "iceberg",
+                        "--retain-hours",
+                        "0",
+                        directory.toString());
         assertThat(status).as(output.toString()).isEqualTo(expectedStatus);
         return output.toString();
     }

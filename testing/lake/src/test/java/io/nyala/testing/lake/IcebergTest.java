@@ -1,6 +1,5 @@
 package io.nyala.testing.lake;
 
-import io.nyala.external.export.LocalFileIo;
 import static io.nyala.testing.lake.IcebergTables.appendRow;
 import static io.nyala.testing.lake.IcebergTables.createRecord;
 import static org.apache.iceberg.types.Types.NestedField.optional;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.PortReservation;
+import io.nyala.external.export.LocalFileIo;
 import io.nyala.testing.harness.Await;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
@@ -45,6 +46,8 @@ import org.eclipse.jetty.server.Server;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables that Iceberg's own library has written, by their metadata files and through its REST catalog server. */
 class IcebergTest extends LakeTestBase {
@@ -89,6 +92,43 @@ class IcebergTest extends LakeTestBase {
         server.stop();
         ports.close();
         catalog.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void appliesEveryKindOfDelete(int formatVersion) throws Exception {
+        Table table = createTable("t", SCHEMA, BY_REGION, formatVersion);
+        List<DataFile> files = new ArrayList<>();
+        for (String region : List.of("north", "south")) {
+            files.add(IcebergTables.appendRows(
+                    table,
+                    IntStream.range(0, 5000)
+                            .mapToObj(id ->
+                                    createRecord(SCHEMA.asStruct(), id, id % 10 == 0 ? null : "c" + id % 10, region))
+                            .toList()));
+        }
+        execute(formatCreate("t"));
+        IcebergTables.deletePositions(table, files.getFirst(), 1, 2, 4999);
+        IcebergTables.deletePositions(table, appendRow(table, 1, "only", "east"), 0);
+        assertRefreshMatches(table, 9997);
+
+        IcebergTables.deleteEqualRows(table, files.getFirst().partition(), "code", "c1", null);
+        IcebergTables.deleteEqualRows(table, files.getLast().partition(), "id", 4999, 7);
+        appendRow(table, 7, "c1", "north");
+        assertRefreshMatches(table, 8997);
+        assertThat(queryRows("SELECT max(id) FROM t")).containsExactly("4998");
+
+        table.updateSchema()
+                .deleteColumn("code")
+                .updateColumn("id", Types.LongType.get())
+                .commit();
+        IcebergTables.deleteEqualRows(table, files.getFirst().partition(), "id", 3L);
+        execute("REFRESH TABLE t; CREATE TABLE migrated AS TABLE t");
+        assertThat(queryRows("SELECT count(*), count(*) FILTER (WHERE id = 3) FROM migrated"))
+                .containsExactly("8996|1");
+
+        table.manageSnapshots().rollbackTo(table.history().get(1).snapshotId()).commit();
+        assertRefreshMatches(table, 10_000);
     }
 
     @Test

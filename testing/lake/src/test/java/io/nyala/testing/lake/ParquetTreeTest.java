@@ -75,6 +75,19 @@ class ParquetTreeTest extends LakeTestBase {
     }
 
     @Test
+    void rollupStaysExactAcrossARefresh() throws Exception {
+        Path first = writeParquet(directory.resolve("a.parquet"), SHIPMENTS);
+        execute(formatCreate("e"));
+        execute("CREATE ROLLUP by_code AS SELECT code, count(*), sum(id) FROM e GROUP BY code");
+        String query = "SELECT count(*), sum(id) FROM e WHERE code = 'code 1'";
+        assertThat(queryRows("EXPLAIN " + query).toString()).contains("by_code");
+        assertThat(queryRows(query)).isEqualTo(queryDuckDb("WITH e AS (" + SHIPMENTS + ") " + query));
+        writeParquet(first, "SELECT 5 AS id, 'code 1' AS code");
+        execute("REFRESH TABLE e");
+        assertThat(queryRows(query)).containsExactly("1|5");
+    }
+
+    @Test
     void concurrentRefreshesAddAFileOnce() throws Exception {
         writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS id");
         execute(formatCreate("e"));

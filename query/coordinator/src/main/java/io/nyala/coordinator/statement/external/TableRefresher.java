@@ -1,7 +1,5 @@
 package io.nyala.coordinator.statement.external;
 
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.coordinator.copy.ExactText;
 import io.nyala.coordinator.copy.LoadWarnings;
 import io.nyala.coordinator.inference.TableInference;
@@ -26,6 +24,7 @@ import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.storage.importing.ColumnCoverage;
 import io.nyala.storage.importing.TreeDescription;
+import io.nyala.storage.write.DeletionVectorWriter;
 import io.nyala.storage.write.FileIdRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,16 +124,25 @@ final class TableRefresher implements AutoCloseable {
     }
 
     private List<Change> addFiles(int tableId, List<AddedFile> addedFiles, WriteStatistics statistics) {
-        if (addedFiles.stream().anyMatch(file -> !file.deletedRows().isEmpty())) {
-            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "Iceberg delete files are not supported");
-        }
         long writeId = context.getSession().getCatalogCalls().beginWrite();
         context.getTransaction().getOpenWrites().addWrite(writeId);
         FileIdRange fileIds = new FileIdRange(writeId);
         List<NewFile> files = addedFiles.stream()
                 .map(file -> file.toNewFile(fileIds.allocateFileId()))
                 .toList();
-        return List.of(new Change.AddFiles(tableId, files, statistics));
+        Change addition = new Change.AddFiles(tableId, files, statistics);
+        if (addedFiles.stream().allMatch(file -> file.deletedRows().isEmpty())) {
+            return List.of(addition);
+        }
+        DeletionVectorWriter writer =
+                new DeletionVectorWriter(context.getSession().getServices().fileStore(), fileIds);
+        for (int index = 0; index < files.size(); index++) {
+            if (!addedFiles.get(index).deletedRows().isEmpty()) {
+                writer.addVector(
+                        files.get(index).fileId(), addedFiles.get(index).deletedRows());
+            }
+        }
+        return List.of(addition, context.awaitResult(writer.finishWrite(tableId)));
     }
 
     private TableSource openSource() {
