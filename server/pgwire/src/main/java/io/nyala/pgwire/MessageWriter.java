@@ -107,11 +107,25 @@ final class MessageWriter {
 
     void writeDataRows(RowEncoder encoder, int rowCount) {
         for (int row = 0; row < rowCount; row++) {
-            beginMessage('D');
-            encoder.writeRow(row, buffer);
-            finishMessage();
+            writeDataRow(encoder, row);
             flushIfFull();
         }
+    }
+
+    /** Returns the messages that writeDataRows would write. Any thread may call it. */
+    static OutputBuffer encodeDataRows(RowEncoder encoder, int rowCount, int expectedByteCount) {
+        MessageWriter writer = new MessageWriter(OutputStream.nullOutputStream());
+        writer.buffer.reserveBytes(expectedByteCount);
+        for (int row = 0; row < rowCount; row++) {
+            writer.writeDataRow(encoder, row);
+        }
+        return writer.buffer;
+    }
+
+    /** Sends the buffered messages, and then messages. */
+    void sendMessages(OutputBuffer messages) {
+        sendBuffer();
+        sendBytes(messages.getArray(), messages.getLength());
     }
 
     /** @param type G for CopyInResponse, H for CopyOutResponse */
@@ -165,16 +179,25 @@ final class MessageWriter {
         buffer.releaseMemory();
     }
 
+    private void writeDataRow(RowEncoder encoder, int row) {
+        beginMessage('D');
+        encoder.writeRow(row, buffer);
+        finishMessage();
+    }
+
     private void sendBuffer() {
+        sendBytes(buffer.getArray(), completeLength);
+        completeLength = 0;
+    }
+
+    private void sendBytes(byte[] bytes, int byteCount) {
         socketLock.lock();
         try {
-            socketOutput.write(buffer.getArray(), 0, completeLength);
+            socketOutput.write(bytes, 0, byteCount);
         } catch (IOException e) {
             throw ConnectionException.ofLostConnection();
         } finally {
-            socketLock.unlock();
-        }
-        completeLength = 0;
+            socketLock.unlock(); }
     }
 
     /**

@@ -245,10 +245,9 @@ final class QueryProtocol {
 
     private Optional<String> executePortal(Portal portal, long maxRowCount) {
         List<DataType> types = ResultColumn.getTypes(portal.describeColumns().orElse(List.of()));
-        return portal.execute(
-                maxRowCount,
-                batch -> writer.writeDataRows(
-                        new RowEncoder(batch, types, portal.getFormats(), session.getValueFormat()), batch.rowCount()));
+        try (DataRowSender sender = new DataRowSender(writer, types, portal.getFormats(), session::getValueFormat)) {
+            return portal.execute(maxRowCount, sender);
+        }
     }
 
     private void writeColumns(@Nullable List<ResultColumn> columns, ResultFormats formats) {

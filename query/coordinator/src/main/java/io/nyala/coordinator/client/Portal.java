@@ -21,5 +21,5 @@ public interface Portal {
      *
      * @return the command tag, or nothing if maxRowCount was reached and the portal is suspended
      */
-    Optional<String> execute(long maxRowCount, Consumer<Batch> rowConsumer);
+    Optional<String> execute(long maxRowCount, RowConsumer rowConsumer);
 }

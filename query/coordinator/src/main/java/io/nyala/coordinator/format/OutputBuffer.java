@@ -16,6 +16,7 @@ public final class OutputBuffer {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int INITIAL_CAPACITY = 1024;
     private static final int MAX_CAPACITY = 1 << 30;
+    private static final int SHORT_VALUE_BYTES = 24;
 
     private byte[] bytes = new byte[INITIAL_CAPACITY];
     private int length;
@@ -76,6 +77,22 @@ public final class OutputBuffer {
     public void writeBytes(byte[] source, int start, int byteCount) {
         System.arraycopy(source, start, reserveBytes(byteCount), length, byteCount);
         length += byteCount;
+    }
+
+    /** Writes byteCount as an int, and then the bytes. */
+    public void writeSizedBytes(byte[] source, int start, int byteCount) {
+        int end = length + Integer.BYTES;
+        if (byteCount > SHORT_VALUE_BYTES || start > source.length - SHORT_VALUE_BYTES || end > bytes.length - SHORT_VALUE_BYTES) {
+            writeInt(byteCount);
+            writeBytes(source, start, byteCount);
+            return;
+        }
+        // A copy of a fixed length has no unpredictable branch.
+        INTS.set(bytes, length, byteCount);
+        for (int offset = 0; offset < SHORT_VALUE_BYTES; offset += Long.BYTES) {
+            LONGS.set(bytes, end + offset, (long) LONGS.get(source, start + offset));
+        }
+        length = end + byteCount;
     }
 
     public void writeText(String text) {

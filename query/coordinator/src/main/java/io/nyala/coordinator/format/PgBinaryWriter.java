@@ -50,7 +50,7 @@ final class PgBinaryWriter {
     }
 
     static ValueWriter createBytesWriter(BytesVector vector) {
-        return (row, output) -> output.writeBytes(vector.data(), vector.starts()[row], vector.lengths()[row]);
+        return new ValueFormat.BytesWriter(vector);
     }
 
     private void writeValue(DataType type, Object value, OutputBuffer output) {

@@ -1,5 +1,13 @@
 package io.nyala.coordinator.format;
 
+import io.nyala.vector.BytesVector;
+import io.nyala.execution.batch.Batches;
+import java.math.BigDecimal;
+import io.nyala.function.text.ColumnText;
+import io.nyala.vector.type.TypeKind;
+import io.nyala.vector.ObjectVector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import io.nyala.vector.Batch;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.type.DataType;
@@ -9,48 +17,59 @@ import java.util.function.IntConsumer;
 
 /** Writes the rows of one batch as DataRow and binary COPY both frame them: a field count, then sized fields. */
 public final class RowEncoder {
-    private static final int MIN_PARALLEL_ROW_COUNT = 1024;
+    private static final int TYPICAL_FIELD_BYTES = 16;
+    private static final int MAX_SHORT_NUMBER_LENGTH = 80;
 
-    private final FlatVector[] vectors;
+    private final boolean[] @Nullable [] nullMasks;
     private final ValueFormat.ValueWriter[] writers;
 
     public RowEncoder(Batch batch, List<DataType> types, ResultFormats formats, ValueFormat valueFormat) {
-        vectors = new FlatVector[types.size()];
+        nullMasks = new boolean[types.size()][];
         writers = new ValueFormat.ValueWriter[types.size()];
-        IntConsumer prepareColumn = index -> {
-            vectors[index] = batch.getColumn(index).toFlat();
-            writers[index] = valueFormat.createWriter(types.get(index), formats.isBinary(index), vectors[index]);
-        };
-        List<Integer> slowColumns = new ArrayList<>();
-        for (int index = 0; index < vectors.length; index++) {
-            if (batch.rowCount() >= MIN_PARALLEL_ROW_COUNT
-                    && !formats.isBinary(index)
-                    && hasSlowFormat(types.get(index))) {
-                slowColumns.add(index);
-            } else {
-                prepareColumn.accept(index);
-            }
-        }
-        if (!slowColumns.isEmpty()) {
-            slowColumns.parallelStream().forEach(prepareColumn::accept);
+        for (int index = 0; index < writers.length; index++) {
+            FlatVector vector = batch.getColumn(index).toFlat();
+            nullMasks[index] = vector.nulls();
+            writers[index] = valueFormat.createWriter(types.get(index), formats.isBinary(index), vector);
         }
     }
 
+    /**
+     * Returns about how many bytes the rows of batch take, if any thread may encode them. Returns Long.MAX_VALUE if they need the
+     * session's state, or may expand greatly.
+     */
+    public static long estimateSelfContainedBytes(Batch batch, List<DataType> types) {
+        for (int index = 0; index < types.size(); index++) {
+            DataType type = types.get(index);
+            boolean isSelfContained = switch (Batches.getValues(batch.getColumn(index))) {
+                case BytesVector _ -> type.kind() != TypeKind.CHAR || type.precision() <= TYPICAL_FIELD_BYTES;
+                case ObjectVector objects -> type.kind() == TypeKind.NUMERIC && hasShortNumbers(objects);
+                default -> type.kind().isFloatingPoint() || ColumnText.hasDirectFormat(type);
+            };
+            if (!isSelfContained) {
+                return Long.MAX_VALUE;
+            }
+        }
+        return (long) TYPICAL_FIELD_BYTES * types.size() * batch.rowCount() + Batches.getStringBytes(batch);
+    }
+
+    private static boolean hasShortNumbers(ObjectVector vector) {
+        return Arrays.stream(vector.values(), 0, vector.size())
+                .noneMatch(value -> value instanceof BigDecimal number && number.precision() + Math.abs(number.scale()) > MAX_SHORT_NUMBER_LENGTH);
+    }
+
     public void writeRow(int row, OutputBuffer output) {
-        output.writeShort(vectors.length);
-        for (int index = 0; index < vectors.length; index++) {
-            if (vectors[index].isNull(row)) {
+        output.writeShort(writers.length);
+        for (int index = 0; index < writers.length; index++) {
+            boolean[] nulls = nullMasks[index];
+            if (nulls != null && nulls[row]) {
                 output.writeInt(-1);
+            } else if (writers[index] instanceof ValueFormat.BytesWriter(BytesVector vector)) {
+                output.writeSizedBytes(vector.data(), vector.starts()[row], vector.lengths()[row]);
             } else {
                 int lengthOffset = output.reserveInt();
                 writers[index].writeValue(row, output);
                 output.setInt(lengthOffset, output.getLength() - lengthOffset - 4);
             }
         }
-    }
-
-    /** Printing these takes far longer than sending them, and reads no state of the session, so other threads can help. */
-    private static boolean hasSlowFormat(DataType type) {
-        return type.kind().isFloatingPoint() || type.equals(DataType.NUMERIC);
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.format;
 
+import io.nyala.vector.BytesVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.type.DataType;
 import java.nio.ByteBuffer;
@@ -10,6 +11,14 @@ public interface ValueFormat {
     @FunctionalInterface
     interface ValueWriter {
         void writeValue(int row, OutputBuffer output);
+    }
+
+    /** The writer of values that are already encoded. */
+    record BytesWriter(BytesVector vector) implements ValueWriter {
+        @Override
+        public void writeValue(int row, OutputBuffer output) {
+            output.writeBytes(vector.data(), vector.starts()[row], vector.lengths()[row]);
+        }
     }
 
     ValueWriter createWriter(DataType type, boolean isBinary, FlatVector vector);

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.client.RowConsumer;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.Parameters;
@@ -78,7 +79,7 @@ public final class StatementPortal implements Portal {
     }
 
     @Override
-    public Optional<String> execute(long maxRowCount, Consumer<Batch> rowConsumer) {
+    public Optional<String> execute(long maxRowCount, RowConsumer rowConsumer) {
         if (result != null && columns.isEmpty()) {
             throw createNotRunnableError();
         }
@@ -91,9 +92,8 @@ public final class StatementPortal implements Portal {
         try (SendReservation _ = new SendReservation(session, currentResult.rows())) {
             for (Batch batch : currentResult.rows().readRows(maxRowCount)) {
                 session.getCancellation().checkNotCancelled();
-                rowConsumer.accept(batch);
-                rowCount += batch.rowCount();
-            }
+                rowConsumer.acceptRows(batch); rowCount += batch.rowCount(); }
+ rowConsumer.finishRows();
         } catch (RuntimeException | OutOfMemoryError e) {
             currentResult.rows().markFailed();
             throw e;

@@ -76,17 +76,23 @@ public final class ColumnText {
         return builder.build();
     }
 
-    /** Within the range in which Java prints no exponent, its text differs from PostgreSQL's only by a final ".0". */
+    /** Within the range in which Java prints no exponent, its text of a fraction is PostgreSQL's. */
     private static BytesVector formatDoubles(DoubleVector values) {
         TextColumnWriter output = new TextColumnWriter(values.size());
         StringBuilder text = new StringBuilder();
         for (int row = 0; row < values.size(); row++) {
             double value = values.isNull(row) ? 1 : values.values()[row];
+            // No other number of up to 15 digits is nearest to the same double.
+            double unscaledValue = Math.rint(value * 1e8);
+            if (Math.abs(value) >= 1e-3 && Math.abs(value) < 1e7 && unscaledValue / 1e8 == value) {
+                output.appendFormatted(ColumnText::writeEightDecimals, (long) unscaledValue);
+                output.finishRow();
+                continue;
+            }
             text.setLength(0);
             if (!(Math.abs(value) >= 1e-3 && Math.abs(value) < 1e7)) {
                 text.append(NumberText.formatFloat(value, TypeKind.DOUBLE));
-            } else if (value == (int) value) {
-                text.append((int) value);
+            
             } else {
                 text.append(value);
             }
@@ -98,6 +104,15 @@ public final class ColumnText {
             output.finishRow();
         }
         return output.buildVector(values.nulls());
+    }
+
+    /** Writes a number of scale 8 without trailing zeros. */
+    private static int writeEightDecimals(long unscaledValue, byte[] output, int offset) {
+        int end = LongWriters.writeNumber(unscaledValue, 8, output, offset);
+        while (output[end - 1] == '0') {
+            end--;
+        }
+        return output[end - 1] == '.' ? end - 1 : end;
     }
 
     private static boolean hasOnlyNarrowNumbers(ObjectVector values) {

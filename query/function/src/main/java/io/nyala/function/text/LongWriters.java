@@ -1,5 +1,8 @@
 package io.nyala.function.text;
 
+import java.lang.invoke.MethodHandles;
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_SECOND;
 
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The text output of booleans, exact numbers, dates and times. */
 public final class LongWriters {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private LongWriters() {}
 
     /** Returns the writer of the 64-bit values of type, or null if it has none. zone applies to timestamptz. */
@@ -97,11 +102,21 @@ public final class LongWriters {
         return end + 1;
     }
 
-    /** Writes the magnitude of value, with leading zeros up to minDigitCount. */
+    /** Writes the magnitude of value, with leading zeros up to minDigitCount. May overwrite the bytes after it. */
     private static int writeDigits(long value, int minDigitCount, byte[] output, int offset) {
         long negative = -Math.abs(value);
 
         int end = offset + Math.max(Decimals.countDigits(-negative), minDigitCount);
+if (end - offset <= 2 * Long.BYTES && offset <= output.length - 2 * Long.BYTES) {
+            int leadingCount = end - offset - Long.BYTES;
+            if (leadingCount <= 0) {
+                WORDS.set(output, offset, formatEightDigits(-negative) >>> (-8 * leadingCount));
+            } else {
+                WORDS.set(output, offset, formatEightDigits(-negative / 100_000_000) >>> (64 - 8 * leadingCount));
+                WORDS.set(output, offset + leadingCount, formatEightDigits(-negative % 100_000_000));
+            }
+            return end;
+        }
         int index = end;
         for (; index - 2 >= offset; index -= 2) {
             long quotient = negative / 100;
@@ -112,6 +127,15 @@ public final class LongWriters {
             output[offset] = (byte) ('0' - negative);
         }
         return end;
+    }
+
+    /** Returns the digits as a little-endian word. Each step halves all groups of digits with one multiplication. */
+    private static long formatEightDigits(long value) {
+        long quads = value / 10_000 | (value % 10_000) << 32;
+        long hundreds = (quads * 10_486 >>> 20) & 0x7F_0000_007FL;
+        long pairs = hundreds | (quads - hundreds * 100) << 16;
+        long tens = (pairs * 103 >>> 10) & 0x000F_000F_000F_000FL;
+        return tens | (pairs - tens * 10) << 8 | 0x3030_3030_3030_3030L;
     }
 
     private static int writeTwoDigits(int value, byte[] output, int offset) {
