@@ -39,6 +39,7 @@ public enum OptionalRule {
     DISTRIBUTE_SORTS,
     SAMPLE_JOINS,
     REVISE_JOINS,
+    SPREAD_FREQUENT_KEYS,
     /** If disabled, the rules that depend on estimates apply wherever they are valid, so small test data reaches them. */
     CHECK_BENEFITS
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param estimatedInputBytes the bytes that the fragment receives from other fragments, over all its nodes
  * @param hashGroup HASH fragments with equal values run on the same list of nodes
  * @param routing set on the coordinator if output is BOUNDS. Workers get their part of it with their files
+ * @param frequentKeys the exceptions to a HASH output, if there are any
  */
 public record Fragment(
         int id,
@@ -22,7 +23,7 @@ public record Fragment(
         List<Column> hashColumns,
         long estimatedInputBytes,
         int hashGroup,
-        @Nullable BoundsRouting routing) {
+        @Nullable BoundsRouting routing, @Nullable FrequentKeys frequentKeys) {
     public Fragment(
             int id,
             PlanNode root,
@@ -31,7 +32,7 @@ public record Fragment(
             List<Column> hashColumns,
             long estimatedInputBytes,
             int hashGroup) {
-        this(id, root, placement, output, hashColumns, estimatedInputBytes, hashGroup, null);
+        this(id, root, placement, output, hashColumns, estimatedInputBytes, hashGroup, null, null);
     }
 
     public enum Placement {
@@ -59,10 +60,14 @@ public record Fragment(
     }
 
     public Fragment withRouting(@Nullable BoundsRouting newRouting) {
-        return new Fragment(id, root, placement, output, hashColumns, estimatedInputBytes, hashGroup, newRouting);
+        return new Fragment(id, root, placement, output, hashColumns, estimatedInputBytes, hashGroup, newRouting, frequentKeys);
+    }
+
+    public Fragment withFrequentKeys(FrequentKeys keys) {
+        return new Fragment(id, root, placement, output, hashColumns, estimatedInputBytes, hashGroup, routing, keys);
     }
 
     public Fragment withRoot(PlanNode newRoot) {
-        return new Fragment(id, newRoot, placement, output, hashColumns, estimatedInputBytes, hashGroup, routing);
+        return new Fragment(id, newRoot, placement, output, hashColumns, estimatedInputBytes, hashGroup, routing, frequentKeys);
     }
 }

@@ -69,6 +69,10 @@ public final class PlanPrinter {
             case BOUNDS -> "bounds(" + formatExpressions(fragment.hashColumns()) + ")";
             case HASH -> "hash(" + formatExpressions(fragment.hashColumns()) + ")";
         };
+        FrequentKeys frequentKeys = fragment.frequentKeys();
+        if (frequentKeys != null) {
+            output += (frequentKeys.isCopied() ? ", copied where " : ", spread where ") + formatExpressions(List.of(frequentKeys.condition()));
+        }
         return "Fragment " + fragment.id() + " on " + placement + ", output: " + output;
     }
 

@@ -24,6 +24,11 @@ final class PlanWriter extends ExpressionWriter {
         writeColumns(fragment.hashColumns());
         output.writeInt64NoTag(fragment.estimatedInputBytes());
         output.writeSInt32NoTag(fragment.hashGroup());
+        FrequentKeys frequentKeys = fragment.frequentKeys();
+        if (frequentKeys != null) {
+            writeExpression(frequentKeys.condition());
+            output.writeBoolNoTag(frequentKeys.isCopied());
+        }
     }
 
     private void writeNode(PlanNode node) throws IOException {

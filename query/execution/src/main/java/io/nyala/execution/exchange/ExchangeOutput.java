@@ -1,5 +1,6 @@
 package io.nyala.execution.exchange;
 
+import io.nyala.plan.FrequentKeys;
 import io.nyala.execution.batch.BatchSplitter;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
@@ -34,11 +35,13 @@ public final class ExchangeOutput implements SinkFactory {
     private final boolean isSorted;
     private final PlanNodeContext context;
     private final @Nullable KeyRouter router;
+    private final Fragment fragment;
 
     /** Receives batches of the output columns of fragment's root. */
     public ExchangeOutput(Fragment fragment, ExchangeSink exchange, PlanNodeContext context) {
         List<Column> columns = fragment.root().getOutputColumns();
         this.exchange = exchange;
+ this.fragment = fragment;
         this.context = context;
         this.types = Columns.getTypes(columns);
         this.router = fragment.output() == Fragment.Output.BOUNDS
@@ -59,10 +62,15 @@ public final class ExchangeOutput implements SinkFactory {
                 RowPartitioner.WORKER_LEVEL,
                 context,
                 this::sendBatch);
+        FrequentKeys frequentKeys = fragment.frequentKeys();
+        FrequentKeySender frequentKeySender = frequentKeys == null ? null
+                : new FrequentKeySender(frequentKeys, fragment.root().getOutputColumns(), exchange.getReceiverCount(), context.evaluationContext());
         return new Sink() {
             @Override
             public void pushBatch(Batch batch) {
-                if (router == null) {
+                if (frequentKeySender != null) {
+ frequentKeySender.addBatch(batch, partitioner);
+ } else if (router == null) {
                     partitioner.addBatch(batch);
                 } else {
                     routeBatch(batch, router, partitioner);

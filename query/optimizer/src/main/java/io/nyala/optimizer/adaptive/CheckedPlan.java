@@ -50,7 +50,7 @@ public final class CheckedPlan {
                 ? new JoinLimits(root, uncheckedQuery, state)
                 : null;
         query = uncheckedQuery.withChecks(new PlanChecks(
-                isChecked && context.isEnabled(OptionalRule.SAMPLE_JOINS) && context.acceptsRewrite(gainsFromSamples()),
+                isChecked && (context.isEnabled(OptionalRule.SAMPLE_JOINS) || context.isEnabled(OptionalRule.SPREAD_FREQUENT_KEYS)) && context.acceptsRewrite(gainsFromSamples()),
                 limits == null ? List.of() : limits.getRowLimits()));
     }
 
@@ -58,11 +58,16 @@ public final class CheckedPlan {
         return query;
     }
 
-    /** Runs samples, and returns whether they have added corrections. */
+    /** Samples row counts, and returns whether they have added corrections. */
     public boolean applySamples(double minBudgetNanos, SampleRunner runner) {
         return state.context().isEnabled(OptionalRule.SAMPLE_JOINS)
                 && SampleCounts.correctEstimates(
                         orderedJoins, Math.max(minBudgetNanos, getSampleBudgetNanos()), runner, state);
+    }
+
+    /** Samples the keys of the shuffled joins, and returns whether that has added corrections. */
+    public boolean applyKeySamples(SampleRunner runner) {
+        return SampleKeys.findFrequentKeys(VisibleJoins.listJoins(root, state.sharedPlans()), getSampleBudgetNanos(), runner, state);
     }
 
     /** Adds the correction for the exceeded row limit with limitIndex. */

@@ -130,7 +130,7 @@ record SampledPlan(PlanNode root, List<Double> scaleFactors, Map<Column, ScanFil
         return limits;
     }
 
-    private static boolean isSupported(PlanNode node) {
+    static boolean isSupported(PlanNode node) {
         return (node instanceof TableScan scan && scan.rollup() == null)
                 || (node instanceof Join join && !join.keys().isEmpty())
                 || node instanceof Project

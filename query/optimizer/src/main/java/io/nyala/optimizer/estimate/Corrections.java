@@ -1,5 +1,8 @@
 package io.nyala.optimizer.estimate;
 
+import java.util.Map;
+import io.nyala.optimizer.tree.Plans;
+import java.util.HashMap;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Filter;
@@ -24,6 +27,7 @@ public final class Corrections {
 
     private final List<Input> inputs = new ArrayList<>();
     private final List<Correction> corrections = new ArrayList<>();
+    private final Map<List<Column>, List<List<Object>>> frequentKeysByColumns = new HashMap<>(0);
     private boolean allowsBroadcasts = true;
 
     /** Multiplies the estimate of node, and of any plan that joins the same inputs, by factor. */
@@ -32,6 +36,15 @@ public final class Corrections {
         if (tryAddInputs(node, inputSet)) {
             corrections.add(new Correction(inputSet, factor));
         }
+    }
+
+    /** @param keys the values of the key columns of input that would overload a receiver of the shuffle for join */
+    public void addFrequentKeys(Join join, PlanNode input, List<List<Object>> keys) {
+        frequentKeysByColumns.put(listKeyColumns(join, input), keys);
+    }
+
+    public List<List<Object>> getFrequentKeys(Join join, PlanNode input) {
+        return frequentKeysByColumns.getOrDefault(listKeyColumns(join, input), List.of());
     }
 
     /** Records that no estimate is reliable enough to send a build side to every node. */
@@ -80,6 +93,11 @@ public final class Corrections {
             }
         }
         return factor;
+    }
+
+    /** Returns the key columns of input, and then those of the other input of join. */
+    private static List<Column> listKeyColumns(Join join, PlanNode input) {
+        return Plans.concatenate(Plans.getKeyColumns(join, input), Plans.getKeyColumns(join, input == join.left() ? join.right() : join.left()));
     }
 
     private BitSet matchInputs(PlanNode node) {

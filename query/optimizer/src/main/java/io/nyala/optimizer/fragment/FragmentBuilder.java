@@ -1,5 +1,7 @@
 package io.nyala.optimizer.fragment;
 
+import org.jspecify.annotations.Nullable;
+import io.nyala.plan.FrequentKeys;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 
 import io.nyala.function.expression.Expression;
@@ -143,8 +145,17 @@ final class FragmentBuilder {
     }
 
     Distribution shuffleRows(Distribution input, Estimate estimate, List<Column> hashColumns) {
-        PlanNode node =
-                combineSources(input, estimate, branch -> createSource(branch, Fragment.Output.HASH, hashColumns));
+        return shuffleRows(input, estimate, hashColumns, null);
+    }
+
+    Distribution shuffleRows(Distribution input, Estimate estimate, List<Column> hashColumns, @Nullable FrequentKeys frequentKeys) {
+        PlanNode node = combineSources(input, estimate, branch -> {
+            PlanNode source = createSource(branch, Fragment.Output.HASH, hashColumns);
+            if (frequentKeys != null) {
+                fragments.add(fragments.removeLast().withFrequentKeys(frequentKeys));
+            }
+            return source;
+        });
         double byteCount = estimate.getTotalBytes();
         return new Distribution(
                 List.of(new Branch(
@@ -153,7 +164,7 @@ final class FragmentBuilder {
                         byteCount,
                         costModel.estimateReceiverCount(byteCount, input.getNodeCount()),
                         Branch.ANY_GROUP)),
-                Plans.mapList(hashColumns, Set::of));
+                frequentKeys == null ? Plans.mapList(hashColumns, Set::of) : List.of());
     }
 
     /** Returns a node that receives the rows of input whose keys may occur in the local files of route's receiver. */

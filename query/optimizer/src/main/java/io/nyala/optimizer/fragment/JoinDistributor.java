@@ -1,5 +1,11 @@
 package io.nyala.optimizer.fragment;
 
+import io.nyala.optimizer.rule.ExpressionSimplifier;
+import io.nyala.optimizer.tree.Predicates;
+import io.nyala.plan.FrequentKeys;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expressions;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.OptionalRule;
@@ -178,6 +184,14 @@ final class JoinDistributor {
 
     /** Shuffles each input unless it is already partitioned by the same keys as the other. */
     private Distribution joinPartitioned(Join join, Distribution left, Distribution right, List<JoinKey> keys) {
+        for (PlanNode input : join.getInputs()) {
+            List<List<Object>> frequentKeys = estimator.getCorrections().getFrequentKeys(join, input);
+            if (!frequentKeys.isEmpty() && Plans.canSpreadInput(join, input)) {
+                return joinBranches(join,
+                        shuffleSkewedInput(join, join.left(), left, frequentKeys, input != join.left()),
+                        shuffleSkewedInput(join, join.right(), right, frequentKeys, input != join.right()));
+            }
+        }
         List<Integer> leftIndexes = left.findKeyIndexes(Plans.mapList(keys, JoinKey::left));
         List<Integer> rightIndexes = right.findKeyIndexes(Plans.mapList(keys, JoinKey::right));
         List<Integer> indexes = leftIndexes != null ? leftIndexes : rightIndexes;
@@ -197,6 +211,26 @@ final class JoinDistributor {
                         ? right
                         : builder.shuffleRows(
                                 right, estimator.estimateNode(join.right()), Plans.mapList(hashKeys, JoinKey::right)));
+    }
+
+    private Distribution shuffleSkewedInput(Join join, PlanNode input, Distribution rows, List<List<Object>> frequentKeys, boolean isCopied) {
+        List<Column> columns = Plans.getKeyColumns(join, input);
+        List<Expression> keyConditions = new ArrayList<>(List.of(Literal.FALSE));
+        for (List<Object> values : frequentKeys) {
+            List<Expression> conjuncts = new ArrayList<>();
+            for (int index = 0; index < columns.size(); index++) {
+                Column column = columns.get(index);
+                if (values.get(index) != null) {
+                    conjuncts.add(Predicates.createEquality(column, new Literal(values.get(index), column.type())));
+                } else {
+                    boolean isUseless = isCopied && join.keys().get(index).nullMatching() == NullMatching.NEVER;
+                    conjuncts.add(isUseless ? Literal.FALSE : new Expression.IsNull(column));
+                }
+            }
+            keyConditions.add(Expressions.combineConjuncts(conjuncts));
+        }
+        Expression condition = new ExpressionSimplifier(state.getEvaluationContext()).simplifyCondition(new Expression.Or(keyConditions));
+        return builder.shuffleRows(rows, estimator.estimateNode(input), columns, new FrequentKeys(condition, isCopied));
     }
 
     /** Joins two inputs that are both on the coordinator, or both partitioned by corresponding keys. */

@@ -45,7 +45,9 @@ public final class AdaptivePlanner {
 
     /** Returns a new plan if samples contradict the estimates of the first one, and otherwise null. */
     public @Nullable PlannedQuery reviseBySamples(SampleRunner runner) {
-        return getLatestPlan().applySamples(0, runner) ? addRevision(planAgain().getQuery()) : null;
+        CheckedPlan firstPlan = getLatestPlan();
+        CheckedPlan plan = spreadFrequentKeys(firstPlan.applySamples(0, runner) ? planAgain() : firstPlan, runner);
+        return plan == firstPlan ? null : addRevision(plan.getQuery());
     }
 
     /** Returns the plan that replaces the latest one, whose row limit with limitIndex was exceeded. */
@@ -54,10 +56,10 @@ public final class AdaptivePlanner {
         plan.applySamples(MIN_REVISION_BUDGET_NANOS, runner);
         plan.applyExceededLimit(limitIndex);
         if (++stoppedAttemptCount < MAX_STOPPED_ATTEMPT_COUNT) {
-            return addRevision(planAgain().getQuery());
+            return addRevision(spreadFrequentKeys(planAgain(), runner).getQuery());
         }
         corrections.forbidBroadcasts();
-        return addRevision(planAgain().getQuery().withChecks(PlanChecks.NONE));
+        return addRevision(spreadFrequentKeys(planAgain(), runner).getQuery().withChecks(PlanChecks.NONE));
     }
 
     /** Returns the plans that have replaced the first one, in order. */
@@ -68,6 +70,10 @@ public final class AdaptivePlanner {
     private PlannedQuery addRevision(PlannedQuery query) {
         revisions.add(query);
         return query;
+    }
+
+    private CheckedPlan spreadFrequentKeys(CheckedPlan plan, SampleRunner runner) {
+        return plan.applyKeySamples(runner) ? planAgain() : plan;
     }
 
     private CheckedPlan getLatestPlan() {

@@ -177,6 +177,24 @@ public final class Plans {
         };
     }
 
+    /**
+     * Whether the rows of input with one key may go to different nodes, if each gets a copy of the other input's. A semi join could
+     * allow it, but its other input may have as many rows with the key without multiplying the output.
+     */
+    public static boolean canSpreadInput(Join join, PlanNode input) {
+        return switch (join.kind()) {
+            case INNER -> true;
+            case LEFT, SINGLE -> input == join.left();
+            case RIGHT -> input == join.right();
+            default -> false;
+        };
+    }
+
+    /** Returns the key columns of input, one of the inputs of join. */
+    public static List<Column> getKeyColumns(Join join, PlanNode input) {
+        return mapList(join.keys(), input == join.left() ? JoinKey::left : JoinKey::right);
+    }
+
     /** Whether a join of this kind emits each left row at least once, and no row without one. */
     public static boolean keepsEveryLeftRow(JoinKind kind) {
         return kind == JoinKind.LEFT || kind == JoinKind.SINGLE || kind == JoinKind.MARK || kind == JoinKind.ASOF;
