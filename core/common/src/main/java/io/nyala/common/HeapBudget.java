@@ -29,7 +29,9 @@ public enum HeapBudget {
      * encoded size, and an entry that exhausts the heap would do so at every replay.
      */
     PENDING_COMMITS(32),
-    PREPARED_PLAN_CACHE(200);
+    PREPARED_PLAN_CACHE(200),
+    /** The result rows that have been encoded ahead for all clients. */
+    ENCODED_RESULTS(128);
 
     private final long limitBytes;
 

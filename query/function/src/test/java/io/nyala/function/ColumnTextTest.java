@@ -20,7 +20,8 @@ class ColumnTextTest {
 
     @Test
     void printsDoublesLikeBoxedValues() {
-        checkVectors(DataType.DOUBLE, () -> switch (random.nextInt(4)) {
+        checkVectors(DataType.DOUBLE, () -> switch (random.nextInt(5)) {
+            case 2 -> (random.nextLong() >> random.nextInt(10, 60)) / Math.pow(10, random.nextInt(11));
             case 0 -> Double.longBitsToDouble(random.nextLong());
             case 1 ->
                 List.of(0.0, -0.0, Double.NaN, Double.NEGATIVE_INFINITY, Math.nextDown(1e7), Math.nextDown(1e-3))

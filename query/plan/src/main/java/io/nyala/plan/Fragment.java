@@ -23,7 +23,8 @@ public record Fragment(
         List<Column> hashColumns,
         long estimatedInputBytes,
         int hashGroup,
-        @Nullable BoundsRouting routing, @Nullable FrequentKeys frequentKeys) {
+        @Nullable BoundsRouting routing,
+        @Nullable FrequentKeys frequentKeys) {
     public Fragment(
             int id,
             PlanNode root,
@@ -60,7 +61,8 @@ public record Fragment(
     }
 
     public Fragment withRouting(@Nullable BoundsRouting newRouting) {
-        return new Fragment(id, root, placement, output, hashColumns, estimatedInputBytes, hashGroup, newRouting, frequentKeys);
+        return new Fragment(
+                id, root, placement, output, hashColumns, estimatedInputBytes, hashGroup, newRouting, frequentKeys);
     }
 
     public Fragment withFrequentKeys(FrequentKeys keys) {
@@ -68,6 +70,7 @@ public record Fragment(
     }
 
     public Fragment withRoot(PlanNode newRoot) {
-        return new Fragment(id, newRoot, placement, output, hashColumns, estimatedInputBytes, hashGroup, routing, frequentKeys);
+        return new Fragment(
+                id, newRoot, placement, output, hashColumns, estimatedInputBytes, hashGroup, routing, frequentKeys);
     }
 }

@@ -71,7 +71,8 @@ public final class PlanPrinter {
         };
         FrequentKeys frequentKeys = fragment.frequentKeys();
         if (frequentKeys != null) {
-            output += (frequentKeys.isCopied() ? ", copied where " : ", spread where ") + formatExpressions(List.of(frequentKeys.condition()));
+            output += (frequentKeys.isCopied() ? ", copied where " : ", spread where ")
+                    + formatExpressions(List.of(frequentKeys.condition()));
         }
         return "Fragment " + fragment.id() + " on " + placement + ", output: " + output;
     }

@@ -24,7 +24,9 @@ final class PlanReader extends ExpressionReader {
                 readEnum(Fragment.Output.values()),
                 readColumns(),
                 input.readInt64(),
-                input.readSInt32(), null, input.isAtEnd() ? null : new FrequentKeys(readExpression(), input.readBool()));
+                input.readSInt32(),
+                null,
+                input.isAtEnd() ? null : new FrequentKeys(readExpression(), input.readBool()));
     }
 
     private PlanNode readNode() throws IOException {

@@ -1,18 +1,20 @@
 package io.nyala.pgwire;
 
-import io.nyala.vector.type.DataType;
-import io.nyala.coordinator.format.ValueFormat;
-import java.util.ArrayDeque;
-import io.nyala.coordinator.format.ResultFormats;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import io.nyala.coordinator.format.RowEncoder;
+import io.nyala.common.HeapBudget;
 import io.nyala.coordinator.client.RowConsumer;
 import io.nyala.coordinator.format.OutputBuffer;
-import java.util.concurrent.Semaphore;
-import java.util.List;
+import io.nyala.coordinator.format.ResultFormats;
+import io.nyala.coordinator.format.RowEncoder;
+import io.nyala.coordinator.format.ValueFormat;
 import io.nyala.vector.Batch;
+import io.nyala.vector.type.DataType;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+
 /**
  * Sends the rows of one execution as DataRow messages. Beyond its first rows, other threads encode a few batches ahead, while the
  * session's thread reads the spool and writes to the socket. Confined to that thread. See journal/result-encoding.md.
@@ -24,8 +26,8 @@ final class DataRowSender implements RowConsumer, AutoCloseable {
     private static final long MAX_PARALLEL_BATCH_BYTES = 1 << 20;
 
     /** Bounds the encoded batches that wait for all clients of this process. Without a permit, a session encodes by itself. */
-    private static final Semaphore BATCH_PERMITS = new Semaphore(
-            Math.clamp(Runtime.getRuntime().maxMemory() / (256 * MAX_PARALLEL_BATCH_BYTES), 0, 3 * (PROCESSOR_COUNT - 1)));
+    private static final Semaphore BATCH_PERMITS = new Semaphore(Math.clamp(
+            HeapBudget.ENCODED_RESULTS.getLimitBytes() / (2 * MAX_PARALLEL_BATCH_BYTES), 0, 3 * (PROCESSOR_COUNT - 1)));
 
     private final MessageWriter writer;
     private final List<DataType> types;
@@ -34,7 +36,8 @@ final class DataRowSender implements RowConsumer, AutoCloseable {
     private final Queue<CompletableFuture<OutputBuffer>> pendingBatches = new ArrayDeque<>(0);
     private long rowCount;
 
-    DataRowSender(MessageWriter writer, List<DataType> types, ResultFormats formats, Supplier<ValueFormat> valueFormats) {
+    DataRowSender(
+            MessageWriter writer, List<DataType> types, ResultFormats formats, Supplier<ValueFormat> valueFormats) {
         this.writer = writer;
         this.types = types;
         this.formats = formats;
@@ -45,10 +48,12 @@ final class DataRowSender implements RowConsumer, AutoCloseable {
     public void acceptRows(Batch batch) {
         ValueFormat valueFormat = valueFormats.get();
         rowCount += batch.rowCount();
-        long byteCount = rowCount < MIN_PARALLEL_ROW_COUNT ? Long.MAX_VALUE : RowEncoder.estimateSelfContainedBytes(batch, types);
+        long byteCount = rowCount < MIN_PARALLEL_ROW_COUNT
+                ? Long.MAX_VALUE
+                : RowEncoder.estimateSelfContainedBytes(batch, types);
         if (byteCount <= MAX_PARALLEL_BATCH_BYTES && acquirePermit()) {
-            pendingBatches.add(CompletableFuture.supplyAsync(
-                    () -> MessageWriter.encodeDataRows(new RowEncoder(batch, types, formats, valueFormat), batch.rowCount(), (int) byteCount)));
+            pendingBatches.add(CompletableFuture.supplyAsync(() -> MessageWriter.encodeDataRows(
+                    new RowEncoder(batch, types, formats, valueFormat), batch.rowCount(), (int) byteCount)));
         } else {
             finishRows();
             writer.writeDataRows(new RowEncoder(batch, types, formats, valueFormat), batch.rowCount());

@@ -197,7 +197,8 @@ final class MessageWriter {
         } catch (IOException e) {
             throw ConnectionException.ofLostConnection();
         } finally {
-            socketLock.unlock(); }
+            socketLock.unlock();
+        }
     }
 
     /**

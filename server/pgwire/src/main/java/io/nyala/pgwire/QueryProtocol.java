@@ -9,7 +9,6 @@ import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.StatementDescription;
 import io.nyala.coordinator.format.PgTypes;
 import io.nyala.coordinator.format.ResultFormats;
-import io.nyala.coordinator.format.RowEncoder;
 import io.nyala.coordinator.format.ValueFormat;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;

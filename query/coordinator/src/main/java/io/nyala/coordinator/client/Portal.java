@@ -1,10 +1,8 @@
 package io.nyala.coordinator.client;
 
 import io.nyala.coordinator.format.ResultFormats;
-import io.nyala.vector.Batch;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /** A statement with bound parameters, and a position in its result. */
 public interface Portal {

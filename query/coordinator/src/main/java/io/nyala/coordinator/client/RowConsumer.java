@@ -1,6 +1,7 @@
 package io.nyala.coordinator.client;
 
 import io.nyala.vector.Batch;
+
 /** Receives the rows of one execution of a portal. */
 @FunctionalInterface
 public interface RowConsumer {

@@ -82,7 +82,9 @@ public final class OutputBuffer {
     /** Writes byteCount as an int, and then the bytes. */
     public void writeSizedBytes(byte[] source, int start, int byteCount) {
         int end = length + Integer.BYTES;
-        if (byteCount > SHORT_VALUE_BYTES || start > source.length - SHORT_VALUE_BYTES || end > bytes.length - SHORT_VALUE_BYTES) {
+        if (byteCount > SHORT_VALUE_BYTES
+                || start > source.length - SHORT_VALUE_BYTES
+                || end > bytes.length - SHORT_VALUE_BYTES) {
             writeInt(byteCount);
             writeBytes(source, start, byteCount);
             return;

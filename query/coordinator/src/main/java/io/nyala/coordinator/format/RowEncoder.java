@@ -1,19 +1,17 @@
 package io.nyala.coordinator.format;
 
-import io.nyala.vector.BytesVector;
 import io.nyala.execution.batch.Batches;
-import java.math.BigDecimal;
 import io.nyala.function.text.ColumnText;
-import io.nyala.vector.type.TypeKind;
-import io.nyala.vector.ObjectVector;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import io.nyala.vector.Batch;
+import io.nyala.vector.BytesVector;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.ObjectVector;
 import io.nyala.vector.type.DataType;
-import java.util.ArrayList;
+import io.nyala.vector.type.TypeKind;
+import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of one batch as DataRow and binary COPY both frame them: a field count, then sized fields. */
 public final class RowEncoder {
@@ -54,7 +52,8 @@ public final class RowEncoder {
 
     private static boolean hasShortNumbers(ObjectVector vector) {
         return Arrays.stream(vector.values(), 0, vector.size())
-                .noneMatch(value -> value instanceof BigDecimal number && number.precision() + Math.abs(number.scale()) > MAX_SHORT_NUMBER_LENGTH);
+                .noneMatch(value -> value instanceof BigDecimal number
+                        && number.precision() + Math.abs(number.scale()) > MAX_SHORT_NUMBER_LENGTH);
     }
 
     public void writeRow(int row, OutputBuffer output) {

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.coordinator.client.RowConsumer;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.Parameters;
@@ -8,6 +7,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Portal;
 import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.client.RowConsumer;
 import io.nyala.coordinator.format.ResultFormats;
 import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.function.ValueLimits;
@@ -17,7 +17,6 @@ import io.nyala.parser.ast.Statement;
 import io.nyala.vector.Batch;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -92,8 +91,10 @@ public final class StatementPortal implements Portal {
         try (SendReservation _ = new SendReservation(session, currentResult.rows())) {
             for (Batch batch : currentResult.rows().readRows(maxRowCount)) {
                 session.getCancellation().checkNotCancelled();
-                rowConsumer.acceptRows(batch); rowCount += batch.rowCount(); }
- rowConsumer.finishRows();
+                rowConsumer.acceptRows(batch);
+                rowCount += batch.rowCount();
+            }
+            rowConsumer.finishRows();
         } catch (RuntimeException | OutOfMemoryError e) {
             currentResult.rows().markFailed();
             throw e;

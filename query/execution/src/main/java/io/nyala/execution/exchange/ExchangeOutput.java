@@ -1,6 +1,5 @@
 package io.nyala.execution.exchange;
 
-import io.nyala.plan.FrequentKeys;
 import io.nyala.execution.batch.BatchSplitter;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
@@ -12,6 +11,7 @@ import io.nyala.execution.pipeline.SinkFactory;
 import io.nyala.execution.sort.SortedMerge;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.Fragment;
+import io.nyala.plan.FrequentKeys;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.Batch;
 import io.nyala.vector.LongVector;
@@ -41,7 +41,7 @@ public final class ExchangeOutput implements SinkFactory {
     public ExchangeOutput(Fragment fragment, ExchangeSink exchange, PlanNodeContext context) {
         List<Column> columns = fragment.root().getOutputColumns();
         this.exchange = exchange;
- this.fragment = fragment;
+        this.fragment = fragment;
         this.context = context;
         this.types = Columns.getTypes(columns);
         this.router = fragment.output() == Fragment.Output.BOUNDS
@@ -63,14 +63,19 @@ public final class ExchangeOutput implements SinkFactory {
                 context,
                 this::sendBatch);
         FrequentKeys frequentKeys = fragment.frequentKeys();
-        FrequentKeySender frequentKeySender = frequentKeys == null ? null
-                : new FrequentKeySender(frequentKeys, fragment.root().getOutputColumns(), exchange.getReceiverCount(), context.evaluationContext());
+        FrequentKeySender frequentKeySender = frequentKeys == null
+                ? null
+                : new FrequentKeySender(
+                        frequentKeys,
+                        fragment.root().getOutputColumns(),
+                        exchange.getReceiverCount(),
+                        context.evaluationContext());
         return new Sink() {
             @Override
             public void pushBatch(Batch batch) {
                 if (frequentKeySender != null) {
- frequentKeySender.addBatch(batch, partitioner);
- } else if (router == null) {
+                    frequentKeySender.addBatch(batch, partitioner);
+                } else if (router == null) {
                     partitioner.addBatch(batch);
                 } else {
                     routeBatch(batch, router, partitioner);

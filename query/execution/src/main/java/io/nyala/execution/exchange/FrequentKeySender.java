@@ -1,16 +1,17 @@
 package io.nyala.execution.exchange;
 
-import io.nyala.vector.RowRanges;
 import io.nyala.execution.batch.Batches;
-import io.nyala.function.evaluator.ExpressionCompiler;
-import io.nyala.vector.Batch;
+import io.nyala.execution.buffer.RowPartitioner;
+import io.nyala.function.EvaluationContext;
 import io.nyala.function.RowFilter;
+import io.nyala.function.evaluator.ExpressionCompiler;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.plan.FrequentKeys;
+import io.nyala.vector.Batch;
+import io.nyala.vector.RowRanges;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import io.nyala.function.EvaluationContext;
-import io.nyala.function.expression.Expression.Column;
-import io.nyala.execution.buffer.RowPartitioner;
-import io.nyala.plan.FrequentKeys;
+
 /** Sends the rows with FrequentKeys to all receivers, or to one after the other. Confined to one thread at a time. */
 final class FrequentKeySender {
     private final RowFilter filter;

@@ -92,7 +92,7 @@ public final class ColumnText {
             text.setLength(0);
             if (!(Math.abs(value) >= 1e-3 && Math.abs(value) < 1e7)) {
                 text.append(NumberText.formatFloat(value, TypeKind.DOUBLE));
-            
+
             } else {
                 text.append(value);
             }

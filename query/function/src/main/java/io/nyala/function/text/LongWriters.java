@@ -1,8 +1,5 @@
 package io.nyala.function.text;
 
-import java.lang.invoke.MethodHandles;
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_SECOND;
 
@@ -11,6 +8,9 @@ import io.nyala.function.datetime.CivilDate;
 import io.nyala.function.datetime.TimeZone;
 import io.nyala.function.number.Decimals;
 import io.nyala.vector.type.DataType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +107,7 @@ public final class LongWriters {
         long negative = -Math.abs(value);
 
         int end = offset + Math.max(Decimals.countDigits(-negative), minDigitCount);
-if (end - offset <= 2 * Long.BYTES && offset <= output.length - 2 * Long.BYTES) {
+        if (end - offset <= 2 * Long.BYTES && offset <= output.length - 2 * Long.BYTES) {
             int leadingCount = end - offset - Long.BYTES;
             if (leadingCount <= 0) {
                 WORDS.set(output, offset, formatEightDigits(-negative) >>> (-8 * leadingCount));

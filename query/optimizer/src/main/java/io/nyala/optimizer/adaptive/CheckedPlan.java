@@ -50,7 +50,10 @@ public final class CheckedPlan {
                 ? new JoinLimits(root, uncheckedQuery, state)
                 : null;
         query = uncheckedQuery.withChecks(new PlanChecks(
-                isChecked && (context.isEnabled(OptionalRule.SAMPLE_JOINS) || context.isEnabled(OptionalRule.SPREAD_FREQUENT_KEYS)) && context.acceptsRewrite(gainsFromSamples()),
+                isChecked
+                        && (context.isEnabled(OptionalRule.SAMPLE_JOINS)
+                                || context.isEnabled(OptionalRule.SPREAD_FREQUENT_KEYS))
+                        && context.acceptsRewrite(gainsFromSamples()),
                 limits == null ? List.of() : limits.getRowLimits()));
     }
 
@@ -67,7 +70,8 @@ public final class CheckedPlan {
 
     /** Samples the keys of the shuffled joins, and returns whether that has added corrections. */
     public boolean applyKeySamples(SampleRunner runner) {
-        return SampleKeys.findFrequentKeys(VisibleJoins.listJoins(root, state.sharedPlans()), getSampleBudgetNanos(), runner, state);
+        return SampleKeys.findFrequentKeys(
+                VisibleJoins.listJoins(root, state.sharedPlans()), getSampleBudgetNanos(), runner, state);
     }
 
     /** Adds the correction for the exceeded row limit with limitIndex. */

@@ -1,9 +1,7 @@
 package io.nyala.optimizer.estimate;
 
-import java.util.Map;
-import io.nyala.optimizer.tree.Plans;
-import java.util.HashMap;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Filter;
 import io.nyala.plan.PlanNode.Join;
@@ -11,7 +9,9 @@ import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What measurements have shown about the estimates of one statement. Each correction is a factor on the row count of a set of
@@ -97,7 +97,9 @@ public final class Corrections {
 
     /** Returns the key columns of input, and then those of the other input of join. */
     private static List<Column> listKeyColumns(Join join, PlanNode input) {
-        return Plans.concatenate(Plans.getKeyColumns(join, input), Plans.getKeyColumns(join, input == join.left() ? join.right() : join.left()));
+        return Plans.concatenate(
+                Plans.getKeyColumns(join, input),
+                Plans.getKeyColumns(join, input == join.left() ? join.right() : join.left()));
     }
 
     private BitSet matchInputs(PlanNode node) {

@@ -1,7 +1,5 @@
 package io.nyala.optimizer.fragment;
 
-import org.jspecify.annotations.Nullable;
-import io.nyala.plan.FrequentKeys;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 
 import io.nyala.function.expression.Expression;
@@ -28,6 +26,7 @@ import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.Fragment.Placement;
+import io.nyala.plan.FrequentKeys;
 import io.nyala.plan.GroupRanking;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Project;
@@ -46,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the fragments, scans and estimates of one plan, and creates the exchanges between fragments. */
 final class FragmentBuilder {
@@ -148,7 +148,8 @@ final class FragmentBuilder {
         return shuffleRows(input, estimate, hashColumns, null);
     }
 
-    Distribution shuffleRows(Distribution input, Estimate estimate, List<Column> hashColumns, @Nullable FrequentKeys frequentKeys) {
+    Distribution shuffleRows(
+            Distribution input, Estimate estimate, List<Column> hashColumns, @Nullable FrequentKeys frequentKeys) {
         PlanNode node = combineSources(input, estimate, branch -> {
             PlanNode source = createSource(branch, Fragment.Output.HASH, hashColumns);
             if (frequentKeys != null) {

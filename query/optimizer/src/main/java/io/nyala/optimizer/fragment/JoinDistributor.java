@@ -1,23 +1,23 @@
 package io.nyala.optimizer.fragment;
 
-import io.nyala.optimizer.rule.ExpressionSimplifier;
-import io.nyala.optimizer.tree.Predicates;
-import io.nyala.plan.FrequentKeys;
-import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression;
-import io.nyala.function.expression.Expressions;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.rule.ExpressionSimplifier;
 import io.nyala.optimizer.state.JoinRoute;
 import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.state.Replication;
 import io.nyala.optimizer.tree.KeyOrigin;
 import io.nyala.optimizer.tree.Plans;
+import io.nyala.optimizer.tree.Predicates;
+import io.nyala.plan.FrequentKeys;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKey.NullMatching;
 import io.nyala.plan.PlanNode;
@@ -187,7 +187,8 @@ final class JoinDistributor {
         for (PlanNode input : join.getInputs()) {
             List<List<Object>> frequentKeys = estimator.getCorrections().getFrequentKeys(join, input);
             if (!frequentKeys.isEmpty() && Plans.canSpreadInput(join, input)) {
-                return joinBranches(join,
+                return joinBranches(
+                        join,
                         shuffleSkewedInput(join, join.left(), left, frequentKeys, input != join.left()),
                         shuffleSkewedInput(join, join.right(), right, frequentKeys, input != join.right()));
             }
@@ -213,7 +214,8 @@ final class JoinDistributor {
                                 right, estimator.estimateNode(join.right()), Plans.mapList(hashKeys, JoinKey::right)));
     }
 
-    private Distribution shuffleSkewedInput(Join join, PlanNode input, Distribution rows, List<List<Object>> frequentKeys, boolean isCopied) {
+    private Distribution shuffleSkewedInput(
+            Join join, PlanNode input, Distribution rows, List<List<Object>> frequentKeys, boolean isCopied) {
         List<Column> columns = Plans.getKeyColumns(join, input);
         List<Expression> keyConditions = new ArrayList<>(List.of(Literal.FALSE));
         for (List<Object> values : frequentKeys) {
@@ -229,7 +231,8 @@ final class JoinDistributor {
             }
             keyConditions.add(Expressions.combineConjuncts(conjuncts));
         }
-        Expression condition = new ExpressionSimplifier(state.getEvaluationContext()).simplifyCondition(new Expression.Or(keyConditions));
+        Expression condition = new ExpressionSimplifier(state.getEvaluationContext())
+                .simplifyCondition(new Expression.Or(keyConditions));
         return builder.shuffleRows(rows, estimator.estimateNode(input), columns, new FrequentKeys(condition, isCopied));
     }
 

@@ -179,8 +179,9 @@ public final class FragmentScheduler {
         // A backup scan omits a TopGroupFilter.
         PlanNode root = fragment.root() instanceof PlanNode.TopGroupFilter filter ? filter.input() : fragment.root();
         return fragment.placement() == Fragment.Placement.SOURCE
- // Another execution would spread the rows differently.
- && fragment.frequentKeys() == null && !PlanTraversal.containsNode(
+                // Another execution would spread the rows differently.
+                && fragment.frequentKeys() == null
+                && !PlanTraversal.containsNode(
                         root, node -> node instanceof RemoteSource || node instanceof PlanNode.SharedScan)
                 && (receiverCount == 1 || PlanProperties.isDeterministic(fragment.root()));
     }

@@ -245,14 +245,15 @@ class FragmentSchedulerTest {
                         0),
                 new Fragment(1, consumer, Fragment.Placement.SOURCE, Fragment.Output.BROADCAST, List.of(), 0, 1),
                 new Fragment(
-                        2,
-                        new TableScan(1, 2, "payments", List.of(), Literal.TRUE, List.of(), false),
-                        Fragment.Placement.SOURCE,
-                        Fragment.Output.BOUNDS,
-                        List.of(),
-                        0,
-                        2,
-                        new BoundsRouting(new FileRanges(0, ranges), new FileRanges(1, sentRanges), false, 1e6))));
+                                2,
+                                new TableScan(1, 2, "payments", List.of(), Literal.TRUE, List.of(), false),
+                                Fragment.Placement.SOURCE,
+                                Fragment.Output.BOUNDS,
+                                List.of(),
+                                0,
+                                2)
+                        .withRouting(new BoundsRouting(
+                                new FileRanges(0, ranges), new FileRanges(1, sentRanges), false, 1e6))));
 
         assertThat(createSchedule(plan, files).participants()).noneMatch(Participant::readsRemoteFiles);
         assertThat(Stream.generate(() -> createSchedule(plan, files))

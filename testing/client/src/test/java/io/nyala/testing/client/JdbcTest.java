@@ -20,6 +20,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -30,6 +31,30 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class JdbcTest extends ClientTestBase {
     private static final String LONG_QUERY = "SELECT count(*) FROM generate_series(1, 1000000000000) n WHERE n % 7 = 3";
+
+    /** Other threads encode most batches. The session encodes the one with the long value, after those before it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "-1"})
+    void largeResultKeepsItsOrderAndValues(String prepareThreshold) throws SQLException {
+        try (Connection session = openConnection(1, Map.of("prepareThreshold", prepareThreshold));
+                PreparedStatement select = session.prepareStatement("""
+                        SELECT n::bigint * n * n * 7919, nullif(n % 7, 0) / 8::float8, repeat('x', CASE n WHEN 50000 THEN 2000000 ELSE n % 40 END)
+                        FROM generate_series(1, 100000) n""");
+                ResultSet rows = select.executeQuery()) {
+            for (long number = 1; number <= 100_000; number++) {
+                assertThat(rows.next()).isTrue();
+                assertThat(Arrays.<Object>asList(
+                                rows.getLong(1),
+                                rows.getObject(2),
+                                rows.getString(3).length()))
+                        .isEqualTo(Arrays.asList(
+                                number * number * number * 7919,
+                                number % 7 == 0 ? null : number % 7 / 8.0,
+                                number == 50_000 ? 2_000_000 : (int) number % 40));
+            }
+            assertThat(rows.next()).isFalse();
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"0", "-1"})

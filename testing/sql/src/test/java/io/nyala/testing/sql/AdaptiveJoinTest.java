@@ -121,11 +121,13 @@ class AdaptiveJoinTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "facts a JOIN facts b ON a.tag_id = b.id - 1",
-        "facts a LEFT JOIN facts b ON nullif(a.tag_id, 0) = b.id * 2",
-        "facts a JOIN facts b ON a.tag_id::text = (b.id - 1)::text AND a.tag_id / 7 = (b.id - 1) / 7",
-        "facts a LEFT JOIN facts b ON a.tag_id * 2 + 5000000000 = b.id"})
+    @ValueSource(
+            strings = {
+                "facts a JOIN facts b ON a.tag_id = b.id - 1",
+                "facts a LEFT JOIN facts b ON nullif(a.tag_id, 0) = b.id * 2",
+                "facts a JOIN facts b ON a.tag_id::text = (b.id - 1)::text AND a.tag_id / 7 = (b.id - 1) / 7",
+                "facts a LEFT JOIN facts b ON a.tag_id * 2 + 5000000000 = b.id"
+            })
     void spreadsAFrequentKeyOverAllReceivers(String join) throws SQLException {
         String sql = "SELECT count(*), count(b.id), sum(a.note_id % (b.note_id + 1)) FROM " + join;
         List<List<String>> expectedRows = executeWithoutRevisions(sql);
