@@ -132,9 +132,9 @@ public final class LongWriters {
     /** Returns the digits as a little-endian word. Each step halves all groups of digits with one multiplication. */
     private static long formatEightDigits(long value) {
         long quads = value / 10_000 | (value % 10_000) << 32;
-        long hundreds = (quads * 10_486 >>> 20) & 0x7F_0000_007FL;
+        long hundreds = ((quads * 10_486) >>> 20) & 0x7F_0000_007FL;
         long pairs = hundreds | (quads - hundreds * 100) << 16;
-        long tens = (pairs * 103 >>> 10) & 0x000F_000F_000F_000FL;
+        long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
         return tens | (pairs - tens * 10) << 8 | 0x3030_3030_3030_3030L;
     }
 
