@@ -1,5 +1,8 @@
 package io.nyala.vector;
 
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
 import com.google.protobuf.ByteString;
 import io.nyala.vector.type.DataType;
 import java.nio.charset.StandardCharsets;
@@ -12,7 +15,9 @@ public final class BytesVectorBuilder extends VectorBuilder {
     /** Copies of one length have predictable branches, so shorter values are copied with the bytes after them, which later values overwrite. */
     private static final int PADDED_COPY_BYTES = 128;
 
-    private static final int MIN_PADDED_AVERAGE_BYTES = 10;
+    private static final int SHORT_COPY_BYTES = 24;
+    private static final int MAX_SHORT_AVERAGE_BYTES = 20;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private byte[] data = new byte[0];
     private int dataLength;
@@ -69,13 +74,17 @@ public final class BytesVectorBuilder extends VectorBuilder {
             position += length;
         }
         dataLength = position;
-        int minLength = byteCount > (long) MIN_PADDED_AVERAGE_BYTES * rowCount ? PADDED_COPY_BYTES : 0;
+        boolean hasShortValues = byteCount <= (long) MAX_SHORT_AVERAGE_BYTES * rowCount;
         byte[] sourceData = vector.data();
         for (int index = 0; index < rowCount; index++) {
             int from = Math.clamp(vector.starts()[rows[index]], 0, sourceData.length);
             int to = starts[size + index];
-            int paddedLength = Math.min(minLength, Math.min(sourceData.length - from, dataLength - to));
-            System.arraycopy(sourceData, from, data, to, Math.max(lengths[size + index], paddedLength));
+            int maxLength = Math.min(sourceData.length - from, dataLength - to);
+            if (hasShortValues && lengths[size + index] <= SHORT_COPY_BYTES && maxLength >= SHORT_COPY_BYTES) {
+                copyShortValue(sourceData, from, data, to);
+            } else {
+                System.arraycopy(sourceData, from, data, to, Math.max(lengths[size + index], Math.min(PADDED_COPY_BYTES, maxLength)));
+            }
         }
     }
 
@@ -92,8 +101,18 @@ public final class BytesVectorBuilder extends VectorBuilder {
         }
     }
 
+    private static void copyShortValue(byte[] source, int from, byte[] target, int to) {
+        for (int offset = 0; offset < SHORT_COPY_BYTES; offset += Long.BYTES) {
+            WORDS.set(target, to + offset, (long) WORDS.get(source, from + offset));
+        }
+    }
+
     private void setValue(int row, byte[] source, int start, int length) {
-        System.arraycopy(source, start, data, dataLength, length);
+        if (length <= SHORT_COPY_BYTES && start <= source.length - SHORT_COPY_BYTES && dataLength <= data.length - SHORT_COPY_BYTES) {
+            copyShortValue(source, start, data, dataLength);
+        } else {
+            System.arraycopy(source, start, data, dataLength, length);
+        }
         starts[row] = dataLength;
         lengths[row] = length;
         dataLength += length;

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.copy;
 
+import io.nyala.parquet.encoding.LittleEndian;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.nyala.vector.BytesVectorBuilder;
@@ -58,8 +59,7 @@ final class TextFieldParser implements FieldParser {
 
     private void parseField(int columnIndex, BytesVectorBuilder field) {
         int start = offset;
-        int end = start;
-        while (end < rowEnd && bytes[end] != delimiter && bytes[end] != quote) {
+        int end = skipOrdinaryBytes(start); while (end < rowEnd && bytes[end] != delimiter && bytes[end] != quote) {
             end++;
         }
         offset = end;
@@ -81,6 +81,19 @@ final class TextFieldParser implements FieldParser {
         } else {
             field.appendBytes(bytes, start, end - start);
         }
+    }
+
+    /** Returns an index up to rowEnd, with no delimiter or quote between start and it. Tests 8 bytes at a time. */
+    private int skipOrdinaryBytes(int start) {
+        int index = start;
+        for (; index < rowEnd && index <= bytes.length - Long.BYTES; index += Long.BYTES) {
+            long word = LittleEndian.getLong(bytes, index);
+            long matches = TextRowSplitter.markBytes(word, delimiter) | TextRowSplitter.markBytes(word, quote);
+            if (matches != 0) {
+                return Math.min(rowEnd, index + Long.numberOfTrailingZeros(matches) / Byte.SIZE);
+            }
+        }
+        return Math.min(rowEnd, index);
     }
 
     private boolean isNullText(int start, int end) {

@@ -124,7 +124,7 @@ final class TextRowSplitter implements RowSplitter {
     }
 
     /** Sets the high bit of the lowest byte of word that equals character, and of no lower byte. */
-    private static long markBytes(long word, int character) {
+    static long markBytes(long word, int character) {
         long difference = word ^ (LOW_BITS * character);
         return (difference - LOW_BITS) & ~difference & HIGH_BITS;
     }

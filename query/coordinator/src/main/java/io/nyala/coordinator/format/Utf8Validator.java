@@ -1,5 +1,6 @@
 package io.nyala.coordinator.format;
 
+import io.nyala.parquet.encoding.LittleEndian;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -18,11 +19,16 @@ public final class Utf8Validator {
 
     /** Whether every byte of the range is between 1 and 127. */
     public static boolean isAsciiText(byte[] bytes, int start, int length) {
-        int signBits = 0;
-        for (int index = start; index < start + length; index++) {
+        long signBits = 0;
+        int index = start;
+        for (; index <= start + length - Long.BYTES; index += Long.BYTES) {
+            long word = LittleEndian.getLong(bytes, index);
+            signBits |= word | (word - 0x0101_0101_0101_0101L);
+        }
+        for (; index < start + length; index++) {
             signBits |= bytes[index] - 1;
         }
-        return signBits >= 0;
+        return (signBits & 0x8080_8080_8080_8080L) == 0;
     }
 
     public static void checkText(byte[] bytes, int start, int length) {

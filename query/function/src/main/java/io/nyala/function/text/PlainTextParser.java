@@ -105,7 +105,7 @@ public final class PlainTextParser {
         int digitStart = isNegative ? start + 1 : start;
         int point = type.scale() == 0 ? end : findPoint(data, digitStart, end);
         int decimalCount = Math.max(0, end - point - 1);
-        int maxIntegerDigits = type.isFixedNumeric() ? Decimals.getIntegerDigits(type) : DataType.MAX_LONG_PRECISION;
+        int maxIntegerDigits = type.isFixedNumeric() ? Decimals.getIntegerDigits(type) : DataType.MAX_LONG_PRECISION + 1;
         if (point == digitStart || point - digitStart > maxIntegerDigits || decimalCount > type.scale()) {
             return NOT_PLAIN;
         }
@@ -156,15 +156,18 @@ public final class PlainTextParser {
                 + fraction * Decimals.getPowerOfTen(MAX_FRACTION_DIGITS - Math.max(0, end - fractionStart));
     }
 
-    /** Parses at most 18 digits. Returns 0 for an empty range, and -1 if a byte is not a digit. */
+    /** Parses at most 19 digits. Returns 0 for an empty range, and a negative number for another byte or an overflow. */
     private static long parseDigits(byte[] data, int start, int end) {
         long value = 0;
-        int signs = 0;
-        for (int index = start; index < end; index++) {
-            int digit = data[index] - '0';
-            signs |= digit | (9 - digit);
-            value = value * 10 + digit;
+        long invalidBits = 0;
+        for (int index = start; index < end; index += Long.BYTES) {
+            int digitCount = Math.min(end - index, Long.BYTES);
+            long digits = (Utf8.readWord(data, index) ^ 0x3030_3030_3030_3030L) << (Long.SIZE - Byte.SIZE * digitCount);
+            invalidBits |= (digits | (digits + 0x0606_0606_0606_0606L)) & 0xF0F0_F0F0_F0F0_F0F0L;
+            long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF_00FF_00FF_00FFL;
+            long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000_FFFF_0000_FFFFL;
+            value = value * Decimals.getPowerOfTen(digitCount) + (int) (quads * 10_000 + (quads >>> 32));
         }
-        return signs < 0 ? -1 : value;
+        return invalidBits == 0 ? value : -1;
     }
 }

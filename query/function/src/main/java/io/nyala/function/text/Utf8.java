@@ -117,7 +117,8 @@ public final class Utf8 {
                 if (candidate > lastStart) {
                     return -1;
                 }
-                if (areEqual(data, candidate, needle, needleStart, needleLength)) {
+                // The lowest candidate is exact for both compared bytes.
+ if (needleLength <= 2 || areEqual(data, candidate, needle, needleStart, needleLength)) {
                     return candidate;
                 }
             }
@@ -206,7 +207,7 @@ public final class Utf8 {
     }
 
     /** Bytes beyond the array are zero. */
-    private static long readWord(byte[] data, int index) {
+    static long readWord(byte[] data, int index) {
         if (index <= data.length - Long.BYTES) {
             return (long) WORDS.get(data, index);
         }
