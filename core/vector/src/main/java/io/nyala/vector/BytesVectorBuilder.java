@@ -1,10 +1,10 @@
 package io.nyala.vector;
 
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
 import com.google.protobuf.ByteString;
 import io.nyala.vector.type.DataType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -83,7 +83,12 @@ public final class BytesVectorBuilder extends VectorBuilder {
             if (hasShortValues && lengths[size + index] <= SHORT_COPY_BYTES && maxLength >= SHORT_COPY_BYTES) {
                 copyShortValue(sourceData, from, data, to);
             } else {
-                System.arraycopy(sourceData, from, data, to, Math.max(lengths[size + index], Math.min(PADDED_COPY_BYTES, maxLength)));
+                System.arraycopy(
+                        sourceData,
+                        from,
+                        data,
+                        to,
+                        Math.max(lengths[size + index], Math.min(PADDED_COPY_BYTES, maxLength)));
             }
         }
     }
@@ -108,7 +113,9 @@ public final class BytesVectorBuilder extends VectorBuilder {
     }
 
     private void setValue(int row, byte[] source, int start, int length) {
-        if (length <= SHORT_COPY_BYTES && start <= source.length - SHORT_COPY_BYTES && dataLength <= data.length - SHORT_COPY_BYTES) {
+        if (length <= SHORT_COPY_BYTES
+                && start <= source.length - SHORT_COPY_BYTES
+                && dataLength <= data.length - SHORT_COPY_BYTES) {
             copyShortValue(source, start, data, dataLength);
         } else {
             System.arraycopy(source, start, data, dataLength, length);

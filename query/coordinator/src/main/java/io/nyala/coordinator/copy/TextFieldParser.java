@@ -1,8 +1,8 @@
 package io.nyala.coordinator.copy;
 
-import io.nyala.parquet.encoding.LittleEndian;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.nyala.parquet.encoding.LittleEndian;
 import io.nyala.vector.BytesVectorBuilder;
 import java.util.Arrays;
 import java.util.List;
@@ -59,7 +59,8 @@ final class TextFieldParser implements FieldParser {
 
     private void parseField(int columnIndex, BytesVectorBuilder field) {
         int start = offset;
-        int end = skipOrdinaryBytes(start); while (end < rowEnd && bytes[end] != delimiter && bytes[end] != quote) {
+        int end = skipOrdinaryBytes(start);
+        while (end < rowEnd && bytes[end] != delimiter && bytes[end] != quote) {
             end++;
         }
         offset = end;

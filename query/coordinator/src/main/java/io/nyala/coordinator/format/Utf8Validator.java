@@ -1,11 +1,11 @@
 package io.nyala.coordinator.format;
 
-import io.nyala.parquet.encoding.LittleEndian;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.parquet.encoding.LittleEndian;
 
 /** Validation of text that arrives from clients. */
 public final class Utf8Validator {

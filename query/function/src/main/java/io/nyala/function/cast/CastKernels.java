@@ -162,7 +162,7 @@ public final class CastKernels {
         };
     }
 
-    private static BytesVector convertToJson(BytesVector input, TypeKind source, TypeKind target, int rowCount) {
+    public static BytesVector convertToJson(BytesVector input, TypeKind source, TypeKind target, int rowCount) {
         for (int row = 0; row < rowCount && !source.isJson(); row++) {
             if (!input.isNull(row)) {
                 EvaluationBudget.checkCancellation(input.lengths()[row]);

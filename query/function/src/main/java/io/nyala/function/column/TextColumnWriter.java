@@ -1,5 +1,7 @@
 package io.nyala.function.column;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.nyala.function.EvaluationBudget;
 import io.nyala.function.ValueLimits;
 import io.nyala.vector.BytesVector;
@@ -45,6 +47,11 @@ public final class TextColumnWriter {
     public void appendByte(int value) {
         reserveBytes(1);
         data[end++] = (byte) value;
+    }
+
+    public void appendString(String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        appendBytes(bytes, 0, bytes.length);
     }
 
     public void appendEntry(BytesVector source, int row) {

@@ -127,8 +127,8 @@ public final class SliceKernels {
     public static ListVector splitToArrays(FlatVector[] arguments, int rowCount) {
         BytesVector input = (BytesVector) arguments[0];
         BytesVector delimiters = (BytesVector) arguments[1];
-        IntArrayList starts = new IntArrayList();
-        IntArrayList lengths = new IntArrayList();
+        IntArrayList starts = new IntArrayList(4 * rowCount);
+        IntArrayList lengths = new IntArrayList(4 * rowCount);
         int[] fieldCounts = new int[rowCount];
         FieldConsumer collector = (start, length) -> {
             if (starts.size() % CHARGED_FIELD_COUNT == 0) {

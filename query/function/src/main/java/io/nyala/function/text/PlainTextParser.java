@@ -105,7 +105,8 @@ public final class PlainTextParser {
         int digitStart = isNegative ? start + 1 : start;
         int point = type.scale() == 0 ? end : findPoint(data, digitStart, end);
         int decimalCount = Math.max(0, end - point - 1);
-        int maxIntegerDigits = type.isFixedNumeric() ? Decimals.getIntegerDigits(type) : DataType.MAX_LONG_PRECISION + 1;
+        int maxIntegerDigits =
+                type.isFixedNumeric() ? Decimals.getIntegerDigits(type) : DataType.MAX_LONG_PRECISION + 1;
         if (point == digitStart || point - digitStart > maxIntegerDigits || decimalCount > type.scale()) {
             return NOT_PLAIN;
         }

@@ -118,7 +118,7 @@ public final class Utf8 {
                     return -1;
                 }
                 // The lowest candidate is exact for both compared bytes.
- if (needleLength <= 2 || areEqual(data, candidate, needle, needleStart, needleLength)) {
+                if (needleLength <= 2 || areEqual(data, candidate, needle, needleStart, needleLength)) {
                     return candidate;
                 }
             }

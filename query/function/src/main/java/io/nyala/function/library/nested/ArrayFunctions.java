@@ -7,6 +7,7 @@ import static io.nyala.common.SqlState.NULL_VALUE_NOT_ALLOWED;
 import io.nyala.common.NyalaException;
 import io.nyala.function.ValueLimits;
 import io.nyala.function.column.Vectors;
+import io.nyala.function.kernel.ArrayKernels;
 import io.nyala.function.kernel.BoxedSetFunction;
 import io.nyala.function.kernel.CallSite;
 import io.nyala.function.kernel.NestedKernels;
@@ -80,11 +81,7 @@ public final class ArrayFunctions {
                 .declareStable("$slice(T[], int4, int4) T[]", "array[lower:upper].")
                 .markInternal()
                 .markInfallible()
-                .evaluateRows(row -> {
-                    List<?> elements = row.getList(0);
-                    int end = Math.clamp(row.getLong(2), 0, elements.size());
-                    return new ArrayList<>(elements.subList(Math.clamp(row.getLong(1) - 1, 0, end), end));
-                });
+                .bindKernel(_ -> ArrayKernels::sliceArrays);
         FUNCTIONS
                 .declareStable("$any(any, T[], text, bool) bool", "value operator ANY (array).")
                 .markInternal()
@@ -134,24 +131,30 @@ public final class ArrayFunctions {
         FUNCTIONS
                 .declareStable("array_cat ||(T[], T[]) T[]", "Concatenation. NULL counts as an empty array.")
                 .acceptNulls()
-                .evaluateRows(row -> row.findValue(0) == null && row.findValue(1) == null
-                        ? null
-                        : concatenateLists(row.findValue(0), row.findValue(1)));
+                .bindKernel(site -> (arguments, rowCount) -> ArrayKernels.concatenateArrays(
+                        site.resultType().getElementType(), arguments[0], arguments[1], rowCount));
         FUNCTIONS
                 .declareStable("array_append ||(T[], T) T[]", "Appends an element.")
                 .acceptNulls()
-                .evaluateRows(row -> concatenateLists(row.findValue(0), Collections.singletonList(row.findValue(1))));
+                .bindKernel(site -> (arguments, rowCount) -> ArrayKernels.concatenateArrays(
+                        site.resultType().getElementType(),
+                        arguments[0],
+                        ArrayKernels.wrapElements(arguments[1], rowCount),
+                        rowCount));
         FUNCTIONS
                 .declareStable("array_prepend ||(T, T[]) T[]", "Prepends an element.")
                 .acceptNulls()
-                .evaluateRows(row -> concatenateLists(Collections.singletonList(row.findValue(0)), row.findValue(1)));
-        declareOnArray(
-                        "array_remove(T[], T) T[]",
-                        "Removes the elements that are not distinct from the value.",
-                        row -> row.getList(0).stream()
-                                .filter(element -> !isSearchedValue(element, row))
-                                .toList())
-                .markComparing();
+                .bindKernel(site -> (arguments, rowCount) -> ArrayKernels.concatenateArrays(
+                        site.resultType().getElementType(),
+                        ArrayKernels.wrapElements(arguments[0], rowCount),
+                        arguments[1],
+                        rowCount));
+        FUNCTIONS
+                .declareStable("array_remove(T[], T) T[]", "Removes the elements that are not distinct from the value.")
+                .acceptNulls()
+                .markComparing()
+                .bindKernel(site ->
+                        (arguments, rowCount) -> ArrayKernels.removeElements(site.getType(1), arguments, rowCount));
         declareOnArray(
                         "array_replace(T[], T, T) T[]",
                         "Replaces the elements that are not distinct from the second argument by the third.",
@@ -203,19 +206,14 @@ public final class ArrayFunctions {
                 .declareStable("&&(T[], T[]) bool", "Whether the arrays have an element in common.")
                 .markComparing()
                 .evaluateRows(row -> row.getList(0).stream().anyMatch(createMemberTest(row.getList(1))));
-        declareOnArray(
+        FUNCTIONS
+                .declareStable(
                         "array_position(T[], T, int4?) int4",
-                        "The first index of the value, optionally from an index, or NULL.",
-                        row -> {
-                            if (row.getCount() > 2 && row.findValue(2) == null) {
-                                throw new NyalaException(NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
-                            }
-                            return findPositions(row)
-                                    .filter(position -> position >= row.getInt(2, 1))
-                                    .findFirst()
-                                    .orElse(null);
-                        })
-                .markComparing();
+                        "The first index of the value, optionally from an index, or NULL.")
+                .acceptNulls()
+                .markComparing()
+                .bindKernel(site ->
+                        (arguments, rowCount) -> ArrayKernels.findPositions(site.getType(1), arguments, rowCount));
         declareOnArray(
                         "array_positions(T[], T) int4[]",
                         "All indexes of the value.",
@@ -316,12 +314,5 @@ public final class ArrayFunctions {
         Set<Object> members = new TreeSet<>(Values::compareValues);
         members.addAll(elements);
         return element -> element != null && members.contains(element);
-    }
-
-    private static List<Object> concatenateLists(@Nullable Object left, @Nullable Object right) {
-        List<Object> result = new ArrayList<>(left == null ? List.of() : (List<?>) left);
-        result.addAll(right == null ? List.of() : (List<?>) right);
-        ValueLimits.checkArrayLength(result.size());
-        return result;
     }
 }

@@ -6,7 +6,6 @@ import io.nyala.common.NyalaException;
 import io.nyala.function.kernel.BoxedSetFunction;
 import io.nyala.function.kernel.CallSite;
 import io.nyala.function.kernel.Row;
-import io.nyala.function.library.text.TextFunctions;
 import io.nyala.function.registry.Declaration;
 import io.nyala.function.registry.Declarations;
 import io.nyala.function.text.JsonPath.Step;
@@ -18,8 +17,6 @@ import io.nyala.vector.type.TypeKind;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Building json and jsonb values and reading their members. */
@@ -34,10 +31,10 @@ public final class JsonFunctions {
         }
         FUNCTIONS
                 .declareStable("row_to_json(record) json", "The record as a JSON object.")
-                .evaluateRows(row -> formatArgument(row, 0));
+                .bindKernel(site -> new JsonBuildKernel(site, JsonBuildKernel.Shape.VALUE));
         FUNCTIONS
                 .declareStable("array_to_json(T[]) json", "The array as JSON.")
-                .evaluateRows(row -> formatArgument(row, 0));
+                .bindKernel(site -> new JsonBuildKernel(site, JsonBuildKernel.Shape.VALUE));
     }
 
     private JsonFunctions() {}
@@ -109,30 +106,13 @@ public final class JsonFunctions {
         declareFunction(kind, "json_strip_nulls(json) json", "Removes the object members that are null, at any depth.")
                 .evaluateRows(row -> convertResult(kind, JsonText.removeNullMembers(row.getString(0))));
         declareFunction(kind, "to_json(any) json", "The value as JSON.")
-                .evaluateRows(row -> convertResult(kind, formatArgument(row, 0)));
+                .bindKernel(site -> new JsonBuildKernel(site, JsonBuildKernel.Shape.VALUE));
         declareFunction(kind, "json_build_array(any...?) json", "An array of the arguments.")
                 .acceptNulls()
-                .evaluateRows(row -> convertResult(
-                        kind,
-                        "["
-                                + TextFunctions.joinTexts(
-                                        ", ",
-                                        IntStream.range(0, row.getCount())
-                                                .mapToObj(index -> formatArgument(row, index)))
-                                + "]"));
+                .bindKernel(site -> new JsonBuildKernel(site, JsonBuildKernel.Shape.ARRAY));
         declareFunction(kind, "json_build_object(any...?) json", "An object of alternating keys and values.")
                 .acceptNulls()
-                .evaluateRows(row -> {
-                    if (row.getCount() % 2 != 0) {
-                        throw new NyalaException(
-                                INVALID_PARAMETER_VALUE, "argument list must have even number of elements");
-                    }
-                    Stream<String> members = IntStream.range(0, row.getCount() / 2)
-                            .mapToObj(pair ->
-                                    JsonText.formatKey(row.getType(2 * pair), row.findValue(2 * pair), row.getContext())
-                                            + " : " + formatArgument(row, 2 * pair + 1));
-                    return convertResult(kind, "{" + TextFunctions.joinTexts(", ", members) + "}");
-                });
+                .bindKernel(site -> new JsonBuildKernel(site, JsonBuildKernel.Shape.OBJECT));
     }
 
     private static void declareAccessors(TypeKind kind) {
@@ -150,10 +130,6 @@ public final class JsonFunctions {
                 .bindKernel(JsonFunctions::bindVariadicPath);
         declareFunction(kind, "json_extract_path_text(json, text...) text", "As json_extract_path, as text.")
                 .bindKernel(JsonFunctions::bindVariadicPath);
-    }
-
-    private static String formatArgument(Row row, int index) {
-        return JsonText.formatValue(row.getType(index), row.findValue(index), row.getContext());
     }
 
     private static List<Member> listMembers(Row row, String expectedType) {

@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class TextFunctions {
     public static final Declarations FUNCTIONS = new Declarations();
 
+    private static final int ASCII_CASE_BIT = 0x20;
+
     private static final byte[] SPACE = {' '};
 
     static {
@@ -141,7 +143,7 @@ public final class TextFunctions {
         FUNCTIONS
                 .declareStable(
                         "initcap(text) text", "Each word with an upper-case first letter and the rest in lower case.")
-                .evaluateRows(row -> capitalizeWords(row.getString(0)));
+                .writeRows(TextFunctions::capitalizeWords);
         FUNCTIONS
                 .declareStable(
                         "translate(text, text, text) text",
@@ -219,14 +221,26 @@ public final class TextFunctions {
         return true;
     }
 
-    private static String capitalizeWords(String text) {
-        StringBuilder result = new StringBuilder(text.length());
+    private static boolean capitalizeWords(Row row, TextColumnWriter output) {
+        byte[] data = row.getData(0);
         boolean isInWord = false;
-        for (int character : text.codePoints().toArray()) {
-            result.appendCodePoint(isInWord ? Character.toLowerCase(character) : Character.toUpperCase(character));
-            isInWord = CharacterClasses.isAlphanumeric(character);
+        for (int index = row.getStart(0), end = row.getEnd(0);
+                index < end;
+                index += data[index] >= 0 ? 1 : Utf8.getCharacterLength(data[index])) {
+            int character = data[index];
+            if (character >= 0) {
+                boolean isLetter = (char) ((character | ASCII_CASE_BIT) - 'a') < 26;
+                output.appendByte(
+                        !isLetter ? character : isInWord ? character | ASCII_CASE_BIT : character & ~ASCII_CASE_BIT);
+                isInWord = isLetter || (char) (character - '0') < 10;
+            } else {
+                character = Utf8.decodeCharacter(data, index, end);
+                output.appendString(Character.toString(
+                        isInWord ? Character.toLowerCase(character) : Character.toUpperCase(character)));
+                isInWord = CharacterClasses.isAlphanumeric(character);
+            }
         }
-        return result.toString();
+        return true;
     }
 
     private static String translateCharacters(Row row) {

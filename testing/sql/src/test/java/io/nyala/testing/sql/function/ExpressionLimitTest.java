@@ -61,7 +61,7 @@ class ExpressionLimitTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "initcap(" + LONG_TEXT + ")",
+                "translate(" + LONG_TEXT + ", 'a', 'b')",
                 "string_to_array(repeat('a', 4000000 + i), NULL)",
                 "regexp_match(" + LONG_TEXT + ", '((((((((((((.*))))))))))))')",
                 "array_fill(repeat('a', 1000), ARRAY[1000000 + i])",
