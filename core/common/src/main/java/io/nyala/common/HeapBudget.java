@@ -31,7 +31,11 @@ public enum HeapBudget {
     PENDING_COMMITS(32),
     PREPARED_PLAN_CACHE(200),
     /** The result rows that have been encoded ahead for all clients. */
-    ENCODED_RESULTS(128);
+    ENCODED_RESULTS(128),
+    /** The identities of the files of indexed tables. */
+    INDEX_MANIFEST_CACHE(50),
+    /** The postings that are sorted at once for a shard of an index. */
+    INDEX_RUN(64, 0, 32 << 20);
 
     private final long limitBytes;
 

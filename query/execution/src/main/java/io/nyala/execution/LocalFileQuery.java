@@ -16,11 +16,11 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /** Runs plans over one local file as background queries of this worker, each on one thread at a time. */
-public record LocalFileQuery(ExecutionEngine engine, ScanSplit split) implements EntryBuilder.FileQuery {
+public record LocalFileQuery(ExecutionEngine engine) implements EntryBuilder.FileQuery {
     private static final QueryShare SHARE = new QueryShare(ShareOwner.SYSTEM, true, 0, Long.MAX_VALUE, Long.MAX_VALUE);
 
     @Override
-    public void runPlan(PlanNode root, ZoneId zone, Predicate<Batch> consumer) {
+    public void runPlan(PlanNode root, ScanSplit split, ZoneId zone, Predicate<Batch> consumer) {
         FragmentAssignment assignment = new FragmentAssignment(
                 new Fragment(0, root, Fragment.Placement.COORDINATOR, Fragment.Output.RESULT, List.of(), 0, 0),
                 Map.of(0, List.of(split)),

@@ -1,13 +1,20 @@
 package io.nyala.optimizer;
 
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** One statement's access to the rollups of tables. */
+/** One statement's access to the rollups and indexes of tables. */
 public interface DerivedData {
     DerivedData NONE = _ -> List.of();
 
     List<Rollup> listRollups(int tableId);
+
+    /** Returns an index of a column, if the column has that type in the statement's snapshot. */
+    default @Nullable TableIndex findIndex(int tableId, int columnId, DataType type) {
+        return null;
+    }
 
     /** Receives the reason for which an aggregate over the table of rollup cannot use it. */
     default void recordMismatch(Rollup rollup, Supplier<String> reason) {}

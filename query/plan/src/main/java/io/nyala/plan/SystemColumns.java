@@ -9,6 +9,9 @@ public final class SystemColumns {
     /** The index of the row in its file. */
     public static final int ROW_INDEX = -2;
 
+    /** The precision with which an index locates rows, and with which a condition on ROW_INDEX skips them. */
+    public static final int BLOCK_ROW_COUNT = 1024;
+
     private static final int FIRST_ROLLUP_COLUMN = -1000;
 
     private SystemColumns() {}

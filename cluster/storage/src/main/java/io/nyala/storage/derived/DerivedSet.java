@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class DerivedSet {
     private static final Logger LOG = LoggerFactory.getLogger(DerivedSet.class);
     private static final long TARGET_FILE_BYTES = 8 << 20;
-    private static final int FOOTER_BYTES_PER_ENTRY = 50;
+    private static final int FOOTER_BYTES_PER_ENTRY = 20;
     /** This many files of similar size are merged. */
     private static final int MERGE_FACTOR = 8;
 
@@ -58,6 +58,10 @@ public final class DerivedSet {
 
     public @Nullable DerivedEntry findEntry(ByteString sourceKey) {
         return entriesBySourceKey.get(sourceKey);
+    }
+
+    public List<ByteString> listSourceKeys() {
+        return List.copyOf(entriesBySourceKey.keySet());
     }
 
     /** Returns the verified content of entry. If it cannot be read, the result is empty and the entry is dropped. */
@@ -96,7 +100,7 @@ public final class DerivedSet {
      */
     public void addEntry(ByteString sourceKey, long rowCount, @Nullable ByteString content) throws IOException {
         pendingEntries.add(new PendingEntry(sourceKey, rowCount, content));
-        pendingBytes += FOOTER_BYTES_PER_ENTRY + (content == null ? 0 : content.size());
+        pendingBytes += FOOTER_BYTES_PER_ENTRY + sourceKey.size() + (content == null ? 0 : content.size());
         if (pendingBytes >= TARGET_FILE_BYTES) {
             flushEntries();
         }
@@ -158,7 +162,8 @@ public final class DerivedSet {
     }
 
     private static long countBytes(Stream<DerivedEntry> entries) {
-        return entries.mapToLong(entry -> FOOTER_BYTES_PER_ENTRY + entry.length())
+        return entries.mapToLong(
+                        entry -> FOOTER_BYTES_PER_ENTRY + entry.sourceKey().size() + entry.length())
                 .sum();
     }
 

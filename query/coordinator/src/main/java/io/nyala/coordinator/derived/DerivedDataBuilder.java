@@ -1,7 +1,12 @@
 package io.nyala.coordinator.derived;
 
 import com.google.protobuf.ByteString;
+import io.nyala.common.NyalaException;
+import io.nyala.coordinator.index.IndexCatalog;
+import io.nyala.coordinator.index.IndexServer;
+import io.nyala.coordinator.index.LocalShards;
 import io.nyala.execution.derived.EntryBuilder;
+import io.nyala.execution.index.IndexLayout;
 import io.nyala.execution.rollup.RollupBuilder;
 import io.nyala.execution.rollup.RollupLayout;
 import io.nyala.execution.scan.ScanSplit;
@@ -12,6 +17,7 @@ import io.nyala.metadata.object.ObjectKind;
 import io.nyala.optimizer.Rollup;
 import io.nyala.runtime.proto.DerivedStatus;
 import io.nyala.runtime.proto.DerivedStatusResponse;
+import io.nyala.storage.derived.DerivedSet;
 import io.nyala.storage.derived.DerivedStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,6 +39,8 @@ final class DerivedDataBuilder implements AutoCloseable {
 
     private final DerivedDataService.Environment environment;
     private final RollupCatalog rollups;
+    private final IndexCatalog indexes;
+    private final LocalShards shards;
     private final DerivedStore store;
     private final Thread thread = Thread.ofVirtual().name("derived-data").unstarted(this::runPasses);
     private final Semaphore wakeups = new Semaphore(0);
@@ -43,10 +51,21 @@ final class DerivedDataBuilder implements AutoCloseable {
     private volatile DerivedStatusResponse statuses = DerivedStatusResponse.getDefaultInstance();
     private volatile boolean isClosed;
 
-    DerivedDataBuilder(DerivedDataService.Environment environment, RollupCatalog rollups, DerivedStore store) {
+    DerivedDataBuilder(
+            DerivedDataService.Environment environment,
+            RollupCatalog rollups,
+            IndexServer indexes,
+            DerivedStore store) {
+        this.indexes = indexes.getCatalog();
+        shards = new LocalShards(indexes, store);
         this.environment = environment;
         this.rollups = rollups;
         this.store = store;
+    }
+
+    @Nullable
+    DerivedSet findSet(ByteString digest) {
+        return store.findSet(digest);
     }
 
     void startThread() {
@@ -97,30 +116,51 @@ final class DerivedDataBuilder implements AutoCloseable {
                 DerivedStatusResponse.newBuilder().setMetadataVersion(snapshot.getVersion());
         Set<ByteString> digests = new HashSet<>();
         for (CatalogObject object : snapshot.getObjects().getObjectsById().values()) {
-            if (object.kind() == ObjectKind.ROLLUP && !isClosed) {
-                RollupCatalog.Derivation derivation = rollups.deriveRollup(snapshot, object);
-                Rollup rollup = derivation.rollup();
-                response.putStatusesByObjectId(
-                        object.id(),
-                        rollup == null
-                                ? DerivedStatus.newBuilder()
-                                        .setError(derivation.error())
-                                        .build()
-                                : updateSet(
-                                        snapshot,
-                                        object,
-                                        new RollupBuilder(RollupLayout.getLayout(rollup.encodedDefinition())),
-                                        digests));
+            DerivedStatus status = isClosed ? null : updateObject(snapshot, object, digests);
+            if (status != null) {
+                response.putStatusesByObjectId(object.id(), status);
             }
         }
+        digests.addAll(shards.retainShards(digests));
         if (!digests.equals(retainedDigests) && !isClosed) {
             maintainersByDigest.keySet().retainAll(digests);
             retainedDigests = digests;
             store.retainSets(digests);
         }
         statuses = response.build();
-        return response.getStatusesByObjectIdMap().values().stream()
-                .anyMatch(status -> status.getPendingFileCount() > 0);
+        return shards.takeBacklog()
+                || maintainersByDigest.values().stream()
+                        .anyMatch(maintainer -> maintainer.getStatus().getPendingFileCount() > 0);
+    }
+
+    /** Returns null if object has no derived data. Otherwise adds its digest to digests. */
+    private @Nullable DerivedStatus updateObject(
+            MetadataSnapshot snapshot, CatalogObject object, Set<ByteString> digests) {
+        try {
+            if (object.kind() == ObjectKind.ROLLUP) {
+                RollupCatalog.Derivation derivation = rollups.deriveRollup(snapshot, object);
+                Rollup rollup = derivation.rollup();
+                return rollup == null
+                        ? DerivedStatus.newBuilder()
+                                .setError(derivation.error())
+                                .build()
+                        : updateSet(
+                                snapshot,
+                                object,
+                                new RollupBuilder(RollupLayout.getLayout(rollup.encodedDefinition())),
+                                digests);
+            }
+            IndexLayout layout = indexes.findLayout(snapshot, object);
+            if (layout == null) {
+                return null;
+            }
+            DerivedStatus status = updateSet(snapshot, object, layout, digests);
+            return shards.updateShards(snapshot, layout).stream().reduce(status, DerivedDataService::addStatuses);
+        } catch (IOException | NyalaException e) {
+            return DerivedStatus.newBuilder()
+                    .setError("cannot write: " + e.getMessage())
+                    .build();
+        }
     }
 
     private DerivedStatus updateSet(

@@ -1,5 +1,7 @@
 package io.nyala.coordinator.derived;
 
+import io.nyala.coordinator.index.IndexCluster;
+import io.nyala.coordinator.index.IndexServer;
 import io.nyala.execution.ExecutionEngine;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerState;
@@ -27,7 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's part in rollups: it derives their definitions, builds its share of them, and collects their state. Thread-safe. */
+/** A worker's part in rollups and indexes: it derives their definitions, builds its share of them, and collects their state. Thread-safe. */
 public final class DerivedDataService {
     private static final int STATUS_MESSAGE = 170;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
@@ -35,6 +37,7 @@ public final class DerivedDataService {
     private final Environment environment;
     private final RollupCatalog rollups = new RollupCatalog();
     private final Map<Integer, DerivedStatus> usesByObjectId = new ConcurrentHashMap<>();
+    private final IndexServer indexes;
     private volatile @Nullable DerivedDataBuilder builder;
 
     public record Environment(
@@ -46,19 +49,28 @@ public final class DerivedDataService {
 
     public DerivedDataService(Environment environment) {
         this.environment = environment;
+        indexes = new IndexServer(
+                new IndexCluster(environment.transport, environment.membership, environment.metadata), digest -> {
+                    DerivedDataBuilder current = builder;
+                    return current == null ? null : current.findSet(digest);
+                });
         environment.transport.registerHandler(STATUS_MESSAGE, message -> message.respond(getLocalStatuses()));
     }
 
     /** Closing the result stops the building. */
     public AutoCloseable startBuilding(DerivedStore store) {
-        DerivedDataBuilder newBuilder = new DerivedDataBuilder(environment, rollups, store);
+        DerivedDataBuilder newBuilder = new DerivedDataBuilder(environment, rollups, indexes, store);
         builder = newBuilder;
         newBuilder.startThread();
         return newBuilder;
     }
 
-    public RollupCatalog getRollups() {
+    RollupCatalog getRollups() {
         return rollups;
+    }
+
+    IndexServer getIndexes() {
+        return indexes;
     }
 
     /** Counts an execution of plan for the rollups that it reads. */
@@ -135,7 +147,7 @@ public final class DerivedDataService {
                 .build();
     }
 
-    private static DerivedStatus addStatuses(DerivedStatus left, DerivedStatus right) {
+    static DerivedStatus addStatuses(DerivedStatus left, DerivedStatus right) {
         return DerivedStatus.newBuilder()
                 .setFileCount(left.getFileCount() + right.getFileCount())
                 .setCoveredFileCount(left.getCoveredFileCount() + right.getCoveredFileCount())

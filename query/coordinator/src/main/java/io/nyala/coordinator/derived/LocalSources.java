@@ -82,7 +82,7 @@ final class LocalSources {
                         manifest.getFile(index),
                         newTable.getColumnMapping(manifest.getColumnMappingId(index)),
                         List.of());
-                sources.splitsBySourceKey.put(builder.computeSourceKey(split), split);
+                builder.listSourceKeys(split).forEach(key -> sources.splitsBySourceKey.put(key, split));
             }
         }
         return sources;

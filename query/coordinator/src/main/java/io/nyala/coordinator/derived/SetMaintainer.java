@@ -131,7 +131,7 @@ final class SetMaintainer {
             return new Outcome(sourceKey, null, "a replica has not been confirmed yet");
         }
         try {
-            EntryBuilder.Content content = builder.buildEntry(split, new LocalFileQuery(engine, split));
+            EntryBuilder.Content content = builder.buildEntry(sourceKey, split, new LocalFileQuery(engine));
             return new Outcome(
                     sourceKey, content, content.bytes() == null ? "a file has too many distinct keys" : null);
         } catch (NyalaException e) {

@@ -1,23 +1,66 @@
 package io.nyala.coordinator.derived;
 
+import io.nyala.coordinator.index.IndexClient;
+import io.nyala.execution.index.IndexLayout;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.object.CatalogObject;
 import io.nyala.optimizer.DerivedData;
 import io.nyala.optimizer.Rollup;
+import io.nyala.optimizer.TableIndex;
+import io.nyala.runtime.setting.SessionSettings;
+import io.nyala.runtime.setting.Setting;
+import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The rollups that one statement may use, and the reasons for which it has not. Confined to the statement's thread. */
+/** The rollups and indexes that one statement may use. Confined to the statement's thread. */
 public record StatementDerivedData(
-        RollupCatalog catalog, MetadataSnapshot snapshot, Map<String, Supplier<String>> mismatchesByName)
+        DerivedDataService service,
+        MetadataSnapshot snapshot,
+        SessionSettings settings,
+        Map<String, Supplier<String>> notesByPrefix)
         implements DerivedData {
     @Override
     public List<Rollup> listRollups(int tableId) {
-        return catalog.listRollups(snapshot, tableId);
+        return settings.isEnabled(Setting.USE_ROLLUPS)
+                ? service.getRollups().listRollups(snapshot, tableId)
+                : List.of();
     }
 
     @Override
     public void recordMismatch(Rollup rollup, Supplier<String> reason) {
-        mismatchesByName.putIfAbsent(rollup.name(), reason);
+        notesByPrefix.putIfAbsent("Rollup " + rollup.name() + " does not match: ", reason);
+    }
+
+    @Override
+    public @Nullable TableIndex findIndex(int tableId, int columnId, DataType type) {
+        for (CatalogObject object : snapshot.getObjects().listChildren(tableId)) {
+            IndexLayout layout = object.columnIds().indexOf(columnId) == 0
+                    ? service.getIndexes().getCatalog().findLayout(snapshot, object)
+                    : null;
+            if (layout != null && layout.type().equals(type) && settings.isEnabled(Setting.USE_INDEXES)) {
+                return (table, manifests, keys) -> recordLookup(
+                        object, new IndexClient(service.getIndexes(), layout).findCandidates(table, manifests, keys));
+            }
+        }
+        return null;
+    }
+
+    private List<TableIndex.Candidates> recordLookup(CatalogObject index, List<TableIndex.Candidates> candidates) {
+        service.recordUse(index);
+        notesByPrefix.put(
+                "Index " + index.name() + ": ",
+                () -> "files with a key: %d, files not covered: %d"
+                        .formatted(
+                                candidates.stream()
+                                        .mapToInt(files -> files.blocksByFile().size())
+                                        .sum(),
+                                candidates.stream()
+                                        .mapToInt(
+                                                files -> files.uncoveredFiles().cardinality())
+                                        .sum()));
+        return candidates;
     }
 }

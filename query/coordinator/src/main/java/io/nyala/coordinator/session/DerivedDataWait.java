@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Delays the acknowledgement of a commit until the rollups that it has created are built. */
+/** Delays the acknowledgement of a commit until the rollups and indexes that it has created are built. */
 final class DerivedDataWait {
     private static final long MIN_POLL_MILLIS = 5;
     private static final long MAX_POLL_MILLIS = 500;
@@ -22,7 +22,8 @@ final class DerivedDataWait {
     static List<CatalogObject> listCreatedObjects(List<Change> changes) {
         List<CatalogObject> objects = new ArrayList<>();
         for (Change change : changes) {
-            if (change instanceof Change.CreateObject(CatalogObject object) && object.kind() == ObjectKind.ROLLUP) {
+            if (change instanceof Change.CreateObject(CatalogObject object)
+                    && (object.kind() == ObjectKind.ROLLUP || object.kind() == ObjectKind.INDEX)) {
                 objects.add(object);
             }
         }
@@ -60,8 +61,11 @@ final class DerivedDataWait {
     private static void reportCoverage(Session session, CatalogObject object, DerivedStatus status) {
         if (status.getCoveredFileCount() < status.getFileCount()) {
             session.sendNotice(Notice.ofInformation(
-                    "%s covers %d of %d file replicas, and queries scan the others; system.rollups has the reason"
-                            .formatted(object.formatName(), status.getCoveredFileCount(), status.getFileCount())));
+                    "%s covers %d%% of its files, and queries scan the others; system.%s has the reason"
+                            .formatted(
+                                    object.formatName(),
+                                    100 * status.getCoveredFileCount() / status.getFileCount(),
+                                    object.kind() == ObjectKind.ROLLUP ? "rollups" : "indexes")));
         }
     }
 }

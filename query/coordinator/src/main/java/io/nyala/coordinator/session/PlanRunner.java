@@ -51,7 +51,7 @@ public final class PlanRunner implements SourceQuery.Runner {
     private final Session session;
     private final @Nullable PreparedStatement prepared;
     private final Set<Integer> readTableIds = new HashSet<>();
-    private final Map<String, Supplier<String>> mismatchesByRollupName = new TreeMap<>();
+    private final Map<String, Supplier<String>> derivedDataNotes = new TreeMap<>();
 
     PlanRunner(StatementContext statement, Session session, @Nullable PreparedStatement prepared) {
         this.statement = statement;
@@ -97,17 +97,18 @@ public final class PlanRunner implements SourceQuery.Runner {
                 services.queryMemoryBytes(),
                 session.getSettings().getDisabledRules(),
                 planScope.getSnapshot().getObjects().getObjectsById().isEmpty()
-                                || !session.getSettings().isEnabled(Setting.USE_ROLLUPS)
                         ? DerivedData.NONE
                         : new StatementDerivedData(
-                                services.derivedData().getRollups(), planScope.getSnapshot(), mismatchesByRollupName));
+                                services.derivedData(),
+                                planScope.getSnapshot(),
+                                session.getSettings(),
+                                derivedDataNotes));
     }
 
-    /** Returns the lines of EXPLAIN that tell why the statement's aggregates have not used a rollup. */
-    public List<String> describeUnusedRollups() {
-        return mismatchesByRollupName.entrySet().stream()
-                .map(entry -> "Rollup %s does not match: %s"
-                        .formatted(entry.getKey(), entry.getValue().get()))
+    /** Returns the lines of EXPLAIN about the statement's index lookups and unused rollups. */
+    public List<String> listDerivedDataNotes() {
+        return derivedDataNotes.entrySet().stream()
+                .map(entry -> entry.getKey() + entry.getValue().get())
                 .toList();
     }
 

@@ -13,25 +13,36 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** system.rollups. It lists those of the tables of which the role may read every row. */
+/** system.rollups and system.indexes. They list those of the tables of which the role may read every row. */
 final class DerivedDataTables {
     private record Row(CatalogObject object, TableMetadata table, DerivedStatus status) {}
 
     private DerivedDataTables() {}
 
     static List<SystemTable<?>> defineTables() {
-        return List.of(defineTable("rollups", "rollup_name", ObjectKind.ROLLUP)
-                .addColumns(
-                        "rows_per_group float8",
-                        row -> divideCounts(row.status.getSourceRowCount(), row.status.getStoredRowCount()))
-                .addColumns(
-                        "definition text",
-                        row -> RollupQuery.decodeQuery(row.object.definition()).text())
-                .addColumns(
-                        "time_zone text",
-                        row -> RollupQuery.decodeQuery(row.object.definition())
-                                .zone()
-                                .getId()));
+        return List.of(
+                defineTable("rollups", "rollup_name", ObjectKind.ROLLUP)
+                        .addColumns(
+                                "rows_per_group float8",
+                                row -> divideCounts(row.status.getSourceRowCount(), row.status.getStoredRowCount()))
+                        .addColumns(
+                                "definition text",
+                                row -> RollupQuery.decodeQuery(row.object.definition())
+                                        .text())
+                        .addColumns(
+                                "time_zone text",
+                                row -> RollupQuery.decodeQuery(row.object.definition())
+                                        .zone()
+                                        .getId()),
+                defineTable("indexes", "index_name", ObjectKind.INDEX)
+                        .addColumns(
+                                "column_name text",
+                                row -> row.table.getColumns().stream()
+                                        .filter(column -> column.id()
+                                                == row.object.columnIds().getFirst())
+                                        .findFirst()
+                                        .orElseThrow()
+                                        .name()));
     }
 
     private static SystemTable<Row> defineTable(String tableName, String nameColumn, ObjectKind kind) {

@@ -5,6 +5,7 @@ import io.nyala.execution.scan.ScanSplit;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.Batch;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +19,14 @@ public interface EntryBuilder {
     /** Runs a plan whose only scan reads one file, and blocks until it has ended. */
     interface FileQuery {
         /** @param consumer is called by one thread at a time, and returns false if it needs no more rows */
-        void runPlan(PlanNode root, ZoneId zone, Predicate<Batch> consumer);
+        void runPlan(PlanNode root, ScanSplit split, ZoneId zone, Predicate<Batch> consumer);
     }
 
     /** Returns the argument for DerivedStore.openSet. */
     ByteString getDigest();
 
-    ByteString computeSourceKey(ScanSplit split);
+    /** Returns the key of each entry of a file. */
+    List<ByteString> listSourceKeys(ScanSplit split);
 
-    Content buildEntry(ScanSplit split, FileQuery query);
+    Content buildEntry(ByteString sourceKey, ScanSplit split, FileQuery query);
 }

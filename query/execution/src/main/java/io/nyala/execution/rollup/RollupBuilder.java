@@ -32,16 +32,16 @@ public record RollupBuilder(RollupLayout layout) implements EntryBuilder {
     }
 
     @Override
-    public ByteString computeSourceKey(ScanSplit split) {
-        return layout.computeSourceKey(split);
+    public List<ByteString> listSourceKeys(ScanSplit split) {
+        return List.of(layout.computeSourceKey(split));
     }
 
     @Override
-    public EntryBuilder.Content buildEntry(ScanSplit split, EntryBuilder.FileQuery query) {
+    public EntryBuilder.Content buildEntry(ByteString sourceKey, ScanSplit split, EntryBuilder.FileQuery query) {
         GroupEncoder encoder = new GroupEncoder(
                 layout.definition().keys().stream().map(Expression::type).toList(),
                 Math.max(MIN_GROUP_LIMIT, split.file().getPhysicalRowCount() / 2));
-        query.runPlan(createPlan(), layout.definition().zone(), encoder::addGroups);
+        query.runPlan(createPlan(), split, layout.definition().zone(), encoder::addGroups);
         return encoder.isWithinLimits()
                 ? new EntryBuilder.Content(encoder.groupCount, encoder.content)
                 : EntryBuilder.Content.SKIPPED;

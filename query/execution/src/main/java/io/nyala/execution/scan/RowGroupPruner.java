@@ -7,6 +7,7 @@ import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.UncachedRangeException;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.read.RowSelection;
+import io.nyala.plan.KeyLookup;
 import io.nyala.vector.ValueBounds;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,9 @@ import java.util.Map;
 final class RowGroupPruner {
     /** Reading a page index costs about as much as decoding a column of fewer rows. */
     private static final int MIN_PAGE_INDEX_ROW_COUNT = 32_768;
+
+    /** With more keys, nearly every Bloom filter has a false positive. */
+    private static final int MAX_KEY_COUNT = 1000;
 
     private final ScanColumnSource[] columns;
     private final ValueBounds[] columnBounds;
@@ -32,7 +36,7 @@ final class RowGroupPruner {
         this.columns = columns;
         columnBounds = new ValueBounds[columns.length];
         for (ScanPredicate predicate : program.rowPredicates) {
-            keyLookups.addAll(KeyLookup.findLookups(predicate.condition(), program.columns));
+            keyLookups.addAll(KeyLookup.findLookups(predicate.condition(), program.columns, MAX_KEY_COUNT));
         }
     }
 

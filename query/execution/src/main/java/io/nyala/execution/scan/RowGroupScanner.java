@@ -207,6 +207,9 @@ final class RowGroupScanner {
     private boolean startPart(RowGroupPart part) {
         openPart = null;
         activeSteps.clear();
+        for (ScanColumnSource column : columns) {
+            column.setFirstRowIndex(part.firstRowIndex);
+        }
         steps.sort(Comparator.comparingDouble(FilterStep::getRank));
         if (input == null) {
             activeSteps.addAll(steps);
@@ -236,9 +239,7 @@ final class RowGroupScanner {
     private boolean openColumns(RowGroupPart part) {
         part.nextRow = getRows(part).findNextRow(part.nextRow);
         maxStepRowCount = WIDE_STEP_ROW_COUNT;
-        for (ScanColumnSource column : columns) {
-            column.setFirstRowIndex(part.firstRowIndex);
-        }
+
         if (input != null && !part.isFinished()) {
             boolean readsAllRows = part.nextRow == 0 && getRows(part).getRangeEnd(0) == part.rowGroup.rowCount();
             for (ScanColumnSource column : columns) {

@@ -19,6 +19,7 @@ import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One scan column in the current file: a stored column, a partition value, or NULL if the file predates the column. */
@@ -89,11 +90,17 @@ final class ScanColumnSource {
             return getReader().getBounds(rowGroup);
         }
         return column.tableColumnId() == SystemColumns.ROW_INDEX
-                ? ValueBounds.UNKNOWN
+                ? getRowIndexBounds(0, rowGroup.rowCount()).bounds()
                 : ValueBounds.ofValue(constantValue);
     }
 
     List<ValueBounds.OfPage> readPageBounds(ParquetInput input, RowGroup rowGroup) {
+        if (column.tableColumnId() == SystemColumns.ROW_INDEX) {
+            return IntStream.iterate(0, row -> row < rowGroup.rowCount(), row -> row + SystemColumns.BLOCK_ROW_COUNT)
+                    .mapToObj(row ->
+                            getRowIndexBounds(row, Math.min(rowGroup.rowCount(), row + SystemColumns.BLOCK_ROW_COUNT)))
+                    .toList();
+        }
         return constant == null ? getReader().readPageBounds(input, rowGroup) : List.of();
     }
 
@@ -148,5 +155,10 @@ final class ScanColumnSource {
 
     private ColumnReader getReader() {
         return Objects.requireNonNull(reader);
+    }
+
+    private ValueBounds.OfPage getRowIndexBounds(int firstRow, int endRow) {
+        return new ValueBounds.OfPage(
+                firstRow, endRow, ValueBounds.ofRange(firstRowIndex + firstRow, firstRowIndex + endRow - 1, false));
     }
 }

@@ -108,7 +108,8 @@ final class FragmentBuilder {
         int nodeCount = scan == plannedScan
                 ? costModel.estimateScanNodeCount(files.size())
                 : estimator.estimateNode(plannedScan).nodeCount();
-        return new Branch(node, Placement.SOURCE, 0, nodeCount, Branch.ANY_GROUP);
+        return new Branch(
+                pruner.getIndexes().restrictRows(node, scan, pruned), Placement.SOURCE, 0, nodeCount, Branch.ANY_GROUP);
     }
 
     /** Brings all rows to the coordinator. */

@@ -62,6 +62,8 @@ public final class KeyQueryPlanner {
 
     /** The selectivity of a build side is too uncertain to decide by, so its query must cost almost nothing. */
     private static final double MIN_SCAN_COST_RATIO = 20;
+    /** An index is used only for keys that exclude most of its table. */
+    private static final double MIN_INDEXED_SCAN_COST_RATIO = 3;
 
     /** On fewer nodes, a runtime filter that reaches the scan within its fragment saves nearly as much. */
     private static final int MIN_PRUNED_NODE_COUNT = 16;
@@ -153,9 +155,13 @@ public final class KeyQueryPlanner {
         double scanNanos = targets.stream()
                 .mapToDouble(target -> state.planCost().estimatePlan(target.scan()))
                 .sum();
+        double minRatio = operator == ComparisonOperator.EQUAL
+                        && targets.stream().anyMatch(target -> hasIndex(join.right(), target))
+                ? MIN_INDEXED_SCAN_COST_RATIO
+                : MIN_SCAN_COST_RATIO;
         if (targets.isEmpty()
-                || !context.acceptsRewrite(scanNanos >= MIN_SCAN_COST_RATIO * QUERY_NANOS
-                        && scanNanos >= MIN_SCAN_COST_RATIO * (QUERY_NANOS + state.estimateStatementCost(join.right()))
+                || !context.acceptsRewrite(scanNanos >= minRatio * QUERY_NANOS
+                        && scanNanos >= minRatio * (QUERY_NANOS + state.estimateStatementCost(join.right()))
                         && maySelect(join))) {
             return;
         }
@@ -283,7 +289,11 @@ public final class KeyQueryPlanner {
             List<FilterTarget> targets = candidate.condition instanceof KeyQueryCondition.Threshold
                             || candidate.condition instanceof KeyQueryCondition.AnyValues
                     ? candidate.targets
-                    : Plans.filterList(candidate.targets, target -> context.acceptsRewrite(gainsFromPruning(target)));
+                    : Plans.filterList(
+                            candidate.targets,
+                            target -> context.acceptsRewrite(gainsFromPruning(target)
+                                    || (candidate.condition instanceof Membership
+                                            && hasIndex(candidate.source, target))));
             if (!targets.isEmpty()) {
                 queries.add(new ScanRestriction(
                         createQuery(candidate), candidate.condition, candidate.value.type(), targets, state));
@@ -299,6 +309,16 @@ public final class KeyQueryPlanner {
                 ? candidate.source
                 : PruneColumns.pruneTree(new Project(candidate.source, List.of(value), List.of(candidate.value)));
         return new Fragmenter(state).createFragments(candidate.condition.createQuery(values, state.getAllocator()));
+    }
+
+    private boolean hasIndex(PlanNode keyRows, FilterTarget target) {
+        return state.pruner()
+                        .getIndexes()
+                        .findIndex(
+                                state.pruner().pruneScan(target.scan()),
+                                target.getScanColumn(),
+                                state.estimator().estimateNode(keyRows).rowCount())
+                != null;
     }
 
     private boolean gainsFromPruning(FilterTarget target) {

@@ -9,6 +9,7 @@ import io.nyala.metadata.file.ScanFile;
 import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.ScanFiles;
+import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.rule.ExpressionSimplifier;
 import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.Plans;
@@ -56,7 +57,7 @@ record ScanRestriction(
 
     /** Replaces the files of scan in scans. */
     private TableScan restrictScan(TableScan scan, List<List<Object>> rows, List<ScanFiles> scans) {
-        List<Expression> conjuncts = new ArrayList<>(splitConjuncts(scan.filter()));
+        TableScan result = scan;
         for (FilterTarget target : targets) {
             // A column is defined by only one scan of a statement.
             if (!scan.outputs().contains(target.column())) {
@@ -79,9 +80,16 @@ record ScanRestriction(
                             original.table(),
                             Plans.filterList(original.files(), file -> fileIds.contains(file.fileId())),
                             true));
-            conjuncts.addAll(Plans.filterList(
-                    added, state.pruner().pruneScan(restricted).getRowConjuncts(restricted)::contains));
+
+            PrunedScan files = state.pruner().pruneScan(restricted);
+            List<Expression> conjuncts = Plans.concatenate(
+                    splitConjuncts(result.filter()),
+                    Plans.filterList(added, files.getRowConjuncts(restricted)::contains));
+            result = state.pruner()
+                    .getIndexes()
+                    .restrictRows(
+                            ExpressionRewrites.replaceFilter(result, combineConjuncts(conjuncts)), restricted, files);
         }
-        return ExpressionRewrites.replaceFilter(scan, combineConjuncts(conjuncts));
+        return result;
     }
 }

@@ -47,10 +47,11 @@ final class FilePruner {
         bounds = new ValueBounds[columns.size()];
     }
 
-    static PrunedScan pruneFiles(PrunedScan partitions, ScanBounds scanBounds, EvaluationContext context) {
+    static PrunedScan pruneFiles(
+            PrunedScan partitions, List<FileSelection> candidates, ScanBounds scanBounds, EvaluationContext context) {
         FilePruner pruner = new FilePruner(scanBounds, partitions.getRowConjuncts(scanBounds.scan()), context);
         List<FileSelection> selections = new ArrayList<>();
-        partitions.getSelections().forEach(selection -> pruner.addSelection(selection, selections));
+        candidates.forEach(selection -> pruner.addSelection(selection, selections));
         return partitions.narrowFiles(
                 selections,
                 pruner.conjuncts.stream()

@@ -54,6 +54,7 @@ public final class PartitionPruner {
     private record OrderedFile(ScanFile file, @Nullable Object bound) {}
 
     private final PlanningContext context;
+    private final IndexPruner indexes;
     private final Map<Long, TableMetadata> tablesById = new HashMap<>();
     private final Map<CacheKey, PrunedScan> partitionsByKeyConjuncts = new HashMap<>();
     private final Map<CacheKey, PrunedScan> filesByConjuncts = new HashMap<>();
@@ -63,6 +64,11 @@ public final class PartitionPruner {
 
     public PartitionPruner(PlanningContext context) {
         this.context = context;
+        indexes = new IndexPruner(context);
+    }
+
+    public IndexPruner getIndexes() {
+        return indexes;
     }
 
     public PrunedScan pruneScan(TableScan scan) {
@@ -79,7 +85,11 @@ public final class PartitionPruner {
             PrunedScan partitions = prunePartitions(scan);
             return partitions.getRowConjuncts(scan).isEmpty() || !context.isEnabled(OptionalRule.PRUNE_PARTITIONS)
                     ? partitions
-                    : FilePruner.pruneFiles(partitions, createScanBounds(scan), context.evaluationContext());
+                    : FilePruner.pruneFiles(
+                            partitions,
+                            indexes.selectFiles(scan, partitions),
+                            createScanBounds(scan),
+                            context.evaluationContext());
         });
     }
 

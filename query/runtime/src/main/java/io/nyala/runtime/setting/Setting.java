@@ -44,6 +44,7 @@ public enum Setting {
     HEDGING("hedging", "on", BOOLEAN, "Starts a second attempt of a read query that a slow node holds up."),
     QUERY_CACHE(
             "query_cache", "on", BOOLEAN, "off neither reads nor fills the cache of results and partial aggregates."),
+    USE_INDEXES("use_indexes", "on", BOOLEAN, "off makes scans ignore indexes."),
     USE_ROLLUPS("use_rollups", "on", BOOLEAN, "off computes every aggregate from the rows of its tables."),
     QUERY_CACHE_TAG("query_cache_tag", "", TEXT, "Statements with different tags share no entry of that cache."),
     NODE_OPENING_MICROS(

@@ -83,7 +83,8 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
                 CatalogView.toTable(relation)
                         .findColumn(drop.name())
                         .ifPresentOrElse(
-                                column -> context.addChange(new Change.DropColumn(id, column.id(), drop.isCascade())),
+                                column -> TableObjects.dropColumn(
+                                        context, new Change.DropColumn(id, column.id(), drop.isCascade())),
                                 () -> Definitions.skipColumn(
                                         context,
                                         relation,

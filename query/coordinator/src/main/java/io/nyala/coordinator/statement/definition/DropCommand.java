@@ -43,7 +43,7 @@ public record DropCommand(Statement.Drop drop) implements Command {
                 case SCHEMA -> dropSchema(context, name);
                 case ROLE -> dropRole(context, name);
                 case ROLLUP -> TableObjects.dropObject(context, ObjectKind.ROLLUP, name, drop.ifExists());
-                case INDEX -> skipAbsent(context, name, SqlState.UNDEFINED_OBJECT, List.of());
+                case INDEX -> TableObjects.dropObject(context, ObjectKind.INDEX, name, drop.ifExists());
             }
         }
         for (Relation relation : relations) {

@@ -46,6 +46,17 @@ final class TableObjects {
         }
     }
 
+    /** As in PostgreSQL, the indexes of a column are dropped with it, without CASCADE. */
+    static void dropColumn(StatementContext context, Change.DropColumn drop) {
+        for (CatalogObject object :
+                context.getScope().getSnapshot().getObjects().listChildren(drop.tableId())) {
+            if (object.kind() == ObjectKind.INDEX && object.columnIds().contains(drop.columnId())) {
+                context.addChange(new Change.DropObject(object.id()));
+            }
+        }
+        context.addChange(drop);
+    }
+
     /** Throws unless ifNotExists. */
     static void skipExistingObject(StatementContext context, CatalogObject object, boolean ifNotExists) {
         Definitions.skipOrThrow(

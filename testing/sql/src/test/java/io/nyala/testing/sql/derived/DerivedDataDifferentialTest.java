@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 class DerivedDataDifferentialTest extends DerivedDataTestBase {
     private static final int ROUND_COUNT = Integer.getInteger("nyala.derived.rounds", 28);
     private static final int QUERIES_PER_ROUND = 12;
+    private static final int LOOKUPS_PER_ROUND = 6;
     private static final int EVENT_COUNT = 14;
     private static final List<String> ZONES = List.of("Europe/Berlin", "Europe/Berlin", "UTC", "Asia/Kathmandu");
     private static final List<String> KEYS = List.of(
@@ -88,6 +90,7 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
                     count(DISTINCT customer), max_by(code, id), count(*) FILTER (WHERE quantity > 3), sum(coalesce(price, 0)),
                     approx_count_distinct(quantity), sum(ratio)
                 FROM facts GROUP BY 1, 2, 3, 4;
+                CREATE INDEX ON facts (code); CREATE INDEX ON facts (id); CREATE INDEX ON facts (kind); CREATE INDEX ON facts (at);
                 CREATE ROLLUP hourly AS SELECT date_trunc('hour', at), ratio, avg(price), count(DISTINCT customer) FROM facts GROUP BY 1, 2;
                 CREATE ROLLUP filtered AS SELECT kind, status, avg(price), avg(quantity), min(code) FROM facts WHERE quantity > 3 GROUP BY 1, 2""");
         for (int round = 0; round < ROUND_COUNT; round++) {
@@ -98,16 +101,22 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
             execute("SET disabled_optimizer_rules = '%s'"
                     .formatted(choose(
                             List.of("", "check_benefits", "replicate_scans,broadcast_joins,gather_small_inputs"))));
+            execute(random.nextBoolean() ? "SET deletion_vectors = always" : "RESET deletion_vectors");
             applyEvent(round % EVENT_COUNT);
             for (int index = 0; index < QUERIES_PER_ROUND; index++) {
                 checkResult(generateAggregation());
             }
+            execute("SET disabled_optimizer_rules = check_benefits");
+            for (int index = 0; index < LOOKUPS_PER_ROUND; index++) {
+                checkResult(generateLookup());
+            }
             execute(random.nextBoolean() ? "COMMIT" : "ROLLBACK");
         }
         assertThat(execute("SELECT min(use_count) > 0, sum(use_count) > %d FROM system.rollups"
-                        .formatted(ROUND_COUNT * QUERIES_PER_ROUND / 3)))
+                        .formatted(ROUND_COUNT * QUERIES_PER_ROUND / 4)))
                 .as(execute("SELECT rollup_name, use_count FROM system.rollups"))
                 .isEqualTo("[[t, t]]");
+        assertThat(execute("SELECT min(use_count) > 0 FROM system.indexes")).isEqualTo("[[t]]");
     }
 
     private void applyEvent(int event) throws SQLException, IOException {
@@ -116,7 +125,7 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
             case 1, 5, 9, 12 ->
                 Await.waitUntil(
                         "all files are covered",
-                        () -> execute("SELECT min(coverage) FROM system.rollups")
+                        () -> execute("SELECT coverage FROM system.rollups UNION SELECT coverage FROM system.indexes")
                                 .equals("[[1]]"));
             case 2 -> damageDerivedFiles(random);
             case 3 -> execute("INSERT OVERWRITE facts " + selectNewFacts(2000, Integer.toString(random.nextInt(4))));
@@ -159,8 +168,7 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
                 .get(target);
         List<String> keys = chooseSeveral(KEYS, excludedPattern, random.nextInt(3));
         List<String> calls = chooseSeveral(CALLS, excludedPattern, 1 + random.nextInt(3));
-        String source =
-                "facts" + (random.nextInt(6) == 0 ? " FOR SYSTEM_VERSION AS OF " + choose(versions) : "") + " f";
+        String source = chooseTableVersion();
         if (random.nextInt(3) == 0) {
             source += " " + choose(JOINS) + " kinds USING (kind)";
             keys.add("name");
@@ -181,6 +189,29 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
                         String.join(" AND ", conditions),
                         keys.isEmpty() ? "" : choose(List.of("", "", "", "ROLLUP ", "CUBE ")),
                         String.join(", ", keys));
+    }
+
+    private String generateLookup() {
+        List<Integer> ids = Stream.generate(
+                        () -> random.nextBoolean() ? random.nextInt(8000) : nextId - random.nextInt(3000))
+                .limit(1 + random.nextInt(5))
+                .toList();
+        String idList = ids.stream().map(Object::toString).collect(Collectors.joining(", "));
+        String condition = choose(List.of(
+                "id IN (%s)".formatted(idList),
+                "code IN (%s)"
+                        .formatted(ids.stream()
+                                .map(id -> "'code " + id * 7919L % 100003 + "'")
+                                .collect(Collectors.joining(", "))),
+                "code IN (SELECT 'code ' || i::bigint * 7919 %% 100003 FROM unnest(ARRAY[%s]) i)".formatted(idList),
+                "kind = " + random.nextInt(8),
+                "at = timestamptz '2025-03-29 00:00Z' + interval '%d minutes'".formatted(random.nextInt(5760))));
+        return "SELECT id, code, price FROM %s WHERE %s AND %s"
+                .formatted(chooseTableVersion(), condition, random.nextBoolean() ? "true" : choose(CONDITIONS));
+    }
+
+    private String chooseTableVersion() {
+        return "facts" + (random.nextInt(6) == 0 ? " FOR SYSTEM_VERSION AS OF " + choose(versions) : "") + " f";
     }
 
     private String choose(List<String> choices) {

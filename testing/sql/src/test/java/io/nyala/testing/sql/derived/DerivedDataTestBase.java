@@ -84,9 +84,9 @@ abstract class DerivedDataTestBase {
 
     /** Asserts that sql has the same rows with derived data as without. */
     void checkResult(String sql) throws SQLException {
-        execute("SET use_rollups = off");
+        execute("SET use_rollups = off; SET use_indexes = off");
         List<String> expected = listSortedRows(sql);
-        execute("RESET use_rollups");
+        execute("RESET use_rollups; RESET use_indexes");
         assertThat(listSortedRows(sql)).as(sql).isEqualTo(expected);
     }
 

@@ -1,4 +1,4 @@
-package io.nyala.execution.scan;
+package io.nyala.plan;
 
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
@@ -17,20 +17,17 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A column and the values that a condition compares it with, for testing Bloom filters.
+ * A column and the values that a condition compares it with, for Bloom filters and indexes.
  *
  * @param keys of the column's type
  */
-record KeyLookup(int columnIndex, FlatVector keys) {
-    /** With more keys, nearly every filter has a false positive. */
-    private static final int MAX_KEY_COUNT = 1000;
-
+public record KeyLookup(int columnIndex, FlatVector keys) {
     /** Returns lists of alternatives. A row that satisfies condition has a key of some lookup in each list. */
-    static List<List<KeyLookup>> findLookups(Expression condition, List<Column> columns) {
+    public static List<List<KeyLookup>> findLookups(Expression condition, List<Column> columns, int maxKeyCount) {
         List<List<KeyLookup>> conjuncts = new ArrayList<>();
         for (Expression conjunct : Expressions.splitConjuncts(condition)) {
             List<KeyLookup> alternatives = new ArrayList<>();
-            if (addAlternatives(conjunct, columns, alternatives)) {
+            if (addAlternatives(conjunct, columns, maxKeyCount, alternatives)) {
                 conjuncts.add(alternatives);
             }
         }
@@ -38,22 +35,30 @@ record KeyLookup(int columnIndex, FlatVector keys) {
     }
 
     /** Returns false if condition can be true for a row that matches no lookup. */
-    private static boolean addAlternatives(Expression condition, List<Column> columns, List<KeyLookup> lookups) {
+    private static boolean addAlternatives(
+            Expression condition, List<Column> columns, int maxKeyCount, List<KeyLookup> lookups) {
         return switch (condition) {
             case Expression.Or(List<Expression> operands) ->
-                operands.stream().allMatch(operand -> addAlternatives(operand, columns, lookups));
+                operands.stream().allMatch(operand -> addAlternatives(operand, columns, maxKeyCount, lookups));
             case Comparison(ComparisonOperator operator, Column column, Literal literal) ->
-                operator == ComparisonOperator.EQUAL && addLookup(column, List.of(literal), columns, lookups);
+                operator == ComparisonOperator.EQUAL
+                        && addLookup(column, List.of(literal), columns, maxKeyCount, lookups);
             case Comparison(ComparisonOperator operator, Literal literal, Column column) ->
-                operator == ComparisonOperator.EQUAL && addLookup(column, List.of(literal), columns, lookups);
-            case InList(Column column, List<Expression> candidates) -> addLookup(column, candidates, columns, lookups);
+                operator == ComparisonOperator.EQUAL
+                        && addLookup(column, List.of(literal), columns, maxKeyCount, lookups);
+            case InList(Column column, List<Expression> candidates) ->
+                addLookup(column, candidates, columns, maxKeyCount, lookups);
             default -> false;
         };
     }
 
     private static boolean addLookup(
-            Column column, List<Expression> candidates, List<Column> columns, List<KeyLookup> lookups) {
-        if (candidates.size() > MAX_KEY_COUNT
+            Column column,
+            List<Expression> candidates,
+            List<Column> columns,
+            int maxKeyCount,
+            List<KeyLookup> lookups) {
+        if (candidates.size() > maxKeyCount
                 || !candidates.stream()
                         .allMatch(key -> key instanceof Literal literal && fitsType(literal, column.type()))) {
             return false;
