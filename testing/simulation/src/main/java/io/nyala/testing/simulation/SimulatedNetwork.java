@@ -31,6 +31,8 @@ public final class SimulatedNetwork {
     private List<Runnable> healListeners = new ArrayList<>();
     private Duration maxDelay = Duration.ofMillis(2);
     private double lossProbability;
+    private Set<String> lossyReceiverNames = Set.of();
+    private double inboundLossProbability;
     private MessageDelays messageDelays = (_, _) -> Duration.ZERO;
 
     /** Holds single messages back, as a socket buffer or a queue of the receiver does. */
@@ -73,6 +75,12 @@ public final class SimulatedNetwork {
     public void setConditions(Duration newMaxDelay, double newLossProbability) {
         maxDelay = newMaxDelay;
         lossProbability = newLossProbability;
+    }
+
+    /** Replaces the loss probability of setConditions for the packets that are sent to receiverNames. */
+    public void setInboundLoss(Set<String> receiverNames, double probability) {
+        lossyReceiverNames = receiverNames;
+        inboundLossProbability = probability;
     }
 
     /** Applies to requests and to their responses. */
@@ -154,9 +162,10 @@ public final class SimulatedNetwork {
                     return;
                 }
             }
+double probability = lossyReceiverNames.contains(receiver) ? inboundLossProbability : lossProbability;
             while (!heldDeliveries.isEmpty()) {
                 long delayNanos = MIN_DELAY_NANOS + simulator.getRandom().nextLong(maxDelay.toNanos());
-                for (int lossCount = 0; simulator.getRandom().nextDouble() < lossProbability; lossCount++) {
+                for (int lossCount = 0; simulator.getRandom().nextDouble() < probability; lossCount++) {
                     delayNanos += RETRANSMISSION_NANOS << Math.min(lossCount, 8);
                 }
                 lastArrivalNanos = Math.max(lastArrivalNanos, simulator.getNanos() + delayNanos);
