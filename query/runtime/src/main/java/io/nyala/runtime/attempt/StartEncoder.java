@@ -1,5 +1,7 @@
 package io.nyala.runtime.attempt;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.nyala.execution.scan.ScanSplit;
@@ -54,7 +56,8 @@ final class StartEncoder {
     private final Map<List<Integer>, MappingSpec> mappingSpecs = new HashMap<>();
     private final List<RouteEncoder> routeEncoders = new ArrayList<>();
     private final Map<Integer, Map<Participant, RelayGroup>> relayGroupsByFragmentId = new HashMap<>(0);
-    private byte @Nullable [] sharedPart;
+    private final Map<List<Integer>, byte[]> sharedPartsByFragmentIds = new HashMap<>(2);
+    private @Nullable StartRequest completeSharedPart;
 
     StartEncoder(
             long attemptId,
@@ -189,9 +192,7 @@ final class StartEncoder {
     }
 
     private ByteBuf encodeStart(StartRequest.Builder nodePart, Participant participant) {
-        if (sharedPart == null) {
-            sharedPart = createSharedPart().toByteArray();
-        }
+        byte[] sharedPart = sharedPartsByFragmentIds.computeIfAbsent(participant.getFragmentIds(), this::encodeSharedPart);
         nodePart.addAllAssignedFragmentIds(participant.getFragmentIds());
         if (hasRoutes()) {
             nodePart.setRoutes(encodeRoutes(nodePart.getNodeIndex()));
@@ -204,6 +205,28 @@ final class StartEncoder {
             nodePart.addScans(scan);
         });
         return Unpooled.wrappedBuffer(sharedPart, nodePart.build().toByteArray());
+    }
+
+    /** Omits the plans, receivers and replicated files of all fragments but fragmentIds. */
+    private byte[] encodeSharedPart(List<Integer> fragmentIds) {
+        if (completeSharedPart == null) {
+            completeSharedPart = createSharedPart();
+        }
+        StartRequest.Builder start = completeSharedPart.toBuilder().clearScans();
+        Set<Integer> scanIds = new HashSet<>();
+        for (FragmentSpec spec : completeSharedPart.getFragmentsList()) {
+            if (fragmentIds.contains(spec.getFragmentId())) {
+                scansByFragmentId.get(spec.getFragmentId()).forEach(scan -> scanIds.add(scan.scanId()));
+            } else if (!spec.getPlan().isEmpty()) {
+                start.setFragments(spec.getFragmentId(), spec.toBuilder().clearPlan().clearReceivers());
+            }
+        }
+        for (ScanSpec scan : completeSharedPart.getScansList()) {
+            if (scanIds.contains(scan.getScanId())) {
+                start.addScans(scan);
+            }
+        }
+        return start.build().toByteArray();
     }
 
     private StartRequest createSharedPart() {
