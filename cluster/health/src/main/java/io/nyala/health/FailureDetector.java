@@ -42,9 +42,12 @@ final class FailureDetector {
     /** Bounds how long a frozen worker keeps its locks and open writes. */
     private static final int MAX_PAUSE_MILLIS = 30_000;
 
-    /** The effects of the detector. Neither method calls back before it returns. */
+    /** The effects of the detector. No method calls back before it returns. */
     interface Output {
         void publishMember(Member member);
+
+        /** Returns the verdict of the LossDetector. */
+        boolean isLossy(String name);
 
         /** Asks proberName to probe target, and later calls resultListener exactly once. */
         void requestProbe(String proberName, Member target, Consumer<ProbeResult> resultListener);
@@ -264,7 +267,7 @@ final class FailureDetector {
     }
 
     private void updateSlowFlag(Worker worker) {
-        boolean isSlow = worker.slowNanos > 0 || worker.isReportedSilent;
+        boolean isSlow = worker.slowNanos > 0 || worker.isReportedSilent || output.isLossy(worker.member.getName());
         if (isSlow != worker.member.getSlow()) {
             setMember(worker, worker.member.toBuilder().setSlow(isSlow).build());
         }

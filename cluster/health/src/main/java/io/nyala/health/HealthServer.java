@@ -49,6 +49,7 @@ public final class HealthServer implements AutoCloseable {
     private final RpcTransport transport;
     private final FailureDetectorConfig config;
     private final FailureDetector detector;
+    private final LossDetector lossDetector;
     private final TopicLog log = new TopicLog(0, RETAINED_LOG_BYTES);
     private final TopicPublisher publisher;
     private final Map<String, Connection> heartbeatConnections = new HashMap<>();
@@ -66,6 +67,7 @@ public final class HealthServer implements AutoCloseable {
         this.config = config;
         ControlLoop controlLoop = transport.getControlLoop();
         this.lastLoadReadNanos = controlLoop.getNanos();
+        this.lossDetector = new LossDetector(controlLoop);
         this.detector = new FailureDetector(config, controlLoop, random, new DetectorOutput());
         this.publisher =
                 new TopicPublisher(transport, Topic.MEMBERSHIP, new Source(random.nextLong(1, Long.MAX_VALUE)));
@@ -77,14 +79,15 @@ public final class HealthServer implements AutoCloseable {
                         .getMembersList()
                         .forEach(detector::recordSeed));
         transport.registerHandler(
-                HealthMessageTypes.SLOW_NODE_REPORT,
-                message -> detector.recordSlowReport(
-                        message.parsePayload(SlowNodeReport.parser()).getName()));
+                HealthMessageTypes.SLOW_NODE_REPORT, message -> handleReport(message, detector::recordSlowReport));
         transport.registerHandler(
                 HealthMessageTypes.SILENCE_REPORT,
-                message -> detector.recordSilenceReport(
-                        message.parsePayload(SlowNodeReport.parser()).getName(),
-                        message.getSender().name()));
+                message -> handleReport(message, name -> {
+                    lossDetector.startPinging();
+                    detector.recordSilenceReport(name, message.getSender().name());
+                }));
+        timers.add(controlLoop.scheduleRepeating(
+                LossDetector.PING_INTERVAL, () -> lossDetector.runRound(heartbeatConnections)));
         timers.add(controlLoop.scheduleRepeating(FailureDetectorConfig.TICK_INTERVAL, this::handleTick));
         timers.add(controlLoop.scheduleRepeating(DIGEST_INTERVAL, this::publishDigest));
     }
@@ -104,6 +107,13 @@ public final class HealthServer implements AutoCloseable {
         detector.handleTick();
         if (detector.isDoubting() && !wasDoubting) {
             LOG.warn("Most workers are silent, so this node may be cut off: silence marks no worker dead for now");
+        }
+    }
+
+    /** Every peer seems late to a worker that loses packets, so its reports are ignored. */
+    private void handleReport(InboundMessage message, Consumer<String> nameConsumer) {
+        if (!lossDetector.isLossy(message.getSender().name())) {
+            nameConsumer.accept(message.parsePayload(SlowNodeReport.parser()).getName());
         }
     }
 
@@ -191,6 +201,11 @@ public final class HealthServer implements AutoCloseable {
                 transport.getControlLoop().schedule(PUBLISH_DELAY, HealthServer.this::publishDelta);
             }
             changedMembers.put(member.getName(), member);
+        }
+
+        @Override
+        public boolean isLossy(String name) {
+            return lossDetector.isLossy(name);
         }
 
         @Override

@@ -1,7 +1,5 @@
 package io.nyala.runtime.attempt;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.nyala.execution.scan.ScanSplit;
@@ -36,9 +34,11 @@ import io.nyala.worker.proto.ScanSpec;
 import io.nyala.worker.proto.StartRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a schedule into each participant's assignment: an object for the coordinator, and a message for the others. */
@@ -192,7 +192,8 @@ final class StartEncoder {
     }
 
     private ByteBuf encodeStart(StartRequest.Builder nodePart, Participant participant) {
-        byte[] sharedPart = sharedPartsByFragmentIds.computeIfAbsent(participant.getFragmentIds(), this::encodeSharedPart);
+        byte[] sharedPart =
+                sharedPartsByFragmentIds.computeIfAbsent(participant.getFragmentIds(), this::encodeSharedPart);
         nodePart.addAllAssignedFragmentIds(participant.getFragmentIds());
         if (hasRoutes()) {
             nodePart.setRoutes(encodeRoutes(nodePart.getNodeIndex()));
@@ -218,7 +219,8 @@ final class StartEncoder {
             if (fragmentIds.contains(spec.getFragmentId())) {
                 scansByFragmentId.get(spec.getFragmentId()).forEach(scan -> scanIds.add(scan.scanId()));
             } else if (!spec.getPlan().isEmpty()) {
-                start.setFragments(spec.getFragmentId(), spec.toBuilder().clearPlan().clearReceivers());
+                start.setFragments(
+                        spec.getFragmentId(), spec.toBuilder().clearPlan().clearReceivers());
             }
         }
         for (ScanSpec scan : completeSharedPart.getScansList()) {

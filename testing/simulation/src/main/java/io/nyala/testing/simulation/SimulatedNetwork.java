@@ -162,7 +162,7 @@ public final class SimulatedNetwork {
                     return;
                 }
             }
-double probability = lossyReceiverNames.contains(receiver) ? inboundLossProbability : lossProbability;
+            double probability = lossyReceiverNames.contains(receiver) ? inboundLossProbability : lossProbability;
             while (!heldDeliveries.isEmpty()) {
                 long delayNanos = MIN_DELAY_NANOS + simulator.getRandom().nextLong(maxDelay.toNanos());
                 for (int lossCount = 0; simulator.getRandom().nextDouble() < probability; lossCount++) {
