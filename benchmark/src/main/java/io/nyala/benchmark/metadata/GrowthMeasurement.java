@@ -16,13 +16,16 @@ import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.statistics.WriteStatistics;
+import io.nyala.metadata.store.FileMetadataStorage;
 import io.nyala.metadata.worker.MetadataConfig;
 import io.nyala.metadata.worker.WorkerMetadataService;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
+import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -46,7 +49,11 @@ import java.util.stream.IntStream;
 final class GrowthMeasurement {
     private static final int TABLE_COUNT = 12_000;
     private static final int PARTITIONS_PER_BULK_COMMIT = 100_000;
-    private static final int REPLICA_SET_COUNT = 1000;
+
+    /** The measured worker is one of these, and so holds a hundredth of the files. */
+    private static final int WORKER_COUNT = 300;
+
+    private static final int RING_COUNT = 8;
     private static final int LOADER_COUNT = 32;
     private static final int SAMPLE_COUNT = 500;
     private static final List<Column> COLUMNS = IntStream.rangeClosed(1, 16)
@@ -114,8 +121,33 @@ final class GrowthMeasurement {
                     CatalogServer _ = startCatalog(catalogTransport)) {
                 MeasuredCluster.waitUntil(worker::isCatalogReachable);
                 reportRestart("catalog", startNanos, baseHeapBytes);
+                new MaintenanceMeasurement(new ClusterServices(transport, membership, worker), length, figures, prefix)
+                        .measureMaintenance(
+                                directory.resolve("storage"),
+                                () -> addPartitions(
+                                        worker,
+                                        worker.getSnapshot()
+                                                .getTables()
+                                                .findFirst()
+                                                .orElseThrow()
+                                                .getId(),
+                                        0,
+                                        1));
             }
         }
+        measureCheckpoint();
+    }
+
+    /** Writes a checkpoint of the worker's metadata, and then times the next, which has no new blob. */
+    private void measureCheckpoint() throws IOException {
+        FileMetadataStorage storage = new FileMetadataStorage(directory.resolve("worker"), Runnable::run);
+        MetadataState state = storage.loadState(_ -> {});
+        storage.replaceState(state);
+        long startNanos = System.nanoTime();
+        storage.replaceState(state);
+        figures.addFigure(
+                prefix + "checkpoint of " + state.getRelations().size() + " tables without new manifests",
+                "%.0f ms".formatted(Figures.getElapsedMillis(startNanos)));
     }
 
     private void reportRestart(String node, long startNanos, long baseHeapBytes) throws IOException {
@@ -179,13 +211,17 @@ final class GrowthMeasurement {
         RandomGenerator random = new SplittableRandom(writeId);
         List<NewFile> files = IntStream.range(0, count)
                 .mapToObj(index -> {
-                    int setIndex = random.nextInt(REPLICA_SET_COUNT);
+                    int firstIndexOnRing = random.nextInt(WORKER_COUNT);
+                    int stride = 1 + random.nextInt(RING_COUNT);
                     return new NewFile(
                             FileIds.createFileId(writeId, index),
                             random.nextLong(1L << 30),
                             random.nextLong(1L << 24),
                             random.nextInt(),
-                            List.of("a" + setIndex % 10, "b" + setIndex / 10 % 10, "c" + setIndex / 100),
+                            IntStream.range(0, 3)
+                                    .map(step -> (firstIndexOnRing + step * stride) % WORKER_COUNT)
+                                    .mapToObj(number -> number == 0 ? "worker" : "worker-" + number)
+                                    .toList(),
                             MAPPING,
                             List.of((firstIndex + index) / 200L, (firstIndex + index) % 200L),
                             SyntheticBounds.createBounds(firstIndex + index, random));
@@ -228,7 +264,7 @@ final class GrowthMeasurement {
         return worker;
     }
 
-    private static long measureLiveHeap() {
+    static long measureLiveHeap() {
         ManagementFactory.getMemoryMXBean().gc();
         return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }

@@ -13,6 +13,7 @@ import io.nyala.metadata.Operation;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
@@ -232,7 +233,7 @@ public final class TestWorkers implements AutoCloseable {
         return new NewFile(
                 fileId,
                 content.length,
-                1,
+                1000,
                 (int) checksum.getValue(),
                 List.of(holderNames),
                 new ColumnMapping(Map.of(1, "id")),
@@ -261,6 +262,22 @@ public final class TestWorkers implements AutoCloseable {
                         List.of()))
                 .toList();
         commit(List.of(new Change.AddFiles(TABLE_ID, files, WriteStatistics.EMPTY)), List.of(writeId));
+    }
+
+    /** Marks one more row of the table's first file as deleted. Returns the id of the vector file, which holderNames have. */
+    public long deleteRow(String... holderNames) {
+        DataFile file = state.findTable(TABLE_ID)
+                .orElseThrow()
+                .getManifests()
+                .getFirst()
+                .getFile(0);
+        long writeId = beginWrite();
+        NewFile vectorFile = storeFile(writeId, holderNames);
+        int deletedRowCount = (int) (file.getPhysicalRowCount() - file.getLiveRowCount() + 1);
+        Change.DeleteRows.Entry entry =
+                new Change.DeleteRows.Entry(file.fileId(), FileIds.createFileId(writeId, 1), deletedRowCount, 0, 0);
+        commit(List.of(new Change.DeleteRows(TABLE_ID, List.of(vectorFile), List.of(entry))), List.of(writeId));
+        return vectorFile.fileId();
     }
 
     public void moveSet(int setId, String... workerNames) {

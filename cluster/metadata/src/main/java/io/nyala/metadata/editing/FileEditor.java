@@ -125,7 +125,11 @@ public record FileEditor(MutableState state) {
             PackedManifest manifest = new PackedManifest(blob);
             manifest.listVectorFiles().forEach(file -> replicaSetIds.add(file.replicaSetId()));
             for (int index = 0; index < manifest.getFileCount(); index++) {
-                replicaSetIds.add(manifest.getReplicaSetId(index));
+                // Content that has passed to an entry with a vector is in its set already. Steady deletions must not
+                // fail its moves.
+                if (manifest.getContentId(index) == manifest.getFileId(index)) {
+                    replicaSetIds.add(manifest.getReplicaSetId(index));
+                }
                 if (operation.replacesPartitions()) {
                     partitions.add(manifest.getPartitionValues(index));
                 }

@@ -14,7 +14,6 @@ import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.references.FileReferences;
 import io.nyala.storage.references.FileState;
 import io.nyala.storage.references.IndexedFiles;
-import io.nyala.storage.references.SharedFiles;
 import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
@@ -93,8 +92,7 @@ public final class FileDeleter {
             }
             case FileDeletion.RemovedFiles removed -> {
                 MetadataSnapshot snapshot = services.metadata().getSnapshot();
-                executor.execute(() -> deleteWhenDurable(
-                        snapshot, SharedFiles.selectUnreferencedIds(streamLocalFileIds(removed), snapshot)));
+                executor.execute(() -> deleteWhenDurable(snapshot, streamFreedFileIds(removed, snapshot)));
             }
             case FileDeletion.ReleasedReplicas released -> {
                 if (released.workerName().equals(services.getLocalName())) {
@@ -204,8 +202,13 @@ public final class FileDeleter {
     }
 
     /** Ignores the replica sets, so that copies from an unfinished repair go too. */
-    private LongStream streamLocalFileIds(FileDeletion.RemovedFiles deletion) {
-        return FileReferences.streamFreedFileIds(deletion).filter(replicas::containsFile);
+    private LongStream streamFreedFileIds(FileDeletion.RemovedFiles deletion, MetadataSnapshot snapshot) {
+        LongSet fileIds = LongOpenHashSet.toSet(
+                FileReferences.streamFreedFileIds(deletion).filter(replicas::containsFile));
+        if (!fileIds.isEmpty()) {
+            services.fileIndex().getFiles(snapshot).removeSharedIds(fileIds);
+        }
+        return fileIds.longStream();
     }
 
     /** Returns false if it has to be called again. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -70,9 +71,14 @@ public final class IndexedFiles {
 
     /** Passes the live and retired references to fileIds, in any replica set, to visitor. */
     public void forEachReference(LongSet fileIds, ReferenceVisitor visitor) {
+        forEachReference(fileIds, _ -> true, visitor);
+    }
+
+    private void forEachReference(
+            LongSet fileIds, Predicate<ManifestSummary> manifestFilter, ReferenceVisitor visitor) {
         long[] sortedIds = fileIds.longStream().sorted().toArray();
         forEachManifest((summary, state) -> {
-            if (summary.mayContainFile(sortedIds)) {
+            if (manifestFilter.test(summary) && summary.mayContainFile(sortedIds)) {
                 ManifestFiles files = summary.readFiles(state);
                 for (int index = 0; index < files.getFileCount(); index++) {
                     if (fileIds.contains(files.getFileId(index))) {
@@ -86,9 +92,29 @@ public final class IndexedFiles {
 
     public LongSet findUnreferencedIds(LongStream fileIds) {
         LongSet unreferencedIds = LongOpenHashSet.toSet(fileIds);
-        findLocalFiles(unreferencedIds::contains).forEach(file -> unreferencedIds.remove(file.getFileId()));
-        forEachReference(new LongOpenHashSet(unreferencedIds), (fileId, _) -> unreferencedIds.remove(fileId));
+        removeReferencedIds(unreferencedIds, _ -> true);
         return unreferencedIds;
+    }
+
+    /**
+     * Removes from purgedIds, the files of purged entries, those that another entry names: content that has passed to an entry with
+     * a deletion vector, and vector files. Entries are purged in the order of their retirement, so that entry has a vector.
+     */
+    public void removeSharedIds(LongSet purgedIds) {
+        removeReferencedIds(purgedIds, ManifestSummary::hasDeletionVectors);
+    }
+
+    /** @param manifestFilter selects the manifests to search for the files that are in no local set */
+    private void removeReferencedIds(LongSet fileIds, Predicate<ManifestSummary> manifestFilter) {
+        long[] sortedIds = fileIds.longStream().sorted().toArray();
+        List<StoredFile> localFiles = new ArrayList<>();
+        forEachManifest((summary, state) -> {
+            if (summary.mayContainFile(sortedIds)) {
+                summary.collectLocalFiles(localSetIds, fileIds::contains, state, localFiles);
+            }
+        });
+        localFiles.forEach(file -> fileIds.remove(file.getFileId()));
+        forEachReference(new LongOpenHashSet(fileIds), manifestFilter, (fileId, _) -> fileIds.remove(fileId));
     }
 
     /** Passes each live manifest that may have a file of setId to action, with the id of its table. */

@@ -47,7 +47,7 @@ record ManifestFiles(
                 state);
     }
 
-    /** Returns the files that the purge of manifest frees, unless SharedFiles finds another reference. */
+    /** Returns the files that the purge of manifest frees, unless IndexedFiles.removeSharedIds finds another reference. */
     LongStream streamFreedFileIds() {
         return IntStream.range(0, getFileCount()).mapToLong(this::getFileId);
     }

@@ -23,6 +23,7 @@ final class ManifestSummary {
     private final long minFileId;
     private final long maxFileId;
     private final int maxSetId;
+    private final boolean hasDeletionVectors;
     private final int filterBitCount;
 
     /** Has the bit setId % filterBitCount of each replica set of the manifest. */
@@ -47,6 +48,7 @@ final class ManifestSummary {
                 words.add((long) file.checksum() << Integer.SIZE | setIds[index]);
             }
         }
+        hasDeletionVectors = files.manifest().hasDeletionVectors();
         minFileId = fileIds.getMin();
         maxFileId = fileIds.getMax();
         localWords = words.toLongArray();
@@ -70,6 +72,10 @@ final class ManifestSummary {
 
     ManifestFiles readFiles(FileState state) {
         return new ManifestFiles(readManifest(), state);
+    }
+
+    boolean hasDeletionVectors() {
+        return hasDeletionVectors;
     }
 
     boolean mayContainSet(int[] setIds) {

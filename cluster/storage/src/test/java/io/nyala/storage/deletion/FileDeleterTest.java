@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.Futures;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.history.ForkHolds;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.storage.TestWorkers;
@@ -229,13 +230,55 @@ class FileDeleterTest {
         assertThat(workers.findHolders(foreignId)).containsExactly("c");
     }
 
+    @Test
+    void aPurgeFreesOnlyTheFilesThatNoLaterEntryNamesAlsoOutsideTheSetsOfTheWorker() {
+        long contentId = workers.addFile("a", "b", "c");
+        workers.deleteRow("b", "c", "d");
+        long vectorId = workers.deleteRow("b", "c", "d");
+        List<FileDeletion> deletions = workers.purgeRetired();
+        workers.moveSet(0, "a", "b");
+
+        deletions.forEach(createDeleter()::submitDeletion);
+
+        assertThat(workers.getWorker("c").replicas().copyFileIds()).containsExactlyInAnyOrder(contentId, vectorId);
+    }
+
+    @Test
+    void aReleaseKeepsContentThatAnEarlierVersionNamesInASetOfTheWorker() {
+        long contentId = workers.addFile("a", "b", "c");
+        long entryId = workers.deleteRow("a", "b", "d") + 1;
+        workers.commit(new Change.SplitReplicaSet(0, Map.of(TestWorkers.TABLE_ID, List.of(entryId))));
+        workers.moveSet(2, "a", "b");
+        FileDeleter deleter = createDeleter("d");
+
+        workers.moveSet(0, "a", "b", "c", "d");
+        TestWorkers.Worker worker = workers.getWorker("d");
+        Futures.awaitResult(worker.copier()
+                .requestSetCopies(
+                        "d",
+                        FileReferences.ofLiveFiles(workers.getState())
+                                .streamIdentities()
+                                .toList(),
+                        workers.getState().getReplicaSet(0),
+                        CopyMode.REPAIR));
+        // Reclamation does the same after an abandoned move of set 2 to d.
+        deleter.submitDeletion(new FileDeletion.ReleasedReplicas(2, "d"));
+        deleter.deleteReleasedSets();
+
+        assertThat(workers.findHolders(contentId)).contains("d");
+    }
+
     private void applyRelease(FileDeleter deleter) {
         workers.purgeRetired().forEach(deleter::submitDeletion);
         deleter.deleteReleasedSets();
     }
 
     private FileDeleter createDeleter() {
-        TestWorkers.Worker worker = workers.getWorker("c");
+        return createDeleter("c");
+    }
+
+    private FileDeleter createDeleter(String workerName) {
+        TestWorkers.Worker worker = workers.getWorker(workerName);
         return new FileDeleter(
                 worker.services(),
                 worker.replicas(),

@@ -438,6 +438,19 @@ class ReplicaReconcilerTest {
         assertThat(getMembers()).doesNotContain("c");
     }
 
+    @Test
+    void steadyDeletionsOfRowsDoNotKeepASetFromItsRepair() {
+        long fileId = workers.addFile("a", "b", "c");
+        workers.killWorker("c");
+        for (int index = 0; index < 100; index++) {
+            workers.addCommitHook(() -> workers.deleteRow("a", "b", "d"));
+        }
+
+        createMover(Duration.ZERO).moveReplicaSets();
+
+        assertThat(getMembers()).containsExactly("a", "b", "d").isEqualTo(workers.findHolders(fileId));
+    }
+
     private void runBalancingRounds() {
         ReplicaReconciler mover = createMover(Duration.ofMinutes(5));
         for (int round = 0; round < 3; round++) {
