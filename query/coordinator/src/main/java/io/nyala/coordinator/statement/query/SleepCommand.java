@@ -59,9 +59,11 @@ public record SleepCommand(SqlExpression seconds, String columnName) implements 
                         .value()
                 instanceof Double duration) {
             Session session = context.getSession();
-            try (Registration _ = session.getServices()
-                    .runner()
-                    .acquireGroupSlot(session.getResourceGroup(), context.getTrackedQuery())) {
+            try (Registration _ = session.getResourceGroup().isNone()
+                    ? null
+                    : session.getServices()
+                            .runner()
+                            .acquireGroupSlot(session.getResourceGroup(), context.getTrackedQuery())) {
                 context.awaitResult(new CompletableFuture<Boolean>()
                         .completeOnTimeout(true, (long) (duration * 1e6), TimeUnit.MICROSECONDS));
             }
