@@ -36,6 +36,9 @@ public enum ErrorKind {
             SqlState.DUPLICATE_TABLE,
             SqlState.DUPLICATE_SCHEMA,
             SqlState.DUPLICATE_COLUMN),
+    DUPLICATE_NAME(SqlState.DUPLICATE_OBJECT),
+    WRONG_CREDENTIALS(SqlState.INVALID_PASSWORD),
+    DENIAL(SqlState.INSUFFICIENT_PRIVILEGE),
     TOO_MANY_ROWS(SqlState.CARDINALITY_VIOLATION),
     /** The commit may still take effect. */
     UNKNOWN_OUTCOME(SqlState.STATEMENT_COMPLETION_UNKNOWN),

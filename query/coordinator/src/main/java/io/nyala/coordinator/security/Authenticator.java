@@ -2,6 +2,7 @@ package io.nyala.coordinator.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -117,7 +118,7 @@ public final class Authenticator {
                                     verifyCredential(provider, userName, clientHost, credential))));
         } catch (NyalaException e) {
             // Only the audit log tells an unknown user from a wrong password.
-            if (e.getSqlState() == SqlState.INVALID_PASSWORD) {
+            if (e.hasKind(ErrorKind.WRONG_CREDENTIALS)) {
                 return Optional.empty();
             }
             throw e;
@@ -138,7 +139,7 @@ public final class Authenticator {
             delayReply(userName, clientHost, true);
             return isInGroup;
         } catch (NyalaException e) {
-            if (e.getSqlState() == SqlState.INVALID_PASSWORD) {
+            if (e.hasKind(ErrorKind.WRONG_CREDENTIALS)) {
                 delayReply(userName, clientHost, false);
             } else if (e.getCause() != null) {
                 LOG.warn(

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.security;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -47,7 +48,7 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
             try {
                 minVersion = metadata.commitChanges(request, List.of(), true).version();
             } catch (NyalaException e) {
-                if (e.getSqlState() != SqlState.DUPLICATE_OBJECT) {
+                if (!e.hasKind(ErrorKind.DUPLICATE_NAME)) {
                     throw e;
                 }
                 // The other login's commit may not be visible yet. This one follows it.

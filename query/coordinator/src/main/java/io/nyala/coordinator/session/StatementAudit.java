@@ -1,7 +1,7 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.coordinator.security.AuditLog;
 import io.nyala.coordinator.transaction.PendingChanges;
@@ -74,7 +74,7 @@ final class StatementAudit {
 
     /** Records error if it is a denial. */
     void recordError(NyalaException error) {
-        if (error.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE) {
+        if (error.hasKind(ErrorKind.DENIAL)) {
             session.getServices()
                     .auditLog()
                     .recordEvent(
