@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -114,6 +115,28 @@ class RowPolicyTest extends ClientTestBase {
         String sql = "SELECT note FROM loads WHERE weight > " + bound;
         assertThat(query(reader, sql.formatted(7000))).isEmpty();
         assertThat(query(reader, sql.formatted(6999))).isEmpty();
+    }
+
+    @Test
+    void indexTreatsAHiddenKeyLikeAnAbsentOne() throws SQLException {
+        execute(
+                "INSERT INTO t SELECT n, n % 2, md5(n::text) FROM generate_series(7, 20000) n",
+                "CREATE INDEX ON t (code)", "ALTER POLICY even ON t USING (id < 100)");
+        query(reader, "SET disabled_optimizer_rules = 'check_benefits'");
+        execute("SET disabled_optimizer_rules = 'check_benefits'");
+        assertThat(query("EXPLAIN SELECT id FROM t WHERE code = md5('500')").toString())
+                .containsIgnoringCase("index");
+        assertThat(query(reader, "SELECT id FROM t WHERE code IN (md5('50'), md5('500'))"))
+                .containsExactly("50");
+
+        List<String> plans = new ArrayList<>();
+        for (String key : List.of("500", "absent")) {
+            String sql = "SELECT id FROM t WHERE code = md5('" + key
+                    + "') AND id > (SELECT max(1 / n) FROM generate_series(0, 1) n)";
+            plans.add(query(reader, "EXPLAIN " + sql).toString().replaceAll("[0-9a-f]{32}", ""));
+            assertFails(reader, sql, "22012");
+        }
+        assertThat(plans.getFirst()).isEqualTo(plans.getLast());
     }
 
     @Test
