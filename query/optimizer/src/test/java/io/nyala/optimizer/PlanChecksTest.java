@@ -23,6 +23,22 @@ class PlanChecksTest {
     }
 
     @Test
+    void samplesFirstOnlyAShuffledJoin() {
+        assertThat(PlannerFixture.planQuery(
+                                "SELECT sum(o.kind * v.kind) FROM order_views o JOIN order_views v ON o.id = v.kind + v.id")
+                        .checks()
+                        .isSampledFirst())
+                .isTrue();
+        assertThat(PlannerFixture.planQuery(
+                                "SELECT sum(o.kind * l.kind) FROM orders o JOIN order_lines l USING (id) WHERE o.kind > 3",
+                                250,
+                                Set.of())
+                        .checks()
+                        .isSampledFirst())
+                .isFalse();
+    }
+
+    @Test
     void checksNoJoinBelowABarrierThatHidesRows() {
         assertThat(planBelowBarrier(SecurityBarrier.Pruning.UNRESTRICTED).rowLimits())
                 .isNotEmpty();

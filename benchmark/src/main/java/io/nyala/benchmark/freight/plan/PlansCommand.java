@@ -55,6 +55,8 @@ public final class PlansCommand implements Runnable {
             "streams",
             "if relayed",
             "permits",
+            "row limits",
+            "sampled",
             "scan ms",
             "longest scan");
     private static final long NODE_OPENING_NANOS = 4_000_000;
@@ -161,6 +163,8 @@ public final class PlansCommand implements Runnable {
             countMessages(schedule, false),
             countMessages(schedule, true),
             (double) countPermits(plan, schedule),
+            plan.checks().rowLimits().size(),
+            plan.checks().isSampledFirst() ? 1 : 0,
             nodes.stream().mapToDouble(Participant::getWorkNanos).sum() / 1e6,
             nodes.stream().mapToDouble(Participant::getWorkNanos).max().orElse(0) / 1e6
         });

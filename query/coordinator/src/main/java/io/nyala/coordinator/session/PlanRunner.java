@@ -18,6 +18,8 @@ import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlanChecks;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.adaptive.SampleRunner;
+import io.nyala.optimizer.estimate.Corrections;
 import io.nyala.optimizer.planner.AdaptivePlanner;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.planner.SecurityBarriers;
@@ -29,6 +31,7 @@ import io.nyala.plan.PlanTraversal;
 import io.nyala.runtime.attempt.QueryRequest;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.attempt.RunOptions;
+import io.nyala.runtime.cache.CorrectionCache;
 import io.nyala.runtime.history.TrackedQuery;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
@@ -44,9 +47,13 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Optimizes and runs the plans of one statement. */
 public final class PlanRunner implements SourceQuery.Runner {
+    private static final Logger LOG = LoggerFactory.getLogger(PlanRunner.class);
+
     private final StatementContext statement;
     private final Session session;
     private final @Nullable PreparedStatement prepared;
@@ -169,18 +176,37 @@ public final class PlanRunner implements SourceQuery.Runner {
                 .derivedData()
                 .recordUses(plan.scope().getSnapshot(), plan.query().plan());
         AdaptivePlanner planner = plan.planner();
-        if (planner == null || options.maxAttemptCount() == 1) {
+        if (planner == null
+                || options.maxAttemptCount() == 1
+                || plan.query().checks().equals(PlanChecks.NONE)) {
             return runRestricted(plan.query().withChecks(PlanChecks.NONE), plan, options);
         }
-        PlannedQuery query = plan.query();
-        if (query.checks().isSampledFirst()) {
-            query = Objects.requireNonNullElse(planner.reviseBySamples(sample -> fetchRows(sample, plan)), query);
-        }
+        CorrectionCache cache = session.getServices().runner().getCorrectionCache();
+        String cacheTag = options.cacheTag();
+        int fingerprint = cacheTag == null
+                ? 0
+                : CorrectionCache.computeFingerprint(plan.query().plan(), session.getRoleId(), cacheTag);
+        Corrections earlierCorrections = cacheTag == null ? null : cache.findCorrections(fingerprint);
+        SampleRunner sampleRunner = sample -> fetchRows(sample, plan);
+        boolean isMeasured = earlierCorrections == null && plan.query().checks().isSampledFirst();
+        PlannedQuery query = Objects.requireNonNullElse(
+                earlierCorrections != null
+                        ? planner.reviseByCorrections(earlierCorrections)
+                        : isMeasured ? planner.reviseBySamples(sampleRunner) : null,
+                plan.query());
         while (true) {
+            if (isMeasured && cacheTag != null) {
+                cache.putCorrections(fingerprint, planner.getCorrections());
+            }
             try {
                 return runRestricted(query, plan, options);
             } catch (RowLimitException e) {
-                query = planner.reviseAfterLimit(e.getLimitIndex(), sample -> fetchRows(sample, plan));
+                LOG.info(
+                        "Query {} is planned again, because {}",
+                        statement.getTrackedQuery().getQueryId(),
+                        e.getMessage());
+                query = planner.reviseAfterLimit(e.getLimitIndex(), sampleRunner);
+                isMeasured = true;
             }
         }
     }

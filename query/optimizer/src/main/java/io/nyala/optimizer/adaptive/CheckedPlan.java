@@ -6,9 +6,11 @@ import io.nyala.optimizer.PlanChecks;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.state.PlanningState;
+import io.nyala.plan.DistributedPlan;
+import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Join;
-import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanTraversal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +26,8 @@ public final class CheckedPlan {
     /** Below this, planning and dispatching the samples would cost more than their budget. */
     private static final double MIN_SAMPLE_BUDGET_NANOS = 10e6;
 
-    /** The order of a large table's joins with smaller tables than this matters little. */
-    private static final long MIN_SAMPLED_INPUT_ROW_COUNT = 1 << 20;
+    /** A smaller shuffle takes less time on one receiver than a round of samples. */
+    private static final long MIN_SHUFFLED_BYTES = 64 << 20;
 
     private final PlanNode root;
     private final List<Join> orderedJoins;
@@ -53,7 +55,7 @@ public final class CheckedPlan {
                 isChecked
                         && (context.isEnabled(OptionalRule.SAMPLE_JOINS)
                                 || context.isEnabled(OptionalRule.SPREAD_FREQUENT_KEYS))
-                        && context.acceptsRewrite(gainsFromSamples()),
+                        && context.acceptsRewrite(gainsFromSamples(uncheckedQuery.plan())),
                 limits == null ? List.of() : limits.getRowLimits()));
     }
 
@@ -70,8 +72,9 @@ public final class CheckedPlan {
 
     /** Samples the keys of the shuffled joins, and returns whether that has added corrections. */
     public boolean applyKeySamples(SampleRunner runner) {
-        return SampleKeys.findFrequentKeys(
-                VisibleJoins.listJoins(root, state.sharedPlans()), getSampleBudgetNanos(), runner, state);
+        return query.checks().isSampledFirst()
+                && SampleKeys.findFrequentKeys(
+                        VisibleJoins.listJoins(root, state.sharedPlans()), getSampleBudgetNanos(), runner, state);
     }
 
     /** Adds the correction for the exceeded row limit with limitIndex. */
@@ -89,15 +92,21 @@ public final class CheckedPlan {
                         SAMPLE_LATENCY_SHARE / state.context().workerCount());
     }
 
-    private boolean gainsFromSamples() {
-        return getSampleBudgetNanos() >= MIN_SAMPLE_BUDGET_NANOS
-                && orderedJoins.stream().anyMatch(join -> hasLargeScan(join.right()) && hasLargeScan(join.left()));
+    /** Row limits reveal low estimates at no cost. They reveal neither a needless shuffle of a join nor its frequent keys. */
+    private boolean gainsFromSamples(DistributedPlan plan) {
+        return plan.fragments().stream()
+                        .anyMatch(fragment -> fragment.placement() == Fragment.Placement.HASH
+                                && fragment.estimatedInputBytes() >= MIN_SHUFFLED_BYTES
+                                && PlanTraversal.containsNode(
+                                        fragment.root(),
+                                        node -> node instanceof Join join && receivesHashedRows(join.right(), plan)))
+                && getSampleBudgetNanos() >= MIN_SAMPLE_BUDGET_NANOS;
     }
 
-    private boolean hasLargeScan(PlanNode input) {
+    private static boolean receivesHashedRows(PlanNode input, DistributedPlan plan) {
         return PlanTraversal.containsNode(
                 input,
-                node -> node instanceof TableScan scan
-                        && state.pruner().pruneScan(scan).getRowCount() > MIN_SAMPLED_INPUT_ROW_COUNT);
+                node -> node instanceof RemoteSource source
+                        && plan.fragments().get(source.fragmentId()).output() == Fragment.Output.HASH);
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.optimizer.adaptive;
 
+import io.nyala.function.ValueLimits;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlannedQuery;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class SampleKeys {
     private static final int MAX_QUERY_COUNT = 3;
     private static final int MAX_KEY_COUNT = 64;
+    private static final int MAX_KEY_BYTES = 1024;
     private static final long MIN_SAMPLED_ROW_COUNT = 30;
 
     /** Keys are spread if one of them has this multiple of a receiver's even share of the rows. */
@@ -55,8 +57,10 @@ final class SampleKeys {
                     List<List<Object>> keys = rows == null
                             ? List.of()
                             : selectKeys(rows, getEvenShare(join, input, state), state.context());
-                    state.estimator().getCorrections().addFrequentKeys(join, input, keys);
-                    isFound |= !keys.isEmpty();
+                    if (!keys.isEmpty()) {
+                        state.estimator().getCorrections().addFrequentKeys(join, input, keys);
+                        isFound = true;
+                    }
                 }
             }
         }
@@ -147,9 +151,10 @@ final class SampleKeys {
             long rowCount = (Long) row.get(row.size() - 2);
             double minRowCount = Math.max(
                     MIN_SAMPLED_ROW_COUNT, evenRowCount * (keys.isEmpty() ? MIN_TOP_KEY_SHARE : MIN_OTHER_KEY_SHARE));
-            if (context.isEnabled(OptionalRule.CHECK_BENEFITS)
+            boolean isFrequent = context.isEnabled(OptionalRule.CHECK_BENEFITS)
                     ? rowCount >= minRowCount
-                    : 2 * keys.size() < rows.size()) {
+                    : 2 * keys.size() < rows.size();
+            if (isFrequent && ValueLimits.estimateBytes(row) <= MAX_KEY_BYTES) {
                 keys.add(row.subList(0, row.size() - 2));
             }
         }

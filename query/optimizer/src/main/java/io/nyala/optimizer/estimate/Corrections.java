@@ -30,6 +30,19 @@ public final class Corrections {
     private final Map<List<Column>, List<List<Object>>> frequentKeysByColumns = new HashMap<>(0);
     private boolean allowsBroadcasts = true;
 
+    public Corrections createCopy() {
+        Corrections copy = new Corrections();
+        copy.inputs.addAll(inputs);
+        copy.corrections.addAll(corrections);
+        copy.frequentKeysByColumns.putAll(frequentKeysByColumns);
+        copy.allowsBroadcasts = allowsBroadcasts;
+        return copy;
+    }
+
+    public boolean isEmpty() {
+        return corrections.isEmpty() && frequentKeysByColumns.isEmpty() && allowsBroadcasts;
+    }
+
     /** Multiplies the estimate of node, and of any plan that joins the same inputs, by factor. */
     public void addFactor(PlanNode node, double factor) {
         BitSet inputSet = new BitSet();

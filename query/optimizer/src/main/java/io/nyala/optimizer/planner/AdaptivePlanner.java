@@ -27,7 +27,7 @@ public final class AdaptivePlanner {
     private final PlanNode root;
     private final List<Column> resultColumns;
     private final PlanningContext context;
-    private final Corrections corrections = new Corrections();
+    private Corrections corrections = new Corrections();
     private final List<PlannedQuery> revisions = new ArrayList<>(0);
     private @Nullable CheckedPlan latestPlan;
     private int stoppedAttemptCount;
@@ -43,6 +43,16 @@ public final class AdaptivePlanner {
         return resultColumns;
     }
 
+    /** Returns the plan that the corrections of an earlier execution give, or null if there are none. */
+    public @Nullable PlannedQuery reviseByCorrections(Corrections earlierCorrections) {
+        corrections = earlierCorrections.createCopy();
+        return corrections.isEmpty() ? null : addRevision(planAgain().getQuery());
+    }
+
+    public Corrections getCorrections() {
+        return corrections;
+    }
+
     /** Returns a new plan if samples contradict the estimates of the first one, and otherwise null. */
     public @Nullable PlannedQuery reviseBySamples(SampleRunner runner) {
         CheckedPlan firstPlan = getLatestPlan();
@@ -55,11 +65,10 @@ public final class AdaptivePlanner {
         CheckedPlan plan = getLatestPlan();
         plan.applySamples(MIN_REVISION_BUDGET_NANOS, runner);
         plan.applyExceededLimit(limitIndex);
-        if (++stoppedAttemptCount < MAX_STOPPED_ATTEMPT_COUNT) {
-            return addRevision(spreadFrequentKeys(planAgain(), runner).getQuery());
+        if (++stoppedAttemptCount == MAX_STOPPED_ATTEMPT_COUNT) {
+            corrections.forbidBroadcasts();
         }
-        corrections.forbidBroadcasts();
-        return addRevision(spreadFrequentKeys(planAgain(), runner).getQuery().withChecks(PlanChecks.NONE));
+        return addRevision(spreadFrequentKeys(planAgain(), runner).getQuery());
     }
 
     /** Returns the plans that have replaced the first one, in order. */
@@ -68,8 +77,8 @@ public final class AdaptivePlanner {
     }
 
     private PlannedQuery addRevision(PlannedQuery query) {
-        revisions.add(query);
-        return query;
+        revisions.add(corrections.allowsBroadcasts() ? query : query.withChecks(PlanChecks.NONE));
+        return revisions.getLast();
     }
 
     private CheckedPlan spreadFrequentKeys(CheckedPlan plan, SampleRunner runner) {

@@ -22,6 +22,7 @@ import io.nyala.runtime.admission.PermitServer;
 import io.nyala.runtime.admission.QueryCost;
 import io.nyala.runtime.admission.WorkerMemory;
 import io.nyala.runtime.cache.CacheAdmission;
+import io.nyala.runtime.cache.CorrectionCache;
 import io.nyala.runtime.history.TrackedQuery;
 import io.nyala.runtime.lease.LeaseClient;
 import io.nyala.runtime.lease.LeaseServer;
@@ -58,6 +59,7 @@ public final class QueryRunner {
     private final SpoolDirectory spools;
     private final QueryCache cache;
     private final CacheAdmission cacheAdmission = new CacheAdmission();
+    private final CorrectionCache correctionCache = new CorrectionCache();
     private final PermitServer permits;
     private final AdmittedQuery.Services admissionServices;
     private final CongestionMonitor congestion = new CongestionMonitor(MonotonicClock.SYSTEM);
@@ -152,6 +154,10 @@ public final class QueryRunner {
 
     public int getPermitCount() {
         return permits.getGrantedCount();
+    }
+
+    public CorrectionCache getCorrectionCache() {
+        return correctionCache;
     }
 
     public SpoolDirectory getSpools() {

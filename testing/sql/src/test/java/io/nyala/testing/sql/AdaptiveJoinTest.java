@@ -109,6 +109,19 @@ class AdaptiveJoinTest {
         assertThat(explainQuery("EXECUTE frequent")).contains("Plan Revisions: 1");
     }
 
+    @Test
+    void repeatsNoStoppedAttemptWithTheQueryCache() throws SQLException {
+        List<List<String>> expectedRows = executeWithoutRevisions(FREQUENT_TAG_QUERY);
+        executeSql("RESET disabled_optimizer_rules; SET query_cache = on");
+        long earlierCount = countStoppedAttempts();
+
+        for (int execution = 0; execution < 3; execution++) {
+            assertThat(executeSql(FREQUENT_TAG_QUERY)).isEqualTo(expectedRows);
+        }
+
+        assertThat(countStoppedAttempts() - earlierCount).isOne();
+    }
+
     /** A sample has no runtime filter, so it divides by the tag 0, whose rows the statement never reads. */
     @Test
     void ignoresAnErrorOfASample() throws SQLException {
@@ -140,6 +153,13 @@ class AdaptiveJoinTest {
     private List<List<String>> executeWithoutRevisions(String sql) throws SQLException {
         disableRules("sample_joins,revise_joins,spread_frequent_keys");
         return executeSql(sql);
+    }
+
+    private static long countStoppedAttempts() {
+        return cluster.readLog(cluster.getWorkerNames().get(1))
+                .lines()
+                .filter(line -> line.contains("is planned again"))
+                .count();
     }
 
     private void disableRules(String names) throws SQLException {
