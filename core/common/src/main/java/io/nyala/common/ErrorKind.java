@@ -29,6 +29,7 @@ public enum ErrorKind {
     /** A concurrent commit has invalidated this one, which had no effect. */
     CONFLICT(SqlState.SERIALIZATION_FAILURE),
     MISSING_TABLE(SqlState.UNDEFINED_TABLE),
+    NO_MATCHING_FUNCTION(SqlState.UNDEFINED_FUNCTION),
     /** At a commit, an object that it changes was dropped or created concurrently. */
     OBJECT_EXISTENCE(
             SqlState.UNDEFINED_TABLE,

@@ -3,10 +3,13 @@ package io.nyala.analyzer;
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.analyzer.context.ChangedRows;
+import io.nyala.analyzer.context.SqlFunction;
 import io.nyala.analyzer.context.ViewBindings;
 import io.nyala.analyzer.expression.AsOfBinder;
 import io.nyala.analyzer.expression.ExpressionBinder;
+import io.nyala.analyzer.expression.SqlFunctionBinder;
 import io.nyala.analyzer.query.QueryAnalyzer;
+import io.nyala.analyzer.scope.Clause;
 import io.nyala.analyzer.scope.LiteralBinder;
 import io.nyala.analyzer.scope.ParameterTypes;
 import io.nyala.analyzer.scope.QueryPlan;
@@ -61,12 +64,14 @@ public final class Analyzer {
     public AnalyzedView analyzeView(Query query) {
         Map<ViewBindings.TypedText, Object> literalValues = new LinkedHashMap<>();
         Set<Integer> namedIds = new HashSet<>();
+        Map<String, List<Integer>> functionIds = new LinkedHashMap<>();
         List<ViewColumnType> types = new ArrayList<>();
         AnalyzedQuery analyzed =
                 runAnalysis(LiteralBinder.createRecording(context.evaluationContext(), literalValues), scope -> {
                     scope.state().skipChecksOfViewOwners();
                     QueryPlan plan = QueryAnalyzer.analyzeQuery(scope, query);
                     namedIds.addAll(scope.state().addRowFieldDependencies());
+                    functionIds.putAll(scope.state().getFunctionExpansions().getCalledIdsByName());
                     types.addAll(listColumnTypes(scope.state(), plan));
                     return plan;
                 });
@@ -75,8 +80,21 @@ public final class Analyzer {
         }
         return new AnalyzedView(
                 analyzed,
-                ViewBindings.create(context.snapshot(), analyzed.dependencies(), namedIds::contains, literalValues),
+                ViewBindings.create(
+                        context.snapshot(), analyzed.dependencies(), namedIds::contains, literalValues, functionIds),
                 types);
+    }
+
+    /** Checks the body of function, and returns it with the functions that the body calls. */
+    public SqlFunction analyzeFunction(SqlFunction function) {
+        Scope scope = createScope(false, LiteralBinder.NONE).withClause(Clause.FUNCTION_BODY);
+        SqlFunctionBinder.bindBody(
+                scope,
+                function,
+                function.parameterTypes().stream()
+                        .<Expression>map(type -> scope.allocateColumn("argument", type))
+                        .toList());
+        return function.withCalledIds(scope.state().getFunctionExpansions().getCalledIdsByName());
     }
 
     /** Returns the types that the query of view has on this snapshot, whatever the view stores. Checks no privilege. */

@@ -32,6 +32,7 @@ import io.nyala.vector.type.DataType;
 import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -207,7 +208,12 @@ class AnalyzerTest {
                 view.query().dependencies(),
                 Extensions.EMPTY.withValue(
                         Extension.VIEW_RESOLVED_QUERY,
-                        new ViewBindings(bindings.relations(), bindings.literalValues(), bindings.dialect(), false)
+                        new ViewBindings(
+                                        bindings.relations(),
+                                        bindings.literalValues(),
+                                        bindings.dialect(),
+                                        false,
+                                        Map.of())
                                 .toBytes()));
         snapshot =
                 snapshot.withUncommitted(List.of(new Change.CreateView(viewId, SCHEMA_ID, name, OWNER_ID, definition)));

@@ -48,7 +48,10 @@ final class ExternalParser {
                     ? List.of()
                     : tokens.parseParenthesizedList(TokenStream::readIdentifier);
         }
-        tokens.expectTokens("stored", "as");
+        if (!tokens.acceptSequence("stored", "as")) {
+            throw tokens.createSyntaxError()
+                    .withHint("Add STORED AS PARQUET LOCATION 'url', or write CREATE TABLE name FROM FILES 'path'.");
+        }
         String format = tokens.readLabel();
         if (!format.equals("parquet") && !format.equals("iceberg")) {
             throw tokens.createUnsupportedError("STORED AS " + format.toUpperCase(Locale.ROOT))

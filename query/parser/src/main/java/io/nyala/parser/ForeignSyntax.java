@@ -27,7 +27,9 @@ final class ForeignSyntax {
                     "\\bpartitioned by \\( \\w+\\s+\\w",
                     "Define the partition columns with the others, and only name them in PARTITIONED BY."),
             new Hint("\\bstored as\\b", "Omit STORED AS. Every table is stored as Parquet."),
-            new Hint("\\bcreate external table\\b", "Write CREATE TABLE name FROM FILES 'path'."),
+            new Hint(
+                    "^ (un)?pivot\\b",
+                    "Write SELECT * FROM name PIVOT (sum(x) FOR column IN (value, ...)), or UNPIVOT (x FOR label IN (column, ...))."),
             new Hint("\\bor replace table\\b", "Run DROP TABLE IF EXISTS and CREATE TABLE in one transaction."),
             new Hint(
                     "\\badd (if not exists )?partition \\(|\\brecover partitions\\b",

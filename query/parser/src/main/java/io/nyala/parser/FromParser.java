@@ -30,9 +30,9 @@ final class FromParser {
     static TableReference parseTableReference(TokenStream tokens) {
         tokens.enterNesting();
         TableReference table = parsePrimary(tokens);
-        for (int count = 1; isAtJoin(tokens); count++) {
+        for (int count = 1; isAtJoin(tokens) || PivotParser.isAtClause(tokens); count++) {
             tokens.checkLimit(count, ParserLimits.MAX_CHAIN_LENGTH, "joined tables");
-            table = parseJoin(tokens, table);
+            table = isAtJoin(tokens) ? parseJoin(tokens, table) : PivotParser.parseClause(tokens, table);
         }
         tokens.leaveNesting();
         return table;
@@ -149,6 +149,7 @@ final class FromParser {
     /** Whether the token at distance opens a list whose first name is followed by a type. */
     private static boolean isAtColumnDefinitions(TokenStream tokens, int distance) {
         return !SelectParser.isAtQualify(tokens)
+                && !PivotParser.isAtClause(tokens)
                 && tokens.peekToken(distance - 1).isIdentifier()
                 && tokens.peekToken(distance).getSyntax().equals("(")
                 && tokens.peekToken(distance + 1).isLabel()
@@ -182,9 +183,12 @@ final class FromParser {
                 join.position());
     }
 
-    private static @Nullable Alias parseAlias(TokenStream tokens) {
+    static @Nullable Alias parseAlias(TokenStream tokens) {
         if (!tokens.acceptToken("as")
-                && (!tokens.peekToken().isIdentifier() || isAtJoin(tokens) || SelectParser.isAtQualify(tokens))) {
+                && (!tokens.peekToken().isIdentifier()
+                        || isAtJoin(tokens)
+                        || SelectParser.isAtQualify(tokens)
+                        || PivotParser.isAtClause(tokens))) {
             return null;
         }
         int position = tokens.getPosition();

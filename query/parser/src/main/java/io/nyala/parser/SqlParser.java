@@ -4,6 +4,7 @@ import io.nyala.parser.Token.Kind;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Query;
+import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,10 @@ public final class SqlParser {
 
     public static Query parseQuery(String text) {
         return parseWholeText(text, QueryParser::parseQuery);
+    }
+
+    public static SqlExpression parseExpression(String text) {
+        return parseWholeText(text, ExpressionParser::parseExpression);
     }
 
     public static TypeName parseTypeName(String text) {

@@ -31,6 +31,8 @@ final class StatementParser {
     private static Statement parseStatement(TokenStream tokens) {
         if (ExternalParser.isAtStatement(tokens)) {
             return ExternalParser.parseStatement(tokens);
+        } else if (FunctionParser.isAtStatement(tokens)) {
+            return FunctionParser.parseStatement(tokens);
         }
         if (ResourceGroupParser.isAtStatement(tokens)) {
             return ResourceGroupParser.parseStatement(tokens);

@@ -30,12 +30,14 @@ import org.jspecify.annotations.Nullable;
  * @param dialect stored after them, since release 6b86ebf ends before it
  * @param bindsRowFields whether relations also has the fields that the text selects from the whole rows of other views.
  *     Earlier releases recorded none
+ * @param functionIdsByName the SQL functions that the text calls, by their names as written
  */
 public record ViewBindings(
         List<BoundRelation> relations,
         Map<TypedText, Object> literalValues,
         ViewDialect dialect,
-        boolean bindsRowFields) {
+        boolean bindsRowFields,
+        Map<String, List<Integer>> functionIdsByName) {
     private static final int FORMAT_VERSION = 1;
 
     /** A table or view, and those of its columns that the text uses, under the names that the text knows. */
@@ -53,7 +55,8 @@ public record ViewBindings(
             MetadataSnapshot snapshot,
             List<Dependency> dependencies,
             IntPredicate isNamed,
-            Map<TypedText, Object> literalValues) {
+            Map<TypedText, Object> literalValues,
+            Map<String, List<Integer>> functionIdsByName) {
         List<BoundRelation> relations = new ArrayList<>();
         for (Dependency dependency : dependencies) {
             Relation relation = snapshot.findRelation(dependency.relationId()).orElseThrow();
@@ -69,7 +72,7 @@ public record ViewBindings(
                     isNamed.test(relation.getId()) ? relation.getName() : "",
                     columnNames));
         }
-        return new ViewBindings(relations, literalValues, ViewDialect.CURRENT, true);
+        return new ViewBindings(relations, literalValues, ViewDialect.CURRENT, true, functionIdsByName);
     }
 
     /** A view stored without bindings blocks the renaming of its dependencies, so their current names are its own. */
@@ -77,18 +80,30 @@ public record ViewBindings(
         ViewDefinition definition = view.getDefinition();
         if (!view.hasBindings()) {
             return new ViewBindings(
-                    create(snapshot, definition.dependencies(), _ -> true, Map.of()).relations,
+                    create(snapshot, definition.dependencies(), _ -> true, Map.of(), Map.of()).relations,
                     Map.of(),
                     ViewDialect.INITIAL,
-                    false);
+                    false,
+                    Map.of());
         }
-        BinaryReader reader = new BinaryReader(view.getExtensions().getValue(Extension.VIEW_RESOLVED_QUERY));
+        return decodeBindings(
+                "view \"" + view.getName() + "\"", view.getExtensions().getValue(Extension.VIEW_RESOLVED_QUERY));
+    }
+
+    /** Returns the functionIdsByName of a view, or of the condition of a policy. */
+    public static Map<String, List<Integer>> readFunctionIds(ViewDefinition definition) {
+        ByteString bytes = definition.extensions().getValue(Extension.VIEW_RESOLVED_QUERY);
+        return bytes.isEmpty() ? Map.of() : decodeBindings("a view", bytes).functionIdsByName;
+    }
+
+    private static ViewBindings decodeBindings(String description, ByteString bytes) {
+        BinaryReader reader = new BinaryReader(bytes);
         int version = reader.readInt();
         if (version != FORMAT_VERSION) {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "view \"%s\" has format version %d, and this release reads version %d"
-                            .formatted(view.getName(), version, FORMAT_VERSION));
+                    "%s has format version %d, and this release reads version %d"
+                            .formatted(description, version, FORMAT_VERSION));
         }
         return new ViewBindings(
                 reader.readList(() -> new BoundRelation(
@@ -100,7 +115,8 @@ public record ViewBindings(
                         () -> new TypedText(reader.readString(), reader.readInt()),
                         () -> requireNonNull(reader.readValue())),
                 reader.isAtEnd() ? ViewDialect.FIRST_BOUND : new ViewDialect(reader.readInt()),
-                !reader.isAtEnd() && reader.readBoolean());
+                !reader.isAtEnd() && reader.readBoolean(),
+                reader.isAtEnd() ? Map.of() : reader.readMap(reader::readString, reader::readInts));
     }
 
     public ByteString toBytes() {
@@ -111,7 +127,8 @@ public record ViewBindings(
         writer.writeFields(literalValues.size());
         literalValues.forEach((literal, value) ->
                 writer.writeFields(literal.text, literal.typeOid).writeValue(value));
-        return writer.writeFields(dialect.version(), bindsRowFields).toBytes();
+        writer.writeFields(dialect.version(), bindsRowFields);
+        return (functionIdsByName.isEmpty() ? writer : writer.writeFields(functionIdsByName)).toBytes();
     }
 
     public @Nullable BoundRelation findRelation(String schemaName, String name) {

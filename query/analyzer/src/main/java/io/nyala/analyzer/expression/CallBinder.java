@@ -9,6 +9,7 @@ import io.nyala.analyzer.scope.Placeholders;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.SelectCalls.SortExpression;
 import io.nyala.analyzer.scope.TypeResolver;
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.FunctionKind;
@@ -51,6 +52,24 @@ public final class CallBinder {
             return AggregateBinder.bindGrouping(scope, call);
         }
         List<Expression> arguments = bindArguments(scope, call);
+        Expression expansion = FunctionRegistry.findKind(name).isEmpty()
+                ? SqlFunctionBinder.tryBindCall(scope, call, arguments)
+                : null;
+        try {
+            return expansion != null ? expansion : bindBuiltIn(scope, call, arguments);
+        } catch (NyalaException e) {
+            Expression body = e.hasKind(ErrorKind.NO_MATCHING_FUNCTION)
+                    ? SqlFunctionBinder.tryBindCall(scope, call, arguments)
+                    : null;
+            if (body == null) {
+                throw e;
+            }
+            return body;
+        }
+    }
+
+    private static Expression bindBuiltIn(Scope scope, FunctionCall call, List<Expression> arguments) {
+        String name = call.name();
         FunctionKind kind = FunctionRegistry.findKind(name).orElse(null);
         if (kind == null) {
             return arguments.size() == 1 && TypeResolver.isTypeName(name) && !hasAggregateClauses(call.options())

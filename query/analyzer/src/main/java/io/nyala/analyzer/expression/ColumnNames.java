@@ -40,7 +40,7 @@ public final class ColumnNames {
     private static @Nullable String findExplicitName(SqlExpression syntax) {
         return switch (syntax) {
             case ColumnReference reference -> reference.parts().getLast();
-            case FunctionCall call -> call.name();
+            case FunctionCall call -> call.name().substring(call.name().lastIndexOf('.') + 1);
             case FieldAccess access -> access.fieldName();
             case Subscript subscript -> findExplicitName(subscript.array());
             case Slice slice -> findExplicitName(slice.array());

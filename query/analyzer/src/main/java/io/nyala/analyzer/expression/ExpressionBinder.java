@@ -149,7 +149,7 @@ public final class ExpressionBinder {
             case FunctionCall call -> CallBinder.bindCall(scope, call);
             case Logical logical -> bindLogical(scope, logical);
             case TypeCast cast -> CastBinder.bindCast(scope, cast);
-            case Parameter parameter -> scope.state().getParameters().bindParameter(parameter.number());
+            case Parameter parameter -> SqlFunctionBinder.bindParameter(scope, parameter.number());
             case Negation negation -> new Not(bindCondition(scope, negation.operand(), "NOT"));
             case ValueTest test -> PredicateBinder.bindValueTest(scope, test);
             case DistinctTest test -> PredicateBinder.bindDistinctTest(scope, test);

@@ -88,6 +88,8 @@ final class SubqueryBinder {
     private static QueryPlan analyzeSubquery(Scope scope, ScalarSubquery subquery) {
         if (scope.clause() == Clause.CONSTANT) {
             throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "cannot use a subquery in a constant expression");
+        } else if (scope.clause() == Clause.FUNCTION_BODY) {
+            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "cannot use a subquery in the body of a function");
         }
         return scope.state().getSubqueryAnalyzer().analyzeQuery(scope, subquery.query());
     }

@@ -70,6 +70,24 @@ public final class FromAnalyzer {
             }
             case FunctionTable table ->
                 FunctionTableAnalyzer.analyzeFunctions(outerScope.createChild(lateralNames, Clause.FROM), table);
+            case TableReference.Pivot pivot ->
+                applyAlias(
+                        outerScope,
+                        new PivotAnalyzer(
+                                        outerScope,
+                                        analyzeReference(outerScope, lateralNames, pivot.source()),
+                                        pivot.position())
+                                .analyzePivot(pivot),
+                        pivot.alias());
+            case TableReference.Unpivot unpivot ->
+                applyAlias(
+                        outerScope,
+                        new PivotAnalyzer(
+                                        outerScope,
+                                        analyzeReference(outerScope, lateralNames, unpivot.source()),
+                                        unpivot.position())
+                                .analyzeUnpivot(unpivot),
+                        unpivot.alias());
             case JoinedTable join -> {
                 FromItem left = analyzeReference(outerScope, lateralNames, join.left());
                 yield applyAlias(

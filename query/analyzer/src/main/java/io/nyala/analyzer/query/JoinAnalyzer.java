@@ -130,6 +130,8 @@ public final class JoinAnalyzer {
             case NamedRelation _, SampledRelation _ -> false;
             case DerivedTable table -> table.isLateral();
             case FunctionTable _ -> true;
+            case TableReference.Pivot pivot -> canBeLateral(pivot.source());
+            case TableReference.Unpivot unpivot -> canBeLateral(unpivot.source());
             case JoinedTable join -> canBeLateral(join.right()) || canBeLateral(join.left());
         };
     }

@@ -60,7 +60,7 @@ final class SelectAnalyzer {
                 outerScope, new FromItem(body.root(), new Namespace(List.of(), body.getFields())), select, query);
     }
 
-    private static QueryPlan analyzeClauses(Scope outerScope, FromItem from, SelectBlock select, Query query) {
+    static QueryPlan analyzeClauses(Scope outerScope, FromItem from, SelectBlock select, Query query) {
         Scope scope = outerScope.createChild(from.namespace(), Clause.SELECT);
         if (!select.groupBy().stream().allMatch(GroupingList.class::isInstance)) {
             scope.calls().getWrittenExpressions().startRecording();

@@ -19,6 +19,7 @@ public enum Clause {
     ASSIGNMENT("UPDATE or MERGE"),
     MERGE_CONDITION("MERGE WHEN conditions"),
     RETURNING("RETURNING"),
+    FUNCTION_BODY("the body of a function"),
     CONSTANT("this constant expression");
 
     private final String description;

@@ -31,6 +31,7 @@ public final class StatementState {
     private final ParameterTypes parameters;
     private final Placeholders placeholders = new Placeholders();
     private final Map<Integer, Set<Integer>> columnIdsByRelationId = new LinkedHashMap<>();
+    private final FunctionExpansions functionExpansions = new FunctionExpansions();
     private final RelationRows relationRows = new RelationRows();
     private final List<ColumnOrigin> selectedRowFields = new ArrayList<>();
     private final Set<Long> tableIds = new LinkedHashSet<>();
@@ -99,7 +100,11 @@ public final class StatementState {
 
     @Nullable
     SourceMap getSourceMap() {
-        return sourceMap;
+        return functionExpansions.findCurrent() == null ? sourceMap : null;
+    }
+
+    public FunctionExpansions getFunctionExpansions() {
+        return functionExpansions;
     }
 
     /** Returns the binder of the literals in the statement's own text. */

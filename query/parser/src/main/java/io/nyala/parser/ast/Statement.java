@@ -6,6 +6,27 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed statement. The parser refuses PostgreSQL statements and clauses that have no node here with 0A000. */
 public sealed interface Statement {
+    /** The statements that change SQL functions. */
+    sealed interface Routine extends Statement {
+        /** @param name the empty string if it has none */
+        record Parameter(String name, TypeName type) {}
+
+        /** @param bodyText one expression */
+        record CreateFunction(
+                QualifiedName name,
+                boolean isReplace,
+                List<Parameter> parameters,
+                TypeName returnType,
+                boolean isStrict,
+                String bodyText)
+                implements Routine {}
+
+        record DropFunction(QualifiedName name, @Nullable List<Parameter> parameters, boolean ifExists)
+                implements Routine {}
+    }
+
+    record ShowFunctions() implements Statement {}
+
     /** The statements of external tables and schemas. */
     sealed interface External extends Statement {
         /**

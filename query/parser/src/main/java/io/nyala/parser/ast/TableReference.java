@@ -27,6 +27,31 @@ public sealed interface TableReference {
     record DerivedTable(
             Query query, boolean isLateral, @Nullable Alias alias) implements TableReference {}
 
+    /** An entry of the IN list of PIVOT, whose values are constants, or of UNPIVOT, whose values are columns. */
+    record PivotEntry(List<SqlExpression> values, String name) {}
+
+    record PivotKey(List<SqlExpression> columns, List<PivotEntry> entries) {}
+
+    /** @param groupBy empty to group by all columns that the clause does not use */
+    record Pivot(
+            TableReference source,
+            List<Query.SelectItem> aggregates,
+            List<PivotKey> keys,
+            List<SqlExpression> groupBy,
+            @Nullable Alias alias,
+            int position)
+            implements TableReference {}
+
+    record Unpivot(
+            TableReference source,
+            boolean includesNulls,
+            List<String> valueNames,
+            String labelName,
+            List<PivotEntry> entries,
+            @Nullable Alias alias,
+            int position)
+            implements TableReference {}
+
     /** One function call, or the calls of ROWS FROM. */
     record FunctionTable(
             List<SqlExpression> calls,

@@ -37,6 +37,10 @@ public record CreateRollupCommand(Statement.CreateRollup create) implements Comm
         MetadataSnapshot snapshot = scope.getSnapshot();
         snapshot.checkFeature(Feature.ROLLUPS, TAG);
         Analyzer.AnalyzedView view = scope.analyzer().analyzeView(create.query());
+        if (!view.bindings().functionIdsByName().isEmpty()) {
+            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "the query of a rollup cannot call a SQL function")
+                    .withHint("Write out its body. Queries that call the function can still use the rollup.");
+        }
         TableMetadata table = getTable(snapshot, view.query());
         scope.catalog().checkOwner(table);
         RollupQuery query = new RollupQuery(

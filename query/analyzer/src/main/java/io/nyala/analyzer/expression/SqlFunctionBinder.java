@@ -1,0 +1,180 @@
+package io.nyala.analyzer.expression;
+
+import io.nyala.analyzer.context.AnalysisContext;
+import io.nyala.analyzer.context.SqlFunction;
+import io.nyala.analyzer.scope.FunctionExpansions;
+import io.nyala.analyzer.scope.Namespace;
+import io.nyala.analyzer.scope.Namespace.Field;
+import io.nyala.analyzer.scope.Scope;
+import io.nyala.analyzer.scope.TypeResolver;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.CoercionContext;
+import io.nyala.function.cast.TypeCoercion;
+import io.nyala.function.expression.Expression;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.parser.SqlParser;
+import io.nyala.parser.ast.SqlExpression;
+import io.nyala.vector.type.DataType;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces the call of a SQL function by its body. See journal/sql-functions.md. */
+public final class SqlFunctionBinder {
+    /** PostgreSQL prefers these where an argument must be converted. */
+    private static final Set<DataType> PREFERRED_TYPES = Set.of(DataType.TEXT, DataType.DOUBLE, DataType.TIMESTAMPTZ);
+
+    private SqlFunctionBinder() {}
+
+    /** Returns null if no SQL function accepts the call. */
+    static @Nullable Expression tryBindCall(Scope scope, SqlExpression.FunctionCall call, List<Expression> arguments) {
+        CatalogObject object = CallBinder.hasAggregateClauses(call.options())
+                ? null
+                : chooseOverload(call.name(), listCandidates(scope, call.name()), arguments);
+        if (object == null) {
+            return null;
+        }
+        FunctionExpansions expansions = scope.state().getFunctionExpansions();
+        if (expansions.findCurrent() == null && scope.views().isEmpty()) {
+            expansions.recordCall(call.name(), object.id());
+        }
+        ExpressionBinder.rejectSetFunctions(scope, arguments, "the arguments of a SQL function");
+        SqlFunction function = SqlFunction.decodeFunction(object);
+        List<Expression> values = new ArrayList<>();
+        for (DataType type : function.parameterTypes()) {
+            values.add(ExpressionBinder.shareOperand(
+                    scope, scope.coerceExpression(arguments.get(values.size()), type, CoercionContext.IMPLICIT)));
+        }
+        return expansions.expandFunction(function, () -> bindBody(scope, function, values));
+    }
+
+    /** The body sees only its parameters. arguments have their types. */
+    public static Expression bindBody(Scope scope, SqlFunction function, List<Expression> arguments) {
+        List<Field> fields = new ArrayList<>();
+        List<SqlExpression> nullTests = new ArrayList<>();
+        for (int index = 0; index < arguments.size(); index++) {
+            fields.add(new Field(function.parameterNames().get(index), arguments.get(index), null));
+            nullTests.add(new SqlExpression.DistinctTest(
+                    new SqlExpression.Parameter(index + 1, 0),
+                    new SqlExpression.Constant(SqlExpression.ConstantKind.NULL, "", 0),
+                    false,
+                    0));
+        }
+        Namespace parameters = Namespace.ofItem(function.name(), null, fields)
+                .concatenate(new Namespace(Namespace.ofItem("$", null, fields).items(), List.of()));
+        Scope bodyScope =
+                new Scope(scope.state(), scope.views(), null, parameters, scope.clause(), scope.calls(), Map.of());
+        try {
+            Expression body = ExpressionBinder.bindAsType(
+                    bodyScope, SqlParser.parseExpression(function.bodyText()), function.returnType(), "RETURN");
+            if (!function.isStrict() || nullTests.isEmpty()) {
+                return body;
+            }
+            Expression hasNoNull = ExpressionBinder.bindExpression(
+                    bodyScope,
+                    nullTests.size() == 1 ? nullTests.getFirst() : new SqlExpression.Logical(true, nullTests, 0));
+            return new Expression.Case(
+                    List.of(hasNoNull), List.of(body), new Expression.Literal(null, body.type()), body.type());
+        } catch (NyalaException e) {
+            // Drops the position, which refers to the body.
+            throw new NyalaException(e.getSqlState(), e.getMessage(), e).withHint(e.getHint());
+        }
+    }
+
+    /** Binds $number, which within a body is a parameter of the function. */
+    static Expression bindParameter(Scope scope, int number) {
+        Namespace.NamedItem parameters =
+                scope.parent() == null ? scope.namespace().findItem(List.of("$")) : null;
+        if (parameters == null) {
+            return scope.state().getParameters().bindParameter(number);
+        } else if (number < 1 || number > parameters.fields().size()) {
+            throw new NyalaException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number);
+        }
+        return parameters.fields().get(number - 1).value();
+    }
+
+    /** A view, policy or function keeps the functions that it called when it was created, so that no later one can capture a call. */
+    private static List<CatalogObject> listCandidates(Scope scope, String name) {
+        AnalysisContext context = scope.state().getContext();
+        MetadataSnapshot snapshot = context.snapshot();
+        SqlFunction caller = scope.state().getFunctionExpansions().findCurrent();
+        if (caller != null || !scope.views().isEmpty()) {
+            Map<String, List<Integer>> idsByName = caller != null
+                    ? caller.calledIdsByName()
+                    : scope.views().getLast().getBindings().functionIdsByName();
+            return idsByName.getOrDefault(name, List.of()).stream()
+                    .flatMap(id -> snapshot.getObjects().findObject(id).stream())
+                    .toList();
+        }
+        int dotIndex = name.lastIndexOf('.');
+        Map<String, CatalogObject> objectsBySignature = new LinkedHashMap<>();
+        for (String schemaName : dotIndex < 0 ? context.searchPath() : List.of(name.substring(0, dotIndex))) {
+            Schema schema = snapshot.findSchema(schemaName).orElse(null);
+            if (schema != null
+                    && (!scope.state().checksPrivileges(false)
+                            || snapshot.hasPrivilege(scope.getRoleId(), schema.id(), Privilege.USAGE))) {
+                SqlFunction.listOverloads(snapshot, schema.id(), name.substring(dotIndex + 1))
+                        .forEach(object -> objectsBySignature.putIfAbsent(object.name(), object));
+            } else if (schema != null && dotIndex >= 0) {
+                throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + schemaName);
+            }
+        }
+        return List.copyOf(objectsBySignature.values());
+    }
+
+    private static @Nullable CatalogObject chooseOverload(
+            String name, List<CatalogObject> candidates, List<Expression> arguments) {
+        NavigableMap<Integer, List<CatalogObject>> candidatesByScore = candidates.stream()
+                .collect(Collectors.groupingBy(
+                        object ->
+                                computeScore(SqlFunction.decodeFunction(object).parameterTypes(), arguments),
+                        TreeMap::new,
+                        Collectors.toList()));
+        Map.Entry<Integer, List<CatalogObject>> best = candidatesByScore.lastEntry();
+        if (best == null || best.getKey() < 0) {
+            return null;
+        } else if (best.getValue().size() > 1) {
+            throw new NyalaException(
+                            SqlState.AMBIGUOUS_FUNCTION,
+                            "function "
+                                    + SqlFunction.formatSignature(
+                                            name,
+                                            arguments.stream()
+                                                    .map(Expression::type)
+                                                    .toList())
+                                    + " is not unique")
+                    .withHint("Add explicit type casts.");
+        }
+        return best.getValue().getFirst();
+    }
+
+    /** Returns -1 unless types accept arguments. Exact matches count most, and then conversions to a preferred type. */
+    private static int computeScore(List<DataType> types, List<Expression> arguments) {
+        int score = types.size() == arguments.size() ? 0 : -1;
+        for (int index = 0; index < types.size() && score >= 0; index++) {
+            DataType argumentType =
+                    TypeResolver.removeModifiers(arguments.get(index).type());
+            DataType type = types.get(index);
+            if (argumentType.equals(type)) {
+                score += types.size() + 1;
+            } else if (!TypeCoercion.canCoerce(argumentType, type, CoercionContext.IMPLICIT)) {
+                score = -1;
+            } else if (argumentType.equals(DataType.UNKNOWN)
+                    ? type.equals(DataType.TEXT)
+                    : PREFERRED_TYPES.contains(type)) {
+                score++;
+            }
+        }
+        return score;
+    }
+}

@@ -1,0 +1,220 @@
+package io.nyala.coordinator.statement.definition;
+
+import io.nyala.analyzer.Analyzer;
+import io.nyala.analyzer.context.SqlFunction;
+import io.nyala.analyzer.context.ViewBindings;
+import io.nyala.analyzer.scope.TypeResolver;
+import io.nyala.common.ErrorKind;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.Notice;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogView;
+import io.nyala.function.FunctionKind;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.authorization.RowPolicy;
+import io.nyala.metadata.format.Feature;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
+import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.parser.ast.Statement.Routine;
+import io.nyala.parser.ast.TypeName;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Names;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** CREATE [OR REPLACE] FUNCTION and DROP FUNCTION. */
+public record FunctionCommand(Routine statement) implements Command {
+    @Override
+    public CommandResult execute(StatementContext context) {
+        String tag = statement instanceof Routine.CreateFunction ? "CREATE FUNCTION" : "DROP FUNCTION";
+        context.checkWritable(tag);
+        context.getScope().getSnapshot().checkFeature(Feature.CATALOG_OBJECTS, tag);
+        switch (statement) {
+            case Routine.CreateFunction create -> createFunction(context, create);
+            case Routine.DropFunction drop -> dropFunction(context, drop);
+        }
+        return CommandResult.ofTag(tag);
+    }
+
+    private static void createFunction(StatementContext context, Routine.CreateFunction create) {
+        CatalogView catalog = context.getScope().catalog();
+        String name = create.name().getName();
+        if (catalog.isTemporaryTarget(create.name()) || name.contains(".") || name.equals("$")) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a function cannot be temporary, have a dot in its name, or be named \"$\"");
+        }
+        List<String> parameterNames =
+                create.parameters().stream().map(Routine.Parameter::name).toList();
+        String repeatedName = Names.findRepeatedName(parameterNames.stream()
+                .filter(parameterName -> !parameterName.isEmpty())
+                .toList());
+        if (repeatedName != null) {
+            throw new NyalaException(
+                    SqlState.DUPLICATE_COLUMN, "parameter name \"" + repeatedName + "\" used more than once");
+        }
+        Schema schema = catalog.getCreationSchema(create.name());
+        SqlFunction function = context.getScope()
+                .analyzer()
+                .analyzeFunction(new SqlFunction(
+                        name,
+                        parameterNames,
+                        resolveTypes(create.parameters()),
+                        resolveType(create.returnType()),
+                        create.isStrict(),
+                        create.bodyText(),
+                        Map.of()));
+        String signature = SqlFunction.formatSignature(name, function.parameterTypes());
+        if (isBuiltIn(function)) {
+            context.getSession()
+                    .sendNotice(Notice.ofWarning(
+                            SqlState.WARNING,
+                            "a built-in function takes precedence over " + signature
+                                    + ", unless a call names its schema"));
+        }
+        CatalogObject existing = catalog.getSnapshot()
+                .getObjects()
+                .findObject(ObjectKind.FUNCTION, schema.id(), signature)
+                .orElse(null);
+        if (existing != null && !create.isReplace()) {
+            throw new NyalaException(SqlState.DUPLICATE_FUNCTION, existing.formatName() + " already exists");
+        } else if (existing == null) {
+            context.addChange(new Change.CreateObject(new CatalogObject(
+                    context.allocateObjectId(),
+                    ObjectKind.FUNCTION,
+                    schema.id(),
+                    signature,
+                    catalog.getRole().id(),
+                    List.of(),
+                    function.encodeFunction())));
+            return;
+        }
+        checkOwner(catalog, existing);
+        if (!SqlFunction.decodeFunction(existing).returnType().equals(function.returnType())) {
+            throw new NyalaException(SqlState.DATATYPE_MISMATCH, "cannot change return type of existing function")
+                    .withHint("Use DROP FUNCTION first.");
+        }
+        context.addChange(new Change.ReplaceObject(new CatalogObject(
+                existing.id(),
+                ObjectKind.FUNCTION,
+                schema.id(),
+                signature,
+                existing.ownerId(),
+                List.of(),
+                function.encodeFunction())));
+    }
+
+    private static void dropFunction(StatementContext context, Routine.DropFunction drop) {
+        CatalogView catalog = context.getScope().catalog();
+        MetadataSnapshot snapshot = catalog.getSnapshot();
+        String name = drop.name().getName();
+        String signature =
+                drop.parameters() == null ? null : SqlFunction.formatSignature(name, resolveTypes(drop.parameters()));
+        List<Schema> schemas = drop.name().getQualifier() == null
+                ? catalog.getSearchedSchemas()
+                : catalog.findSchema(drop.name().getQualifier()).stream().toList();
+        List<CatalogObject> matches = schemas.stream()
+                .flatMap(schema -> SqlFunction.listOverloads(snapshot, schema.id(), name).stream())
+                .filter(object -> signature == null || object.name().equals(signature))
+                .toList();
+        if (matches.isEmpty()) {
+            NyalaException error = new NyalaException(
+                    SqlState.UNDEFINED_FUNCTION,
+                    "function " + Objects.requireNonNullElse(signature, name) + " does not exist");
+            Definitions.skipOrThrow(
+                    context,
+                    drop.ifExists(),
+                    error,
+                    schemas.stream()
+                            .map(schema -> DefinitionKey.ofChildObjects(ObjectKind.FUNCTION, schema.id()))
+                            .toList(),
+                    false);
+            return;
+        } else if (signature == null && matches.size() > 1) {
+            throw new NyalaException(SqlState.AMBIGUOUS_FUNCTION, "function name \"" + name + "\" is not unique")
+                    .withHint("List the types of its parameters.");
+        }
+        CatalogObject function = matches.getFirst();
+        checkOwner(catalog, function);
+        Optional<String> caller = findCaller(snapshot, function.id());
+        if (caller.isPresent()) {
+            throw new NyalaException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop " + function.formatName() + " because " + caller.get() + " depends on it");
+        }
+        context.addChange(new Change.DropObject(function.id()));
+    }
+
+    /** Returns the description of a view, policy or other function that calls functionId. */
+    private static Optional<String> findCaller(MetadataSnapshot snapshot, int functionId) {
+        Predicate<Map<String, List<Integer>>> hasCall =
+                idsByName -> idsByName.values().stream().anyMatch(ids -> ids.contains(functionId));
+        Predicate<ViewDefinition> isCaller = definition -> hasCall.test(ViewBindings.readFunctionIds(definition));
+        return Stream.of(
+                        snapshot.getRelations().stream()
+                                .filter(relation ->
+                                        relation instanceof ViewMetadata view && isCaller.test(view.getDefinition()))
+                                .map(view -> "view \"" + view.getName() + "\""),
+                        RowPolicy.listAllPolicies(snapshot).stream()
+                                .filter(policy -> Stream.of(policy.usingCondition(), policy.checkCondition())
+                                        .filter(Objects::nonNull)
+                                        .anyMatch(isCaller))
+                                .map(policy -> "policy \"" + policy.name() + "\""),
+                        snapshot.getObjects().getObjectsById().values().stream()
+                                .filter(object -> object.kind() == ObjectKind.FUNCTION
+                                        && object.id() != functionId
+                                        && hasCall.test(SqlFunction.decodeFunction(object)
+                                                .calledIdsByName()))
+                                .map(CatalogObject::formatName))
+                .flatMap(descriptions -> descriptions)
+                .findFirst();
+    }
+
+    private static boolean isBuiltIn(SqlFunction function) {
+        FunctionKind kind = FunctionRegistry.findKind(function.name()).orElse(null);
+        if (kind != FunctionKind.SCALAR) {
+            return kind != null;
+        }
+        try {
+            FunctionRegistry.resolveCall(
+                    function.name(),
+                    function.parameterTypes().stream()
+                            .<Expression>map(type -> new Expression.Literal(null, type))
+                            .toList());
+            return true;
+        } catch (NyalaException e) {
+            return !e.hasKind(ErrorKind.NO_MATCHING_FUNCTION);
+        }
+    }
+
+    private static void checkOwner(CatalogView catalog, CatalogObject function) {
+        if (!catalog.hasRole(function.ownerId())) {
+            throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "must be owner of " + function.formatName());
+        }
+    }
+
+    private static List<DataType> resolveTypes(List<Routine.Parameter> parameters) {
+        return parameters.stream()
+                .map(parameter -> resolveType(parameter.type()))
+                .toList();
+    }
+
+    /** As in PostgreSQL, a function ignores the modifiers of its types. */
+    private static DataType resolveType(TypeName name) {
+        return TypeResolver.removeModifiers(Analyzer.resolveType(name));
+    }
+}
