@@ -88,6 +88,12 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
 
     record DropNotNull(int tableId, int columnId) implements Request {}
 
+/**
+ * Defines the table's primary key and makes its columns NOT NULL, or without columnIds removes it. The caller checks the
+ * existing rows, and verifies that they stay the same. Needs Feature.PRIMARY_KEYS.
+ */
+record SetPrimaryKey(int tableId, String name, List<Integer> columnIds) implements Request {}
+
     /** Conflicts with no other append and no ALTER, except the addition of a NOT NULL column. */
     record AddFiles(int tableId, List<NewFile> files, WriteStatistics statistics) implements Request {}
 
@@ -150,7 +156,7 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
      * Adds to the FileLocks until writeId is closed. A serialization failure if one of the files has left the table, or
      * another write has locked it or is ahead in the queue.
      *
-     * @param fileIds empty for all present and future files of the table
+     * @param fileIds empty for all present and future files of the table. May include results of FileLocks.getKeyLockId
      */
     record LockFiles(long writeId, int tableId, List<Long> fileIds) implements Request {}
 

@@ -1,5 +1,6 @@
 package io.nyala.metadata;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,14 +12,38 @@ import java.util.stream.Stream;
 
 /**
  * The files that open transactions are rewriting. A lock only keeps compaction and other rewrites from making such a
- * transaction fail; Change.DeleteFiles detects every conflict without it.
+ * transaction fail; Change.DeleteFiles detects every conflict without it. A key lock, in contrast, is what keeps two
+ * transactions from adding the same primary key.
  *
  * @param queue the requests that wait, oldest first, and at most one per write
  */
 public record FileLocks(List<Change.LockFiles> locks, List<Change.AwaitLock> waits, List<Change.LockFiles> queue) {
     public static final FileLocks EMPTY = new FileLocks(List.of(), List.of(), List.of());
 
-    /** Returns the id of another write whose lock conflicts with request. */
+    /**
+ * Returns the negative id that stands for the primary keys of one partition. It is the same for all partition values that
+ * compare as equal, and must stay the same across releases.
+ */
+public static long getKeyLockId(List<Object> partitionValues) {
+long hash = 0;
+for (Object value : partitionValues) {
+long valueHash = switch (value) {
+case Long number -> number;
+case Number number -> Double.doubleToLongBits(number.doubleValue() + 0.0);
+case String text -> text.stripTrailing().hashCode();
+case null, default -> 0;
+};
+hash = HashCommon.murmurHash3(hash + valueHash);
+}
+return hash | Long.MIN_VALUE;
+}
+
+/** Returns lockIds without the results of getKeyLockId. */
+public static List<Long> selectFileIds(List<Long> lockIds) {
+return lockIds.stream().filter(id -> id >= 0).toList();
+}
+
+/** Returns the id of another write whose lock conflicts with request. */
     public OptionalLong findHolder(Change.LockFiles request) {
         return streamConflicts(locks, request).findFirst();
     }

@@ -37,7 +37,7 @@ public sealed interface ReadKey permits DefinitionKey, ReadKey.Rows, ReadKey.Oth
 
     /**
      * The table's Extension.TABLE_MIGRATION_COUNT, which is compared only if the name of the table, or of a column of
-     * columnNamesById, denotes nothing. A name that denotes another table or column is always a conflict.
+     * columnNamesById, denotes nothing. A name that denotes another table or column is always a conflict, and so is another primary key.
      */
     record AppendTarget(int tableId, String schemaName, String tableName, Map<Integer, String> columnNamesById)
             implements ReadKey {}

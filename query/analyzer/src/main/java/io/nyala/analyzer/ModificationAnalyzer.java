@@ -51,7 +51,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Analyzes DELETE, UPDATE and MERGE as a query for the ChangedRows. */
+/** Analyzes DELETE, UPDATE, MERGE and INSERT ... ON CONFLICT as a query for the ChangedRows. */
 final class ModificationAnalyzer {
     private static final Literal NO_ACTION = new Literal(null, DataType.INTEGER);
 
@@ -64,6 +64,7 @@ final class ModificationAnalyzer {
     private final Column fileId;
     private final Column rowIndex;
     private final FromItem source;
+private final @Nullable UpsertAnalyzer upsert;
 
     /** True in each row of source, and so NULL in a target row without a match. */
     private final Column hasSource;
@@ -85,7 +86,8 @@ final class ModificationAnalyzer {
         fileId = scan.outputs().get(table.getColumns().size());
         rowIndex = scan.outputs().getLast();
         target = new FromItem(access.filterTarget(scan), createTargetNamespace(scan.outputs()));
-        FromItem items = FromAnalyzer.analyzeFrom(scope, statement.sources());
+        upsert = statement.upsert() == null ? null : new UpsertAnalyzer(outerScope, table, statement.upsert(), hasAction(Match.MATCHED));
+FromItem items = upsert == null ? FromAnalyzer.analyzeFrom(scope, statement.sources()) : upsert.getSource();
         target.namespace().checkNoConflict(items.namespace());
         hasSource = scope.allocateColumn("has_source", DataType.BOOLEAN);
         source = hasAction(Match.NOT_MATCHED_BY_SOURCE)
@@ -97,6 +99,9 @@ final class ModificationAnalyzer {
 
     ChangedRows analyzeChanges() {
         PlanNode rows = planJoin();
+if (upsert != null && hasAction(Match.MATCHED)) {
+rows = access.checkConflictingRows(rows, target.plan().getOutputColumns(), new Not(new IsNull(fileId)));
+}
         List<Expression> actionTests = List.of(Literal.TRUE);
         if (statement.isMerge()) {
             Column actionIndex = scope.allocateColumn("action", DataType.INTEGER);
@@ -118,7 +123,7 @@ final class ModificationAnalyzer {
                         index -> statement.actions().get(index).kind() == RowAction.Kind.DELETE ? Literal.TRUE : null,
                         Literal.FALSE));
         List<Map<Integer, Expression>> assignments = statement.actions().stream()
-                .map(action -> AssignmentBinder.bindAssignments(
+                .map(action -> upsert != null && action.kind() == RowAction.Kind.INSERT ? upsert.getInsertedValues() : AssignmentBinder.bindAssignments(
                         createActionScope(action.match(), Clause.ASSIGNMENT), table, action))
                 .toList();
         SortedMap<Integer, Column> valuesByColumnId = new TreeMap<>();
@@ -159,7 +164,7 @@ final class ModificationAnalyzer {
     private PlanNode planJoin() {
         SqlExpression syntax = statement.condition();
         Scope joinScope = createActionScope(Match.MATCHED, statement.isMerge() ? Clause.JOIN_CONDITION : Clause.WHERE);
-        Expression condition = syntax == null
+        Expression condition = upsert != null ? upsert.createCondition(target.plan().getOutputColumns()) : syntax == null
                 ? Literal.TRUE
                 : bindCondition(joinScope, syntax, statement.isMerge() ? "JOIN/ON" : "WHERE");
         boolean keepsSource = hasAction(Match.NOT_MATCHED_BY_TARGET);
@@ -212,7 +217,7 @@ final class ModificationAnalyzer {
     private QueryPlan planReturning(PlanNode rows, List<Column> newRow) {
         Namespace names = createTargetNamespace(newRow);
         Scope returningScope = scope.createChild(
-                statement.isMerge() ? source.namespace().concatenate(names) : names.concatenate(source.namespace()),
+                upsert != null ? names : statement.isMerge() ? source.namespace().concatenate(names) : names.concatenate(source.namespace()),
                 Clause.RETURNING);
         SelectList items = new SelectList(returningScope, statement.returning());
         List<Expression> values = items.rewriteValues(UnaryOperator.identity());

@@ -57,7 +57,7 @@ final class AlterParser {
         }
         tokens.rejectFeature("this form of ALTER TABLE", "set", "reset", "attach", "detach", "enable", "disable");
         return switch (tokens.expectAny("add", "drop", "alter", "import")) {
-            case "add" -> parseAddColumn(tokens);
+            case "add" -> ConstraintParser.isAtPrimaryKey(tokens) ? ConstraintParser.parsePrimaryKey(tokens, null) : parseAddColumn(tokens);
             case "drop" -> parseDrop(tokens);
             case "alter" -> parseAlterColumn(tokens);
             default -> {
@@ -84,7 +84,12 @@ final class AlterParser {
     }
 
     private static AlterAction parseDrop(TokenStream tokens) {
-        tokens.rejectFeature("a constraint other than NOT NULL", "constraint");
+        if (tokens.acceptToken("constraint")) {
+boolean ifExists = tokens.acceptSequence("if", "exists");
+AlterAction drop = new AlterAction.DropConstraint(tokens.readIdentifier(), ifExists);
+DefinitionParser.parseCascade(tokens);
+return drop;
+}
         boolean isColumn = tokens.acceptToken("column");
         boolean ifExists = tokens.acceptSequence("if", "exists");
         if (!isColumn && (tokens.isAtSequence("partition", "(") || tokens.isAtSequence("partition", "if"))) {

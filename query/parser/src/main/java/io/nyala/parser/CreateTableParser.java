@@ -1,5 +1,7 @@
 package io.nyala.parser;
 
+import io.nyala.parser.ast.AlterAction;
+import java.util.Optional;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.parser.ast.QualifiedName;
@@ -20,7 +22,8 @@ final class CreateTableParser {
     private List<String> partitionColumns = List.of();
     private List<String> sortColumns = List.of();
     private List<ColumnDefinition> nestedColumns = List.of();
-    private @Nullable CommitAction commitAction;
+    private final List<AlterAction> actions = new ArrayList<>();
+private @Nullable CommitAction commitAction;
 
     CreateTableParser(TokenStream tokens, boolean isTemporary) {
         this.tokens = tokens;
@@ -41,10 +44,10 @@ final class CreateTableParser {
     private Statement parseDefinition() {
         String afterFirstColumn = tokens.peekToken(2).getSyntax();
         if (tokens.isAt("(") && !afterFirstColumn.equals(",") && !afterFirstColumn.equals(")")) {
-            List<ColumnDefinition> columns = tokens.parseParenthesizedList(DefinitionParser::parseColumn);
+            List<ColumnDefinition> columns = tokens.parseParenthesizedList(_ -> parseElement()).stream().flatMap(Optional::stream).toList();
             parseClauses();
             return new Statement.CreateTable(
-                    name, ifNotExists, applyNestedTypes(columns), partitionColumns, sortColumns);
+                    name, ifNotExists, applyNestedTypes(columns), partitionColumns, sortColumns, actions);
         }
         List<String> columnNames = tokens.readOptionalColumnNames();
         parseClauses();
@@ -60,10 +63,20 @@ final class CreateTableParser {
                 name, ifNotExists, columnNames, partitionColumns, sortColumns, query, hasData);
     }
 
-    /** Of the properties that INCLUDING can name, tables have only comments. */
+    /** Returns nothing for a table constraint. */
+private Optional<ColumnDefinition> parseElement() {
+if (ConstraintParser.isAtPrimaryKey(tokens)) {
+actions.add(ConstraintParser.parsePrimaryKey(tokens, null));
+return Optional.empty();
+}
+return Optional.of(DefinitionParser.parseColumn(tokens, actions));
+}
+
+/** Of the properties that INCLUDING can name, only comments and the primary key are copied. */
     private Statement parseLike() {
         QualifiedName source = tokens.readQualifiedName();
         boolean includesComments = false;
+boolean includesIndexes = false;
         while (tokens.isAt("including") || tokens.isAt("excluding")) {
             boolean isIncluded = tokens.readLabel().equals("including");
             String property = tokens.expectAny(
@@ -80,12 +93,13 @@ final class CreateTableParser {
             if (property.equals("all") || property.equals("comments")) {
                 includesComments = isIncluded;
             }
+if (property.equals("all") || property.equals("indexes")) { includesIndexes = isIncluded; }
         }
         tokens.rejectFeature("LIKE together with other columns", ",");
         tokens.expectTokens(")");
         parseClauses();
         return new Statement.CreateTableLike(
-                name, ifNotExists, source, includesComments, partitionColumns, sortColumns);
+                name, ifNotExists, source, includesComments, includesIndexes, partitionColumns, sortColumns);
     }
 
     private void parseClauses() {
@@ -116,19 +130,26 @@ final class CreateTableParser {
 
     /** Parses the form in which pg_dump writes PARTITIONED BY, SORT BY, and the types that the catalog lists as json. */
     private void parseOptions() {
+String keyName = null;
+List<String> keyColumns = List.of();
         do {
             if (acceptOption("partitioned_by")) {
                 partitionColumns = parseOptionColumns();
             } else if (acceptOption("sort_by")) {
                 sortColumns = parseOptionColumns();
-            } else if (acceptOption("nested_types")) {
+            } else if (acceptOption("primary_key_name")) {
+keyName = parseOptionColumns().getFirst();
+} else if (acceptOption("primary_key")) {
+keyColumns = parseOptionColumns();
+} else if (acceptOption("nested_types")) {
                 nestedColumns = parseQuotedList(DefinitionParser::parseColumn);
             } else {
                 throw tokens.createUnsupportedError(
-                        "a storage option other than partitioned_by, sort_by and nested_types");
+                        "a storage option other than partitioned_by, sort_by, primary_key and nested_types");
             }
         } while (tokens.acceptToken(","));
         tokens.expectTokens(")");
+if (!keyColumns.isEmpty()) { actions.add(new AlterAction.AddPrimaryKey(keyName, keyColumns)); }
     }
 
     /** Consumes name, which may be quoted, and the equals sign after it. */

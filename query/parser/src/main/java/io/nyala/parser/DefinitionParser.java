@@ -1,5 +1,7 @@
 package io.nyala.parser;
 
+import io.nyala.parser.ast.AlterAction;
+import org.jspecify.annotations.Nullable;
 import io.nyala.common.NyalaException;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Query;
@@ -90,6 +92,11 @@ final class DefinitionParser {
     }
 
     static ColumnDefinition parseColumn(TokenStream tokens) {
+return parseColumn(tokens, null);
+}
+
+/** @param constraints receives a PRIMARY KEY of the column, which is refused if this is null */
+static ColumnDefinition parseColumn(TokenStream tokens, @Nullable List<AlterAction> constraints) {
         tokens.rejectFeature("LIKE together with other columns", "like");
         rejectConstraint(tokens);
         int position = tokens.getPosition();
@@ -98,8 +105,9 @@ final class DefinitionParser {
         boolean isNotNull = false;
         while (true) {
             if (tokens.acceptSequence("not", "null")) {
-                isNotNull = true;
-            } else if (!tokens.acceptToken("null") && !tokens.acceptSequence("default", "null")) {
+                isNotNull = true; } else if (constraints != null && ConstraintParser.isAtPrimaryKey(tokens)) {
+constraints.add(ConstraintParser.parsePrimaryKey(tokens, name));
+} else if (!tokens.acceptToken("null") && !tokens.acceptSequence("default", "null")) {
                 tokens.rejectFeature("a column default", "default", "generated");
                 tokens.rejectFeature("a column collation", "collate");
                 rejectConstraint(tokens);

@@ -1,5 +1,6 @@
 package io.nyala.parser;
 
+import io.nyala.parser.ast.TableReference;
 import io.nyala.common.SqlState;
 import io.nyala.parser.QueryParser.WithClause;
 import io.nyala.parser.Token.Kind;
@@ -92,9 +93,7 @@ final class StatementParser {
         }
         tokens.acceptToken("table");
         QualifiedName table = tokens.readQualifiedName();
-        if (tokens.acceptToken("as")) {
-            tokens.readIdentifier();
-        }
+        TableReference.Alias alias = tokens.acceptToken("as") ? new TableReference.Alias(tokens.readIdentifier(), List.of(), table.position()) : null;
         List<Statement.PartitionValue> partitionValues = parsePartitionClause(tokens);
         boolean hasColumns = tokens.isAt("(")
                 && tokens.peekToken(1).isIdentifier()
@@ -111,9 +110,12 @@ final class StatementParser {
                     ? QueryParser.parseQuery(tokens)
                     : QueryParser.parseQueryAfter(tokens, withClause);
         }
-        tokens.rejectFeature("ON CONFLICT", "on");
-        tokens.rejectFeature("RETURNING", "returning");
-        return new Statement.Insert(table, columnNames, partitionValues, source, isOverwrite);
+        Statement.Insert insert = new Statement.Insert(table, columnNames, partitionValues, source, isOverwrite);
+if (!isOverwrite && tokens.acceptSequence("on", "conflict")) {
+return ModificationParser.parseUpsert(tokens, withClause, insert, alias);
+}
+tokens.rejectFeature("RETURNING", "returning");
+return insert;
     }
 
     private static List<Statement.PartitionValue> parsePartitionClause(TokenStream tokens) {

@@ -139,7 +139,7 @@ class SqlParserTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "UPDATE t SET a[1] = 1", "CREATE TABLE t (a int PRIMARY KEY)", "CREATE TABLE t (a int DEFAULT 1)",
+                "UPDATE t SET a[1] = 1", "CREATE TABLE t (a int UNIQUE)", "CREATE TABLE t (a int DEFAULT 1)",
                         "LOCK TABLE t",
                 "CREATE MATERIALIZED VIEW v AS SELECT 1", "COPY t FROM 'data.csv'", "SELECT 1 FOR UPDATE",
                         "INSERT INTO t VALUES (1) RETURNING a",

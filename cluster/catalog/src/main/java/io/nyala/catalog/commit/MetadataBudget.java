@@ -172,7 +172,7 @@ final class MetadataBudget {
                     Change.DropColumn _,
                     Change.RenameColumn _,
                     Change.AlterColumnType _,
-                    Change.DropNotNull _,
+                    Change.DropNotNull _, Change.SetPrimaryKey _,
                     Change.SetExtension _,
                     Change.CreateRole _,
                     Change.AlterRole _,

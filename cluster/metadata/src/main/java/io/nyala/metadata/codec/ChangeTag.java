@@ -73,7 +73,8 @@ public enum ChangeTag implements Tagged {
     CREATE_OBJECT(63),
     REPLACE_OBJECT(64),
     DROP_OBJECT(65),
-    DELETE_ROWS(104);
+    DELETE_ROWS(104),
+SET_PRIMARY_KEY(105);
 
     private final int tag;
 

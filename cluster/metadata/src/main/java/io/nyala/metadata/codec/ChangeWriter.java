@@ -127,7 +127,8 @@ public final class ChangeWriter {
             case Change.DeleteFiles c -> List.of(ChangeTag.DELETE_FILES, c.tableId(), c.fileIds());
             case Change.DeleteRows c ->
                 List.of(ChangeTag.DELETE_ROWS, c.tableId(), FileCodec.encodeFiles(c.vectorFiles()), c.entries());
-            case Change.LockFiles c -> List.of(ChangeTag.LOCK_FILES, c.writeId(), c.tableId(), c.fileIds());
+            case Change.SetPrimaryKey c -> List.of(ChangeTag.SET_PRIMARY_KEY, c.tableId(), c.name(), c.columnIds());
+case Change.LockFiles c -> List.of(ChangeTag.LOCK_FILES, c.writeId(), c.tableId(), c.fileIds());
             case Change.QueueLock(Change.LockFiles c) ->
                 List.of(ChangeTag.QUEUE_LOCK, c.writeId(), c.tableId(), c.fileIds());
             case Change.AwaitLock c -> List.of(ChangeTag.AWAIT_LOCK, c.writeId(), c.holderWriteId());
@@ -167,8 +168,7 @@ public final class ChangeWriter {
                 List.of(ChangeTag.VERIFY_ROWS, k.tableId(), k.selection(), k.baseVersion(), k.baseHorizon(), value);
             case ReadKey.OtherTables k -> List.of(ChangeTag.VERIFY_TABLES, k.schemaId(), k.tableIds());
             case ReadKey.AppendTarget k ->
-                List.of(ChangeTag.VERIFY_APPEND, k.tableId(), k.schemaName(), k.tableName(), k.columnNamesById(), (int)
-                        value);
+                List.of(ChangeTag.VERIFY_APPEND, k.tableId(), k.schemaName(), k.tableName(), k.columnNamesById(), value);
         };
     }
 

@@ -1,5 +1,8 @@
 package io.nyala.metadata.editing;
 
+import io.nyala.metadata.conflict.Conflicts;
+import io.nyala.metadata.table.PrimaryKey;
+import io.nyala.metadata.format.Extension;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
@@ -23,7 +26,7 @@ public final class ColumnEditor {
 
     private final MutableState state;
     private final TableState table;
-    private final TableDefinition definition;
+    private TableDefinition definition;
 
     public ColumnEditor(MutableState state, int tableId) {
         this.state = state;
@@ -88,7 +91,8 @@ public final class ColumnEditor {
                         change.cascade(),
                         describeColumn(column));
         new RelationEditor(state).dropDependentViews(table, column.id(), change.cascade(), describeColumn(column));
-        setColumns(definition.columns().stream()
+if (isInPrimaryKey(column)) { putPrimaryKey(PrimaryKey.NONE); }
+setColumns(definition.columns().stream()
                 .filter(other -> other.id() != column.id())
                 .toList());
     }
@@ -116,8 +120,23 @@ public final class ColumnEditor {
 
     public void dropNotNull(Change.DropNotNull change) {
         Column column = requireColumn(definition.columns(), change.columnId(), table);
-        replaceColumn(new Column(column.id(), column.name(), column.type(), false));
+        if (isInPrimaryKey(column)) {
+throw new NyalaException(SqlState.INVALID_TABLE_DEFINITION, "column \"" + column.name() + "\" is in a primary key");
+}
+replaceColumn(new Column(column.id(), column.name(), column.type(), false));
     }
+
+public void setPrimaryKey(PrimaryKey key) {
+if (key.isDefined() && PrimaryKey.decode(definition.extensions()).isDefined()) {
+throw new NyalaException(SqlState.INVALID_TABLE_DEFINITION, "multiple primary keys for table \"" + table.getName() + "\" are not allowed");
+} else if (!key.isDefined() && !PrimaryKey.decode(definition.extensions()).name().equals(key.name())) {
+throw Conflicts.createDefinitionConflict("the primary key of table \"" + table.getName() + "\"");
+}
+key.columnIds().forEach(columnId -> requireColumn(definition.columns(), columnId, table));
+putPrimaryKey(key);
+setColumns(definition.columns().stream()
+.map(column -> key.columnIds().contains(column.id()) ? new Column(column.id(), column.name(), column.type(), true) : column).toList());
+}
 
     public void setStatistics(Operation.SetStatistics operation) {
         state.definitions.putRelation(
@@ -135,7 +154,16 @@ public final class ColumnEditor {
         return column;
     }
 
-    private void checkNameIsFree(String name) {
+    private boolean isInPrimaryKey(Column column) {
+return PrimaryKey.decode(definition.extensions()).columnIds().contains(column.id());
+}
+
+/** Takes effect with the next setColumns. */
+private void putPrimaryKey(PrimaryKey key) {
+definition = definition.withExtensions(definition.extensions().withValue(Extension.TABLE_PRIMARY_KEY, key.encode()));
+}
+
+private void checkNameIsFree(String name) {
         if (definition.columns().stream().anyMatch(column -> column.name().equals(name))) {
             throw new NyalaException(
                     SqlState.DUPLICATE_COLUMN,

@@ -1,5 +1,6 @@
 package io.nyala.metadata.editing;
 
+import io.nyala.metadata.FileLocks;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.ReadKey;
@@ -46,7 +47,7 @@ public record ConflictDetector(MutableState state) {
     }
 
     public void verifyLock(Change.LockFiles lock) {
-        verifyFiles(lock.tableId(), lock.fileIds());
+        verifyFiles(lock.tableId(), FileLocks.selectFileIds(lock.fileIds()));
         if (state.fileLocks.findBlocker(lock).isPresent()) {
             throw Conflicts.createConflict("a lock of another transaction");
         }

@@ -37,7 +37,9 @@ public enum Extension implements Tagged {
     /** The number of transactions that read the table's rows and renamed it, or renamed or dropped one of its columns. */
     TABLE_MIGRATION_COUNT(21),
 
-    /** Where the files of an external table are. */
+    /** See PrimaryKey. */
+TABLE_PRIMARY_KEY(70),
+/** Where the files of an external table are. */
     TABLE_EXTERNAL_DEFINITION(80),
     /** What the last refresh of an external table has seen. */
     TABLE_EXTERNAL_STATE(81),

@@ -1,5 +1,7 @@
 package io.nyala.metadata.state;
 
+import io.nyala.metadata.table.PrimaryKey;
+import io.nyala.metadata.blob.BlobId;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.ReadKey;
@@ -23,7 +25,14 @@ public final class AppendVerifier {
         return value.isEmpty() ? 0 : new BinaryReader(value).readInt();
     }
 
-    /** Returns the change that increments the migration count of table. */
+    /** Returns the value of ReadKey.AppendTarget: the migration count, and in the upper half a hash of the primary key, or 0. */
+static long computeValue(TableMetadata table) {
+PrimaryKey key = PrimaryKey.of(table);
+long keyHash = key.isDefined() ? BlobId.computeId(key.encode().asReadOnlyByteBuffer()).high() | 1 : 0;
+return keyHash << Integer.SIZE | getMigrationCount(table);
+}
+
+/** Returns the change that increments the migration count of table. */
     public static Change createMigrationRecord(TableMetadata table) {
         return new Change.SetExtension(
                 table.getId(),
@@ -32,14 +41,17 @@ public final class AppendVerifier {
                 table.getExtensions().getValue(Extension.TABLE_MIGRATION_COUNT));
     }
 
-    static void verifyAppend(MetadataState state, ReadKey.AppendTarget key, long expectedMigrationCount) {
+    static void verifyAppend(MetadataState state, ReadKey.AppendTarget key, long expectedValue) {
         Optional<Relation> namedRelation = state.findRelation(key.schemaName(), key.tableName());
         String tableDescription = "table \"" + key.tableName() + "\"";
         if (namedRelation.filter(named -> named.getId() != key.tableId()).isPresent()) {
             throw Conflicts.createDefinitionConflict("the name of " + tableDescription);
         }
         TableMetadata table = state.content.definitions.requireTable(key.tableId());
-        boolean isMigrated = getMigrationCount(table) != expectedMigrationCount;
+        if (computeValue(table) >>> Integer.SIZE != expectedValue >>> Integer.SIZE) {
+throw Conflicts.createDefinitionConflict("the primary key of " + tableDescription);
+}
+boolean isMigrated = getMigrationCount(table) != (int) expectedValue;
         if (isMigrated && namedRelation.isEmpty()) {
             throw Conflicts.createDefinitionConflict("the name of " + tableDescription);
         }

@@ -1,5 +1,6 @@
 package io.nyala.metadata.state;
 
+import io.nyala.metadata.table.PrimaryKey;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -168,7 +169,8 @@ public final class MetadataEditor {
                 new RelationEditor(state).renameViewColumn(rename);
             case Change.RenameColumn rename -> new ColumnEditor(state, rename.tableId()).renameColumn(rename);
             case Change.AlterColumnType alter -> new ColumnEditor(state, alter.tableId()).alterColumnType(alter);
-            case Change.DropNotNull drop -> new ColumnEditor(state, drop.tableId()).dropNotNull(drop);
+            case Change.SetPrimaryKey set -> new ColumnEditor(state, set.tableId()).setPrimaryKey(new PrimaryKey(set.name(), set.columnIds()));
+case Change.DropNotNull drop -> new ColumnEditor(state, drop.tableId()).dropNotNull(drop);
             case Change.DropPartitions drop -> new FileEditor(state).dropPartitions(drop);
             case Change.SetFileAttributes set -> new FileEditor(state).setFileAttributes(set);
             case Change.SplitReplicaSet split -> new FileEditor(state).splitReplicaSet(split);

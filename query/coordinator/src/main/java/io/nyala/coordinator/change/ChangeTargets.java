@@ -22,7 +22,8 @@ public final class ChangeTargets {
             case Change.DropColumn change -> change.tableId();
             case Change.RenameColumn change -> change.tableId();
             case Change.AlterColumnType change -> change.tableId();
-            case Change.DropNotNull change -> change.tableId();
+            case Change.SetPrimaryKey change -> change.tableId();
+case Change.DropNotNull change -> change.tableId();
             case Change.AddFiles change -> change.tableId();
             case Change.OverwritePartitions change -> change.tableId();
             case Change.DropPartitions change -> change.tableId();

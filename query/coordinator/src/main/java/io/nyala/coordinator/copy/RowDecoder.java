@@ -1,5 +1,6 @@
 package io.nyala.coordinator.copy;
 
+import io.nyala.analyzer.query.NotNullChecks;
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.format.PgValueFormat;
 import io.nyala.coordinator.format.Utf8Validator;
@@ -157,7 +158,7 @@ final class RowDecoder {
         for (int row = 0; column.notNull() && row < values.size(); row++) {
             if (values.isNull(row)) {
                 throw addLocation(
-                        TableWriteRunner.createNotNullError(table, column), table, "line " + lineNumbers[row]);
+                        NotNullChecks.createError(table, column), table, "line " + lineNumbers[row]);
             }
         }
     }

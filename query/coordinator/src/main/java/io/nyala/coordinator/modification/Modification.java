@@ -1,5 +1,8 @@
 package io.nyala.coordinator.modification;
 
+import io.nyala.coordinator.session.KeyChecker;
+import io.nyala.metadata.table.PrimaryKey;
+import java.util.HashSet;
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -117,7 +120,9 @@ public final class Modification implements AutoCloseable {
         context.getTransaction().getPendingChanges().checkUsedColumns(scope.committedSnapshot(), rows);
         FileChanges changes = findChanges(isProfiled);
         List<Long> fileIds = changes.listFileIds();
-        if (changes.hasDuplicates() && statement.isMerge()) {
+        if (changes.hasDuplicates() && statement.upsert() != null) {
+throw KeyChecker.createRepeatedRowError();
+} else if (changes.hasDuplicates() && statement.isMerge()) {
             throw new NyalaException(SqlState.CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time")
                     .withHint("Ensure that not more than one source row matches any one target row.");
         } else if (!lockFiles(fileIds)) {
@@ -128,14 +133,13 @@ public final class Modification implements AutoCloseable {
                 writer,
                 changes.hasDuplicates() ? RewritePlanner.removeDuplicates(rows, scope.columnAllocator()) : rows);
         List<Change> fileChanges = writeChangedFiles(changes, planner);
-        WriteResult insertion =
-                changes.insertedRowCount() > 0 ? runWrite(planner.createInsertion(), changes.insertedRowCount()) : null;
+        WriteResult insertion = changes.insertedRowCount() > 0 && statement.upsert() == null ? runWrite(planner.createInsertion(), changes.insertedRowCount()) : null;
         context.getTransaction().labelWrite(table);
         context.getTransaction().getLabels().recordSource(source);
-        if (statement.actions().stream().anyMatch(action -> action.kind() == RowAction.Kind.INSERT)) {
+        if (statement.upsert() == null && statement.actions().stream().anyMatch(action -> action.kind() == RowAction.Kind.INSERT)) {
             context.getTransaction().getLabels().recordMerge(scope.committedSnapshot(), this::writeEmptyTableInsertion);
         }
-        context.addChanges(fileChanges);
+        context.addChanges(fileChanges, findKeySource());
         // Apart from the rewritten rows, so that the transaction checks it like an INSERT.
         if (insertion != null) {
             context.addChange(new Change.AddFiles(table.getId(), insertion.files(), insertion.statistics()));
@@ -201,30 +205,39 @@ public final class Modification implements AutoCloseable {
         }
     }
 
-    /** Gives each file with a changed row either a deletion vector or a replacement. */
+    private KeyChecker.KeySource findKeySource() {
+List<Integer> keyIds = PrimaryKey.of(table).columnIds();
+boolean assignsKey = statement.actions().stream().filter(action -> action.kind() == RowAction.Kind.UPDATE)
+.flatMap(action -> action.assignments().stream()).flatMap(assignment -> assignment.columnNames().stream())
+.anyMatch(name -> keyIds.contains(table.findColumn(name).orElseThrow().id()));
+return assignsKey ? KeyChecker.KeySource.UNKNOWN : statement.upsert() == null ? KeyChecker.KeySource.MOVED : KeyChecker.KeySource.UPSERTED;
+}
+
+/** Gives each file with a changed row either a deletion vector or a replacement. */
     private List<Change> writeChangedFiles(FileChanges changes, RewritePlanner planner) {
         List<DataFile> files = table.findFilesById(changes.listFileIds());
         RowDeleter deleter = new RowDeleter(context, scope, table, changes);
         List<DataFile> markedFiles = deleter.chooseFiles(files);
         List<Change> fileChanges = new ArrayList<>();
-        if (!markedFiles.isEmpty()) {
-            CompletableFuture<Change.DeleteRows> deletion = deleter.writeVectors(markedFiles, rows, spooledRows);
-            List<DataFile> updatedFiles = Plans.filterList(markedFiles, file -> changes.countUpdatedRows(file) > 0);
-            if (!updatedFiles.isEmpty()) {
-                WriteResult result = runWrite(
-                        planner.createUpdate(Plans.mapList(updatedFiles, DataFile::fileId)),
-                        updatedFiles.stream()
-                                .mapToLong(changes::countUpdatedRows)
-                                .sum());
-                fileChanges.add(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
-            }
-            fileChanges.add(context.awaitResult(deletion));
-        }
+CompletableFuture<Change.DeleteRows> deletion = markedFiles.isEmpty() ? null : deleter.writeVectors(markedFiles, rows, spooledRows);
+// An upsert writes all its rows at once, so that a stream of them adds one file per partition and statement.
+boolean isUpsert = statement.upsert() != null;
+Set<DataFile> updatedFiles = new HashSet<>(markedFiles);
+updatedFiles.addAll(Plans.filterList(files, file -> isUpsert && changes.countChangedRows(file) == file.getLiveRowCount()));
+updatedFiles.removeIf(file -> changes.countUpdatedRows(file) == 0);
+long newRowCount = updatedFiles.stream().mapToLong(changes::countUpdatedRows).sum() + (isUpsert ? changes.insertedRowCount() : 0);
+if (newRowCount > 0) {
+WriteResult result = runWrite(planner.createUpdate(Plans.mapList(updatedFiles, DataFile::fileId), isUpsert), newRowCount);
+fileChanges.add(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
+}
+if (deletion != null) {
+fileChanges.add(context.awaitResult(deletion));
+}
         List<DataFile> removedFiles = Plans.filterList(files, Predicate.not(Set.copyOf(markedFiles)::contains));
         if (!removedFiles.isEmpty()) {
             fileChanges.add(new Change.DeleteFiles(table.getId(), Plans.mapList(removedFiles, DataFile::fileId)));
         }
-        List<DataFile> rewrittenFiles = Plans.filterList(removedFiles, file -> changes.countRemainingRows(file) > 0);
+        List<DataFile> rewrittenFiles = Plans.filterList(removedFiles, file -> changes.countRemainingRows(file) > 0 && !updatedFiles.contains(file));
         if (!rewrittenFiles.isEmpty()) {
             WriteResult result = runWrite(
                     planner.createRewrite(Plans.mapList(rewrittenFiles, DataFile::fileId)),

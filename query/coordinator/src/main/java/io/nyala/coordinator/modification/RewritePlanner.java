@@ -1,5 +1,6 @@
 package io.nyala.coordinator.modification;
 
+import java.util.Objects;
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.analyzer.query.TableScans;
 import io.nyala.coordinator.session.TableWriteRunner;
@@ -95,8 +96,18 @@ record RewritePlanner(SnapshotScope scope, TableWriteRunner writer, ChangedRows 
         return TableWrites.addFileKey(writer.createWrite(scope, input, newRow), fileKey);
     }
 
-    /** Writes only the new versions of the updated rows of fileIds. */
-    PlanNode createUpdate(List<Long> fileIds) {
+    /**
+ * Writes only the new versions of the updated rows of fileIds.
+ *
+ * @param includesInsertions whether to write the inserted rows too. It requires that rows has all columns
+ */
+PlanNode createUpdate(List<Long> fileIds, boolean includesInsertions) {
+if (rows.valuesByColumnId().size() == rows.table().getColumns().size()) {
+Expression isSelected = fileIds.isEmpty() ? Literal.FALSE : new Expression.InList(rows.fileId(), Plans.mapList(fileIds, id -> new Literal(id, DataType.BIGINT)));
+PlanNode input = new Filter(new Filter(rows.root(), new Not(rows.isDeleted())),
+includesInsertions ? new Expression.Or(List.of(new IsNull(rows.fileId()), isSelected)) : isSelected);
+return writer.createWrite(scope, input, Plans.mapList(rows.table().getColumns(), column -> Objects.requireNonNull(rows.valuesByColumnId().get(column.id()))));
+}
         MarkedRows marked = isRowByRow(rows) ? markByCondition(fileIds) : markByJoin(JoinKind.INNER, fileIds);
         Map<Column, Expression> values = new LinkedHashMap<>();
         for (var column : rows.table().getColumns()) {

@@ -1,5 +1,9 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.metadata.conflict.Conflicts;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.stream.Collectors;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -38,6 +42,7 @@ public final class FileLocker {
     private final Session session;
     private final MetadataService metadata;
     private long awaitedWriteId;
+private long committedVersion;
 
     /** Whether the catalog may have a Change.QueueLock or a Change.AwaitLock of the current request. */
     private boolean hasAnnouncedWait;
@@ -53,7 +58,21 @@ public final class FileLocker {
         lockFiles(tableId, List.of());
     }
 
-    /**
+    /** Keeps other transactions from committing new keys to partitions, and returns a snapshot with all earlier commits. */
+public MetadataSnapshot lockKeys(int tableId, Collection<List<Object>> partitions) {
+Set<Long> lockIds = partitions.stream().map(FileLocks::getKeyLockId).collect(Collectors.toCollection(HashSet::new));
+for (Change.LockFiles lock : metadata.getSnapshot().getFileLocks().locks()) {
+if (lock.tableId() == tableId && context.getTransaction().getOpenWrites().ownsLocksOf(lock.writeId())) {
+lockIds.removeAll(Set.copyOf(lock.fileIds().isEmpty() ? lockIds : lock.fileIds()));
+}
+}
+if (!lockIds.isEmpty() && !lockFiles(tableId, lockIds.size() > MAX_LOCKED_FILE_COUNT ? List.of() : List.copyOf(lockIds))) {
+throw Conflicts.createDefinitionConflict("a table with a primary key");
+}
+return session.getCatalogCalls().awaitSnapshot(committedVersion);
+}
+
+/**
      * Returns false if one of fileIds has left the table. Under REPEATABLE READ, which cannot start again, this locks the files
      * that compaction has merged them into, for CompactionReversal.
      */
@@ -130,7 +149,7 @@ public final class FileLocker {
             MetadataSnapshot snapshot = metadata.getSnapshot();
             boolean isNewVersion = snapshot.getVersion() > checkedVersion;
             if (isNewVersion) {
-                if (!containsFiles(snapshot, lock.tableId(), lock.fileIds())) {
+                if (!containsFiles(snapshot, lock.tableId(), FileLocks.selectFileIds(lock.fileIds()))) {
                     return false;
                 }
                 checkedVersion = snapshot.getVersion();
@@ -219,10 +238,8 @@ public final class FileLocker {
 
     private void commitChange(Change change) {
         try {
-            session.getFence()
-                    .recordVersion(session.getCatalogCalls()
-                            .commitChanges(List.of(change), List.of(), false)
-                            .version());
+            committedVersion = session.getCatalogCalls().commitChanges(List.of(change), List.of(), false).version();
+session.getFence().recordVersion(committedVersion);
         } catch (NyalaException e) {
             // No row has changed, whatever became of this commit.
             throw e.hasKind(ErrorKind.UNKNOWN_OUTCOME)

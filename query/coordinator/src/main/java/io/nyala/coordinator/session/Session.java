@@ -170,6 +170,7 @@ public final class Session {
                 context.flushRows();
             }
             CompactionReversal reversal = CompactionReversal.writeCopies(context);
+new KeyChecker(context).checkCommit(reversal::rebaseChanges);
             isCommitUnreported = !current.getWriteQueryIds().isEmpty();
             List<CatalogObject> derivedObjects = DerivedDataWait.listCreatedObjects(
                     current.getPendingChanges().getChanges());

@@ -167,14 +167,22 @@ public final class StatementContext {
 
     /** Validates changes and adds them to the transaction. A later getScope includes them. */
     public void addChanges(List<? extends Change> changes) {
+addChanges(changes, KeyChecker.KeySource.UNKNOWN);
+}
+
+public void addChanges(List<? extends Change> changes, KeyChecker.KeySource keySource) {
         scopes.findScope()
                 .ifPresent(
                         scope -> changes.forEach(change -> ExternalTargets.checkChange(scope.getSnapshot(), change)));
-        addRefreshChanges(changes);
-    }
+        new KeyChecker(this).checkChanges(addToTransaction(changes), changes, keySource); }
 
     /** Like addChanges, and may also change the files and columns of an external table. */
     public void addRefreshChanges(List<? extends Change> changes) {
+addToTransaction(changes);
+}
+
+/** Returns the committed snapshot against which changes were validated. */
+private MetadataSnapshot addToTransaction(List<? extends Change> changes) {
         MetadataSnapshot snapshot =
                 scopes.findScope().map(SnapshotScope::committedSnapshot).orElseGet(scopes::getUnfencedSnapshot);
         Supplier<MetadataSnapshot> changedSnapshot =
@@ -189,6 +197,7 @@ public final class StatementContext {
                                 changedSnapshot, AccessDependencies.addPolicyDrops(changedSnapshot, changes)),
                         getActingRoles());
         scopes.refreshScope();
+
         if (prepared != null) {
             audit.recordChanges(
                     Objects.requireNonNull(prepared.getParsedStatement()),
@@ -202,6 +211,7 @@ public final class StatementContext {
                 changes.stream().map(ChangeTargets::getObjectId).toList();
         recordTables(snapshot, targetIds);
         scopes.findScope().ifPresent(scope -> recordTables(scope.getSnapshot(), targetIds));
+return snapshot;
     }
 
     public void addChange(Change change) {
@@ -245,7 +255,11 @@ public final class StatementContext {
         }
         MetadataSnapshot committedSnapshot = scopes.findScope().orElseThrow().committedSnapshot();
         recordTables(scopes.findScope().orElseThrow().getSnapshot(), List.of(table.getId()));
-        rows.forEach(buffers.computeIfAbsent(table.getId(), _ -> new InsertBuffer(table, committedSnapshot))::addRow);
+        InsertBuffer buffer = buffers.computeIfAbsent(table.getId(), _ -> new InsertBuffer(table, committedSnapshot));
+if (getTransaction().isBlock()) {
+new KeyChecker(this).checkBufferedRows(scopes.findScope().orElseThrow(), buffer, rows);
+}
+rows.forEach(buffer::addRow);
         if (buffers.values().stream().mapToLong(InsertBuffer::getByteCount).sum() > MAX_BUFFERED_BYTES
                 || session.isOverMemoryQuota()) {
             flushRows();

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.analyzer.query.NotNullChecks;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.StatementContext.Plan;
@@ -48,7 +49,7 @@ public final class TableWriteRunner {
     /** Returns the node that planWrite plans. */
     public PlanNode.TableWrite createWrite(SnapshotScope scope, PlanNode input, List<Expression.Column> inputColumns) {
         return TableWrites.createWrite(
-                table, addNotNullChecks(input, inputColumns), inputColumns, scope.columnAllocator());
+                table, NotNullChecks.addChecks(table, input, inputColumns), inputColumns, scope.columnAllocator());
     }
 
     /** Plans the write of batches that the coordinator supplies, with all of the table's columns in order. */
@@ -98,31 +99,10 @@ public final class TableWriteRunner {
         }
     }
 
-    public static NyalaException createNotNullError(TableMetadata table, Column column) {
-        return new NyalaException(
-                SqlState.NOT_NULL_VIOLATION,
-                "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
-                        .formatted(column.name(), table.getName()));
-    }
 
-    /** The failing call is volatile, so the optimizer cannot move it below a filter or a join of input. */
-    private PlanNode addNotNullChecks(PlanNode input, List<Expression.Column> inputColumns) {
-        List<Expression> conditions = new ArrayList<>();
-        List<Expression> failures = new ArrayList<>();
-        for (int index = 0; index < inputColumns.size(); index++) {
-            Column column = table.getColumns().get(index);
-            if (column.notNull()) {
-                Expression message =
-                        new Expression.Literal(createNotNullError(table, column).getMessage(), DataType.TEXT);
-                conditions.add(new Expression.IsNull(inputColumns.get(index)));
-                failures.add(FunctionRegistry.resolveCall("$not_null_violation", List.of(message)));
-            }
-        }
-        return conditions.isEmpty()
-                ? input
-                : new PlanNode.Filter(
-                        input, new Expression.Case(conditions, failures, Expression.Literal.TRUE, DataType.BOOLEAN));
-    }
+
+
+
 
     private void checkTemporaryBytes(WriteResult result) {
         ResourceGroup group = context.getSession().getResourceGroup();
@@ -150,4 +130,5 @@ public final class TableWriteRunner {
                                     group.describeLimit(GroupOption.MAX_TEMPORARY_BYTES)));
         }
     }
+
 }

@@ -92,7 +92,8 @@ record CatalogFunctions(CatalogView catalog) {
             case "pg_get_userbyid" -> catalog.getRoleName((int) oid);
             case "pg_table_is_visible" ->
                 catalog.findAnyRelation(oid).map(catalog::isVisible).orElse(null);
-            case "pg_type_is_visible" -> PgTypes.findType(oid).map(_ -> true).orElse(null);
+            case "pg_get_constraintdef" -> catalog.findAnyRelation(oid).map(ConstraintTables::formatDefinition).orElse(null);
+case "pg_type_is_visible" -> PgTypes.findType(oid).map(_ -> true).orElse(null);
             case "pg_get_viewdef" ->
                 catalog.findAnyRelation(oid)
                         .map(relation -> relation.formatViewStatement(catalog))

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The views of information_schema. They list only the relations on which the role has a privilege. */
 final class InformationSchemaTables {
     private static final String CONSTRAINT_COLUMNS = "constraint_catalog constraint_schema constraint_name name, ";
-    private static final String TABLE_COLUMNS = "table_catalog table_schema table_name name, ";
+    
 
     private record TableGrant(CatalogRelation relation, Grant grant) {}
 
@@ -33,15 +33,9 @@ final class InformationSchemaTables {
                 definePrivileges("role_table_grants"),
                 SystemTable.ofSmall("character_sets", _ -> Stream.of("UTF8"))
                         .addColumns("character_set_name form_of_use name", name -> name),
-                ofEmpty(
-                        "table_constraints",
-                        CONSTRAINT_COLUMNS + TABLE_COLUMNS
-                                + "constraint_type is_deferrable initially_deferred enforced varchar"),
-                ofEmpty(
-                        "key_column_usage",
-                        CONSTRAINT_COLUMNS + TABLE_COLUMNS
-                                + "column_name name, ordinal_position position_in_unique_constraint int4"),
-                ofEmpty("constraint_column_usage", CONSTRAINT_COLUMNS + TABLE_COLUMNS + "column_name name"),
+                ConstraintTables.defineTableConstraints(),
+                ConstraintTables.defineKeyColumnUsage(),
+                ConstraintTables.defineConstraintColumnUsage(),
                 ofEmpty("check_constraints", CONSTRAINT_COLUMNS + "check_clause varchar"),
                 ofEmpty(
                         "referential_constraints",
@@ -190,7 +184,7 @@ final class InformationSchemaTables {
                 .addConstants("with_hierarchy varchar", "NO");
     }
 
-    private static <T> SystemTable<T> addTableName(SystemTable<T> table, Function<T, CatalogRelation> getRelation) {
+    static <T> SystemTable<T> addTableName(SystemTable<T> table, Function<T, CatalogRelation> getRelation) {
         return table.addConstants("table_catalog name", CatalogView.DATABASE_NAME)
                 .addColumns(
                         "table_schema name",
@@ -198,7 +192,7 @@ final class InformationSchemaTables {
                 .addColumns("table_name name", row -> getRelation.apply(row).name());
     }
 
-    private static Stream<CatalogRelation> streamRelations(CatalogView catalog, ScanRestrictions restrictions) {
+    static Stream<CatalogRelation> streamRelations(CatalogView catalog, ScanRestrictions restrictions) {
         return catalog.streamRelations(restrictions, "", "table_name")
                 .filter(relation -> restrictions
                         .getTest("table_schema")

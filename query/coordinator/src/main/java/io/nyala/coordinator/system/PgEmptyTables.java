@@ -18,11 +18,7 @@ final class PgEmptyTables {
     private static List<SystemTable<?>> defineTableParts() {
         return List.of(
                 ofEmpty("pg_attrdef", "oid adrelid oid, adnum int2, adbin text"),
-                ofEmpty(
-                        "pg_constraint",
-                        "oid connamespace conrelid contypid conindid conparentid confrelid oid, conname name, "
-                                + "contype confupdtype confdeltype confmatchtype char, coninhcount int4, conbin text, "
-                                + "condeferrable condeferred convalidated conislocal connoinherit bool, conkey confkey confdelsetcols int2[]"),
+                ConstraintTables.defineConstraint(),
                 ofEmpty(
                         "pg_index",
                         "indexrelid indrelid oid, indnatts indnkeyatts int2, indkey indoption int2[], "

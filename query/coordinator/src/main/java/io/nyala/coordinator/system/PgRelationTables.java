@@ -1,5 +1,7 @@
 package io.nyala.coordinator.system;
 
+import io.nyala.metadata.table.PrimaryKey;
+import java.util.ArrayList;
 import io.nyala.coordinator.format.PgTypes;
 import io.nyala.coordinator.system.CatalogRelation.Attribute;
 import io.nyala.function.text.SqlQuoting;
@@ -99,10 +101,12 @@ final class PgRelationTables {
         if (!(relation.stored() instanceof TableMetadata table)) {
             return null;
         }
-        List<String> options = Stream.of(
+        PrimaryKey key = PrimaryKey.of(table);
+List<String> options = Stream.of(
                         Map.entry("partitioned_by=", table.getPartitionKey()),
                         Map.entry("sort_by=", SortOrder.of(table).findColumns(table.getColumns())),
-                        Map.entry(
+                        Map.entry("primary_key=", key.listColumns(table)),
+Map.entry(
                                 NESTED_TYPES_OPTION,
                                 table.getColumns().stream()
                                         .filter(PgRelationTables::isListedAsJson)
@@ -112,8 +116,9 @@ final class PgRelationTables {
                         .map(column -> SqlQuoting.quoteIdentifier(column.name())
                                 + (option.getKey().equals(NESTED_TYPES_OPTION) ? " " + column.type() : ""))
                         .collect(Collectors.joining(",", option.getKey(), "")))
-                .toList();
-        return options.isEmpty() ? null : options;
+                .collect(Collectors.toCollection(ArrayList::new));
+if (key.isDefined()) { options.add("primary_key_name=" + SqlQuoting.quoteIdentifier(key.name())); }
+return options.isEmpty() ? null : options;
     }
 
     private static SystemTable<Attribute> defineAttribute() {

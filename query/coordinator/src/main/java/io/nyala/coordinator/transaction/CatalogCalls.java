@@ -79,7 +79,7 @@ public final class CatalogCalls {
         }
     }
 
-    MetadataSnapshot awaitSnapshot(long minVersion) {
+    public MetadataSnapshot awaitSnapshot(long minVersion) {
         MetadataSnapshot snapshot = metadata.getSnapshot();
         return snapshot.getVersion() >= minVersion
                 ? snapshot

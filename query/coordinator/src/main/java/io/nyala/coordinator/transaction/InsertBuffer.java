@@ -1,5 +1,8 @@
 package io.nyala.coordinator.transaction;
 
+import java.util.Set;
+import java.util.TreeSet;
+import io.nyala.vector.Values;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.column.Column;
@@ -16,7 +19,8 @@ public final class InsertBuffer {
     private final List<DataType> types;
     private final List<Batch> batches = new ArrayList<>();
     private final List<List<Object>> openRows = new ArrayList<>();
-    private long byteCount;
+    private final Set<List<Object>> keys = new TreeSet<>(Values::compareLists);
+private long byteCount;
 
     /** @param committedSnapshot the snapshot on which the first of the statements was analyzed */
     public InsertBuffer(TableMetadata table, MetadataSnapshot committedSnapshot) {
@@ -30,7 +34,8 @@ public final class InsertBuffer {
         InsertBuffer copy = new InsertBuffer(table, committedSnapshot);
         copy.batches.addAll(batches);
         copy.openRows.addAll(openRows);
-        copy.byteCount = byteCount;
+        copy.keys.addAll(keys);
+copy.byteCount = byteCount;
         return copy;
     }
 
@@ -46,7 +51,10 @@ public final class InsertBuffer {
         return byteCount;
     }
 
-    public void addRow(List<Object> row) {
+    /** Returns false if a buffered row already has the primary key values. */
+public boolean addKey(List<Object> values) { return keys.add(values); }
+
+public void addRow(List<Object> row) {
         openRows.add(row);
         for (Object value : row) {
             byteCount += switch (value) {

@@ -39,7 +39,9 @@ public final class OpenWrites {
         return lockWriteId;
     }
 
-    int getCount() {
+    public boolean ownsLocksOf(long writeId) { return writeId == lockWriteId && writeIds.contains(writeId); }
+
+int getCount() {
         return writeIds.size();
     }
 

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.transaction;
 
+import java.util.function.Consumer;
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.coordinator.conflict.ActingRoles;
@@ -37,7 +38,8 @@ public final class PendingChanges {
     private final List<Change> changes = new ArrayList<>();
     private final BitSet temporaryChangeIndexes = new BitSet();
     private final Map<Integer, InsertBuffer> insertBuffers = new LinkedHashMap<>();
-    private final ReadSet readSet = new ReadSet();
+    private final List<KeyAddition> keyAdditions = new ArrayList<>();
+private final ReadSet readSet = new ReadSet();
 
     /** Each key is the index of the first change of the record's statement. */
     private final NavigableMap<Integer, AuditRecord.Builder> auditRecords = new TreeMap<>();
@@ -62,7 +64,16 @@ public final class PendingChanges {
         return insertBuffers;
     }
 
-    public void createTemporarySchema() {
+    public List<KeyAddition> getKeyAdditions() { return keyAdditions; }
+
+/** Returns latestSnapshot as the commit would leave it, or throws the commit's conflict. */
+public MetadataSnapshot previewCommit(MetadataSnapshot latestSnapshot, Consumer<List<Change>> rebaser) {
+List<Change> permanentChanges = new ArrayList<>(listPermanentChanges());
+rebaser.accept(permanentChanges);
+return latestSnapshot.withUncommitted(Stream.concat(streamVerifications(false), permanentChanges.stream()).toList());
+}
+
+public void createTemporarySchema() {
         if (!temporarySchema.isCreated()) {
             temporarySchema.createSchema();
             changedSnapshot = null;
@@ -189,6 +200,7 @@ public final class PendingChanges {
         changes.subList(mark.changeCount(), changes.size()).clear();
         auditRecords.tailMap(mark.changeCount()).clear();
         insertBuffers.clear();
+keyAdditions.removeIf(addition -> addition.changeCount() > mark.changeCount());
         changedSnapshot = null;
         readSet.discardAfter(mark.readSetMark());
         labels.truncate(mark.statementCount());

@@ -161,7 +161,8 @@ final class SessionFunctionFamily {
                         "The first argument, since pg_catalog stores expressions as text.")
                 .markInfallible()
                 .evaluateRows(row -> row.getString(0));
-        declareConstant("pg_get_constraintdef pg_get_ruledef pg_get_triggerdef(oid, bool?) text", absentObject, null);
+        declareDelegate("pg_get_constraintdef(oid, bool?) text", "The definition of a primary key.");
+declareConstant("pg_get_ruledef pg_get_triggerdef(oid, bool?) text", absentObject, null);
         declareConstant("pg_get_indexdef(oid, int4?, bool?) text", absentObject, null);
         declareConstant("pg_get_serial_sequence(text, text) text", absentObject, null);
         declareConstant(

@@ -17,7 +17,12 @@ public sealed interface AlterAction {
     /** SET NOT NULL or DROP NOT NULL. */
     record SetNotNull(String name, boolean isNotNull) implements AlterAction {}
 
-    /** @param columnNames empty to remove the order */
+    /** @param name null for the default */
+record AddPrimaryKey(@Nullable String name, List<String> columnNames) implements AlterAction {}
+
+record DropConstraint(String name, boolean ifExists) implements AlterAction {}
+
+/** @param columnNames empty to remove the order */
     record SortBy(List<String> columnNames) implements AlterAction {}
 
     record Rename(String newName) implements AlterAction {}

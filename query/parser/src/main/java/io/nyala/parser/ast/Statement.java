@@ -76,7 +76,7 @@ public sealed interface Statement {
     record PartitionValue(String columnName, @Nullable SqlExpression value, int position) {}
 
     /**
-     * DELETE, UPDATE or MERGE, as command says.
+     * DELETE, UPDATE, MERGE or INSERT ... ON CONFLICT, as command says.
      *
      * @param sources the items of USING or FROM
      * @param condition that of WHERE, or of MERGE's ON
@@ -90,12 +90,12 @@ public sealed interface Statement {
             List<TableReference> sources,
             @Nullable SqlExpression condition,
             List<RowAction> actions,
-            List<Query.SelectItem> returning)
-            implements Statement {
-        public boolean isMerge() {
-            return command.equals("MERGE");
-        }
-    }
+            List<Query.SelectItem> returning, @Nullable Upsert upsert) implements Statement {
+/** Also for an upsert, which is analyzed as a MERGE on the primary key. */
+public boolean isMerge() { return command.equals("MERGE") || upsert != null; } }
+
+/** The source and the conflict target of INSERT ... ON CONFLICT. The target has keyColumnNames, a constraintName or neither. */
+record Upsert(Insert insert, List<String> keyColumnNames, @Nullable String constraintName) {}
 
     record Explain(Statement statement, boolean isAnalyze, boolean isVerbose, boolean isJson) implements Statement {}
 
@@ -112,12 +112,8 @@ public sealed interface Statement {
 
     record ColumnDefinition(String name, TypeName type, boolean isNotNull, int position) {}
 
-    record CreateTable(
-            QualifiedName name,
-            boolean ifNotExists,
-            List<ColumnDefinition> columns,
-            List<String> partitionColumns,
-            List<String> sortColumns)
+    /** @param actions are applied to the new table */
+record CreateTable(QualifiedName name, boolean ifNotExists, List<ColumnDefinition> columns, List<String> partitionColumns, List<String> sortColumns, List<AlterAction> actions)
             implements Statement {}
 
     /** CREATE TABLE ... FROM FILES. An empty partitionColumns stands for the columns of the directories. */
@@ -148,7 +144,7 @@ public sealed interface Statement {
             QualifiedName name,
             boolean ifNotExists,
             QualifiedName source,
-            boolean includesComments,
+            boolean includesComments, boolean includesIndexes,
             List<String> partitionColumns,
             List<String> sortColumns)
             implements Statement {}

@@ -69,6 +69,12 @@ public final class LoadCommand implements Callable<Integer> {
             description = "With --create, the partition key. The default is the columns of column=value directories.")
     private List<String> partitionKey = List.of();
 
+@Option(names = "--primary-key", split = ",", paramLabel = "COLUMN", description = "With --create, the primary key. It must include the partition key.")
+private List<String> primaryKey = List.of();
+
+@Option(names = "--upsert", description = "Updates the rows whose primary key exists, and inserts the others.")
+private boolean isUpsert;
+
     @Option(
             names = "--exclude-column",
             split = ",",
@@ -131,20 +137,22 @@ public final class LoadCommand implements Callable<Integer> {
             String definition =
                     shouldCreate && !hasTable(statement, sqlName) ? inferTable(files, sqlName, coverage) : null;
             // One snapshot for DESCRIBE and every COPY, so that a concurrent ALTER cannot give a name another meaning.
-            statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL TIME ZONE 'UTC'");
+            // An upsert copies into a table of its own, and must see the rows that others commit meanwhile.
+statement.execute("BEGIN ISOLATION LEVEL %s; SET LOCAL TIME ZONE 'UTC'".formatted(isUpsert ? "READ COMMITTED" : "REPEATABLE READ"));
             if (!label.isEmpty()) {
                 statement.execute("SET LOCAL load_label = " + SqlQuoting.quoteLiteral(label));
             }
             if (definition != null) {
                 statement.execute(definition);
             }
-            TargetTable table = new TargetTable(
-                    sqlName, TargetTable.describeColumns(connection, sqlName), coverage, allowsRounding);
+            StagedUpsert upsert = isUpsert ? StagedUpsert.prepareStaging(statement, sqlName) : null;
+TargetTable table = new TargetTable(isUpsert ? StagedUpsert.STAGING_NAME : sqlName, TargetTable.describeColumns(connection, sqlName), coverage, allowsRounding);
             long rowCount = sendFiles(connection, table, files, errorOutput);
             for (SQLWarning notice = connection.getWarnings(); notice != null; notice = notice.getNextWarning()) {
                 warnings.printWarning(String.valueOf(notice.getMessage()));
             }
-            statement.execute("COMMIT");
+            if (upsert != null) { statement.execute(upsert.formatStatement(table)); }
+statement.execute("COMMIT");
             if (statement.getWarnings() != null) {
                 output.println("Nothing loaded: " + statement.getWarnings().getMessage());
                 return;
@@ -212,7 +220,7 @@ public final class LoadCommand implements Callable<Integer> {
                         : partitionKey.stream().map(Names::normalizeName))
                 .map(SqlQuoting::quoteIdentifier)
                 .collect(Collectors.joining(", "));
-        return "CREATE TABLE " + sqlName + " (" + columns + ")"
+        return "CREATE TABLE " + sqlName + " (" + columns + (primaryKey.isEmpty() ? "" : ", PRIMARY KEY (" + StagedUpsert.joinNames(primaryKey.stream().map(Names::normalizeName)) + ")") + ")"
                 + (key.isEmpty() ? "" : " PARTITIONED BY (" + key + ")");
     }
 
@@ -242,9 +250,7 @@ public final class LoadCommand implements Callable<Integer> {
             Set<Column> fileColumns = ColumnMatcher.matchColumns(
                             Objects.requireNonNull(file.parquetSchema()), table.columns(), table.coverage())
                     .keySet();
-            table.coverage()
-                    .reportMissingColumns(
-                            table.columns(),
+            table.recordInputColumns(
                             column -> fileColumns.contains(column) || directoryTexts.containsKey(column));
             List<PartitionPath.Assignment> assignments = directoryTexts.entrySet().stream()
                     .map(entry -> new PartitionPath.Assignment(entry.getKey().name(), (String) entry.getValue()))

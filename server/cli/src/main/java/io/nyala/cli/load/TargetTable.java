@@ -1,5 +1,8 @@
 package io.nyala.cli.load;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import io.nyala.analyzer.Analyzer;
 import io.nyala.metadata.column.Column;
 import io.nyala.parser.SqlParser;
@@ -17,8 +20,19 @@ import java.util.Map;
  * The table being loaded, as the server describes it.
  *
  * @param columns their ids are their indexes, and NOT NULL is left to the server
+ * @param inputColumnLists receives the columns that each file supplies. Thread-safe
  */
-record TargetTable(String sqlName, List<Column> columns, ColumnCoverage coverage, boolean allowsRounding) {
+record TargetTable(String sqlName, List<Column> columns, ColumnCoverage coverage, boolean allowsRounding, Set<List<Column>> inputColumnLists) {
+TargetTable(String sqlName, List<Column> columns, ColumnCoverage coverage, boolean allowsRounding) {
+this(sqlName, columns, coverage, allowsRounding, ConcurrentHashMap.newKeySet());
+}
+
+/** Warns of each column that a file does not supply. */
+void recordInputColumns(Predicate<Column> hasInput) {
+coverage.reportMissingColumns(columns, hasInput);
+inputColumnLists.add(columns.stream().filter(hasInput).toList());
+}
+
     static List<Column> describeColumns(Connection connection, String sqlName) throws SQLException {
         List<Column> columns = new ArrayList<>();
         try (Statement statement = connection.createStatement();

@@ -10,7 +10,11 @@ enum TransactionKind {
     OVERWRITE("INSERT OVERWRITE @a.t (id, w, day) VALUES (3, 30, 1)", Change.OverwritePartitions.class),
     UPDATE("UPDATE @a.t SET w = w + 1", Change.Deletion.class),
     DELETE("DELETE FROM @a.t WHERE id = 1", Change.Deletion.class),
-    TRUNCATE(Sql.AS_OWNER + "TRUNCATE @a.t", Change.DropPartitions.class),
+    MARK_DELETED("SET LOCAL deletion_vectors = always; DELETE FROM @a.k WHERE id = 1", Change.Deletion.class),
+INSERT_KEY("INSERT INTO @a.k VALUES (3, 1)", Change.AddFiles.class),
+UPSERT("SET LOCAL deletion_vectors = always; INSERT INTO @a.k VALUES (1, 5), (3, 5) ON CONFLICT (id) DO UPDATE SET w = k.w + 5", Change.Deletion.class),
+ADD_PRIMARY_KEY("ALTER TABLE @a.t ADD PRIMARY KEY (w, day)", Change.SetPrimaryKey.class),
+TRUNCATE(Sql.AS_OWNER + "TRUNCATE @a.t", Change.DropPartitions.class),
     DROP_ABSENT_PARTITION("ALTER TABLE @a.t DROP PARTITION (day = 2)", Change.DropPartitions.class),
     RELOAD_PARTITION(
             "ALTER TABLE @a.t DROP PARTITION (day = 2); INSERT INTO @a.t (id, w, day) VALUES (4, 40, 2)",
@@ -86,6 +90,7 @@ enum TransactionKind {
             CREATE TABLE @a.t (id int NOT NULL, w int, day int) PARTITIONED BY (day); INSERT INTO @a.t VALUES (1, 10, 1);
             CREATE TABLE @a.u (id int NOT NULL, w int, day int) PARTITIONED BY (day);
             CREATE ROLLUP counts AS SELECT count(*) FROM @a.u;
+            CREATE TABLE @a.k (id int PRIMARY KEY, w int); INSERT INTO @a.k VALUES (1, 10), (2, 20);
             CREATE VIEW @a.v AS SELECT id FROM @a.u; CREATE TABLE @a.@dropped (id int);
             ALTER DEFAULT PRIVILEGES IN SCHEMA @b GRANT SELECT ON TABLES TO @reader""", "DROP TABLE @a.@dropped");
 

@@ -36,17 +36,14 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
             CatalogView.checkKind(relation, alter.kind());
         }
         catalog.checkOwner(relation);
-        for (AlterAction action : alter.actions()) {
-            applyAction(
-                    context,
-                    context.getScope()
-                            .getSnapshot()
-                            .findRelation(relation.getId())
-                            .orElseThrow(),
-                    action);
-        }
-        return CommandResult.ofTag(tag);
-    }
+        applyActions(context, relation.getId(), alter.actions());
+return CommandResult.ofTag(tag); }
+
+static void applyActions(StatementContext context, int relationId, List<AlterAction> actions) {
+for (AlterAction action : actions) {
+applyAction(context, context.getScope().getSnapshot().findRelation(relationId).orElseThrow(), action);
+}
+}
 
     private static void applyAction(StatementContext context, Relation relation, AlterAction action) {
         CatalogView catalog = context.getScope().catalog();
@@ -104,7 +101,9 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
                 context.addChange(new Change.DropNotNull(id, getColumnId(relation, set.name())));
             case AlterAction.DropPartition drop ->
                 PartitionDrops.dropMatchingPartitions(context, CatalogView.toTable(relation), drop);
-            case AlterAction.SortBy sort ->
+            case AlterAction.AddPrimaryKey add -> PrimaryKeys.addPrimaryKey(context, CatalogView.toTable(relation), add);
+case AlterAction.DropConstraint drop -> PrimaryKeys.dropConstraint(context, CatalogView.toTable(relation), drop);
+case AlterAction.SortBy sort ->
                 Definitions.setSortOrder(context, CatalogView.toTable(relation), sort.columnNames());
             case AlterAction.ImportFiles files ->
                 new FileImport(context, files).importFiles(CatalogView.toTable(relation));

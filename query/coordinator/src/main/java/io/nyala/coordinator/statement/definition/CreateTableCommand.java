@@ -1,5 +1,6 @@
 package io.nyala.coordinator.statement.definition;
 
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
@@ -18,7 +19,8 @@ public record CreateTableCommand(Statement.CreateTable create) implements Comman
                     .mapToObj(index ->
                             Definitions.createColumn(index + 1, create.columns().get(index)))
                     .toList();
-            Definitions.createTable(context, create.name(), columns, create.partitionColumns(), create.sortColumns());
+            TableMetadata table = Definitions.createTable(context, create.name(), columns, create.partitionColumns(), create.sortColumns());
+AlterRelationCommand.applyActions(context, table.getId(), create.actions());
         }
         return CommandResult.ofTag("CREATE TABLE");
     }

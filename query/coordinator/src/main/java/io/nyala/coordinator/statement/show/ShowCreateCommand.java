@@ -1,5 +1,6 @@
 package io.nyala.coordinator.statement.show;
 
+import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
@@ -58,7 +59,7 @@ public record ShowCreateCommand(Statement.ShowCreate show) implements Command {
     private static String formatColumns(TableMetadata table) {
         return table.getColumns().stream()
                 .map(ShowCreateCommand::formatColumn)
-                .collect(Collectors.joining(",\n    ", " (\n    ", "\n)"));
+                .collect(Collectors.joining(",\n    ", " (\n    ", formatPrimaryKey(table) + "\n)"));
     }
 
     private static String formatClause(String keywords, List<Column> columns) {
@@ -75,4 +76,9 @@ public record ShowCreateCommand(Statement.ShowCreate show) implements Command {
                 .map(column -> SqlQuoting.quoteIdentifier(column.name()))
                 .collect(Collectors.joining(", ", "(", ")"));
     }
+
+private static String formatPrimaryKey(TableMetadata table) {
+PrimaryKey key = PrimaryKey.of(table);
+return key.isDefined() ? ",\n    CONSTRAINT " + SqlQuoting.quoteIdentifier(key.name()) + " PRIMARY KEY " + formatNames(key.listColumns(table)) : "";
+}
 }

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.statement.write;
 
+import io.nyala.analyzer.query.NotNullChecks;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
@@ -158,7 +159,7 @@ public final class InsertCommand implements Explainable {
                 }
                 Column column = table.getColumns().get(index);
                 if (row[index] == null && column.notNull()) {
-                    throw TableWriteRunner.createNotNullError(table, column);
+                    throw NotNullChecks.createError(table, column);
                 }
             }
             rows.add(Arrays.asList(row));

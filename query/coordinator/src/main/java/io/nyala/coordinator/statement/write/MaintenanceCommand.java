@@ -1,5 +1,6 @@
 package io.nyala.coordinator.statement.write;
 
+import io.nyala.coordinator.session.KeyChecker;
 import io.nyala.analyzer.query.TableScans;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
@@ -78,6 +79,6 @@ public record MaintenanceCommand(Statement.Maintenance maintenance) implements C
                 new Change.AddFiles(
                         tableId,
                         result.files().stream().map(TableWrites::removeFileKey).toList(),
-                        result.statistics())));
+                        result.statistics())), KeyChecker.KeySource.MOVED);
     }
 }

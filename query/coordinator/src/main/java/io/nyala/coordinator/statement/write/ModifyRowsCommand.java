@@ -1,5 +1,7 @@
 package io.nyala.coordinator.statement.write;
 
+import io.nyala.coordinator.session.KeyChecker;
+import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -21,7 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** DELETE, UPDATE and MERGE. If another commit replaces a file before it is locked, the statement starts again. */
+/** DELETE, UPDATE, MERGE and INSERT ... ON CONFLICT. If another commit replaces a file before it is locked, the statement starts again. */
 public final class ModifyRowsCommand implements Explainable {
     /** After this many restarts the statement locks the whole table, so that a series of other commits cannot starve it. */
     private static final int MAX_UNLOCKED_RESTART_COUNT = 2;
@@ -52,12 +54,13 @@ public final class ModifyRowsCommand implements Explainable {
     @Override
     public CommandResult execute(StatementContext context) {
         Modification applied = applyChanges(context, false);
+String commandTag = statement.upsert() == null ? statement.command() : "INSERT 0";
         if (!statement.returning().isEmpty()) {
             return new CommandResult(
-                    statement.command(), true, new RowSource(applied::readReturnedRows, applied::close));
+                    commandTag, true, new RowSource(applied::readReturnedRows, applied::close));
         }
         applied.close();
-        return CommandResult.ofTag(statement.command() + " " + applied.getReportedRowCount());
+        return CommandResult.ofTag(commandTag + " " + applied.getReportedRowCount());
     }
 
     @Override
@@ -74,6 +77,7 @@ public final class ModifyRowsCommand implements Explainable {
     /** The caller closes the result. */
     private Modification applyChanges(StatementContext context, boolean isProfiled) {
         context.checkWritable(statement.command());
+lockUpsertedPartitions(context);
         Modification modification = getFirstModification(context);
         try {
             for (int restartCount = 0; !modification.tryApply(isProfiled); restartCount++) {
@@ -82,14 +86,7 @@ public final class ModifyRowsCommand implements Explainable {
                 if (restartCount == MAX_UNLOCKED_RESTART_COUNT) {
                     new FileLocker(context).lockTable(modification.getTableId());
                 }
-                Planned replanned = context.planFenced(scope -> planStatement(context, scope));
-                if (!ResultColumn.getTypes(replanned.columns())
-                        .equals(ResultColumn.getTypes(getPlanned(context).columns()))) {
-                    throw new NyalaException(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "could not serialize access due to a concurrent change of the columns of RETURNING");
-                }
-                modification = Objects.requireNonNull(replanned.modification());
+                modification = Objects.requireNonNull(planAgain(context).modification());
             }
             return modification;
         } catch (RuntimeException | Error e) {
@@ -98,7 +95,29 @@ public final class ModifyRowsCommand implements Explainable {
         }
     }
 
-    private Modification getFirstModification(StatementContext context) {
+    /** Makes concurrent upserts of one partition run in turn, each on the result of the previous one. */
+private void lockUpsertedPartitions(StatementContext context) {
+Statement.Upsert upsert = statement.upsert();
+if (upsert == null) { return; }
+SnapshotScope scope = context.getScope();
+TableMetadata table = scope.catalog().getTable(statement.target().name());
+// The analysis checks the INSERT privilege, without which nothing may be locked.
+AnalyzedQuery source = scope.analyzer().analyzeInsertSource(table, upsert.insert());
+if (!new KeyChecker(context).lockPartitions(scope, table, source) && context.getTransaction().getPinnedSnapshot() == null) {
+context.getScopes().discardScope();
+planned = planned == null ? null : planAgain(context);
+}
+}
+
+private Planned planAgain(StatementContext context) {
+Planned replanned = context.planFenced(scope -> planStatement(context, scope));
+if (!ResultColumn.getTypes(replanned.columns()).equals(ResultColumn.getTypes(getPlanned(context).columns()))) {
+throw new NyalaException(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to a concurrent change of the columns of RETURNING");
+}
+return replanned;
+}
+
+private Modification getFirstModification(StatementContext context) {
         return Objects.requireNonNull(getPlanned(context).modification());
     }
 
