@@ -186,6 +186,12 @@ record SetPrimaryKey(int tableId, String name, List<Integer> columnIds) implemen
     }
 
     /**
+ * If the producer has reached sequence, the whole commit is a no-op. Otherwise sequence must be its first or its next one.
+ * Needs Feature.STREAMING_APPENDS.
+ */
+record RecordSequence(int roleId, String producerId, long sequence) implements Request {}
+
+/**
      * Repair or draining: states that workerNames hold every file of the set. A serialization failure if the set's
      * modifiedVersion is no longer baseModifiedVersion. Workers that leave the set delete their copies after the grace period.
      */

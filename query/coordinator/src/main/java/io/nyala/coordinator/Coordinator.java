@@ -1,5 +1,6 @@
 package io.nyala.coordinator;
 
+import io.nyala.coordinator.session.AppendBatcher;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
@@ -67,7 +68,7 @@ public final class Coordinator implements SessionProvider {
                 new PreparedPlans(),
                 new DerivedDataService(
                         new DerivedDataService.Environment(transport, membership, metadata, fileStore, engine)),
-                new QueryHistory(transport, membership),
+                new QueryHistory(transport, membership), new AppendBatcher(),
                 new AuditLog(),
                 memory,
                 executionConfig.queryMemoryLimitBytes(),

@@ -55,7 +55,14 @@ final class AlterParser {
         if (tokens.isAt("sort") && tokens.peekToken(1).getSyntax().equals("by")) {
             return new AlterAction.SortBy(DefinitionParser.parseSortColumns(tokens));
         }
-        tokens.rejectFeature("this form of ALTER TABLE", "set", "reset", "attach", "detach", "enable", "disable");
+        if (tokens.acceptSequence("reset", "(", "retention", ")")) {
+return new AlterAction.SetRetention(null);
+} else if (tokens.acceptSequence("set", "(", "retention", "=")) {
+AlterAction action = new AlterAction.SetRetention(tokens.readText(Kind.STRING));
+tokens.expectTokens(")");
+return action;
+}
+tokens.rejectFeature("this form of ALTER TABLE", "set", "reset", "attach", "detach", "enable", "disable");
         return switch (tokens.expectAny("add", "drop", "alter", "import")) {
             case "add" -> ConstraintParser.isAtPrimaryKey(tokens) ? ConstraintParser.parsePrimaryKey(tokens, null) : parseAddColumn(tokens);
             case "drop" -> parseDrop(tokens);

@@ -35,8 +35,8 @@ private @Nullable CommitAction commitAction;
 
     Statement parseStatement() {
         Statement creation = tokens.acceptSequence("(", "like") ? parseLike() : parseDefinition();
-        if (!nestedColumns.isEmpty() && !(creation instanceof Statement.CreateTable)) {
-            throw tokens.createUnsupportedError("nested_types without column definitions");
+        if (!(nestedColumns.isEmpty() && actions.isEmpty()) && !(creation instanceof Statement.CreateTable)) {
+            throw tokens.createUnsupportedError("nested_types, primary_key or retention without column definitions");
         }
         return commitAction == null ? creation : new Statement.OnCommit(creation, name, commitAction);
     }
@@ -115,6 +115,7 @@ if (property.equals("all") || property.equals("indexes")) { includesIndexes = is
                 partitionColumns = tokens.parseParenthesizedList(TokenStream::readIdentifier);
             }
             sortColumns = DefinitionParser.parseSortColumns(tokens);
+if (tokens.acceptSequence("with", "(")) { parseOptions(); }
         }
         if (tokens.acceptSequence("on", "commit")) {
             if (tokens.acceptToken("drop")) {
@@ -141,11 +142,13 @@ List<String> keyColumns = List.of();
 keyName = parseOptionColumns().getFirst();
 } else if (acceptOption("primary_key")) {
 keyColumns = parseOptionColumns();
+} else if (acceptOption("retention")) {
+actions.add(new AlterAction.SetRetention(tokens.readText(Token.Kind.STRING)));
 } else if (acceptOption("nested_types")) {
                 nestedColumns = parseQuotedList(DefinitionParser::parseColumn);
             } else {
                 throw tokens.createUnsupportedError(
-                        "a storage option other than partitioned_by, sort_by, primary_key and nested_types");
+                        "a storage option other than partitioned_by, sort_by, primary_key, retention and nested_types");
             }
         } while (tokens.acceptToken(","));
         tokens.expectTokens(")");

@@ -1,5 +1,6 @@
 package io.nyala.catalog.state;
 
+import io.nyala.metadata.state.ProducerSequences;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -103,7 +104,7 @@ final class CommitProcessor {
             return finishUnapplied(editor, createResponse(CommitResponse.Outcome.OUTCOME_APPLIED));
         }
         if (changes.stream()
-                .anyMatch(change -> change instanceof Change.RecordLabel label && LoadLabels.isRepeated(base, label))) {
+                .anyMatch(change -> (change instanceof Change.RecordLabel label && LoadLabels.isRepeated(base, label)) || (change instanceof Change.RecordSequence record && ProducerSequences.isRepeated(base, record)))) {
             return finishUnapplied(editor, createResponse(CommitResponse.Outcome.OUTCOME_DUPLICATE_LABEL));
         }
         SketchStore sketches = baseSketches;

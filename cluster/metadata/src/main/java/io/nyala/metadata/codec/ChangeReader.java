@@ -110,6 +110,7 @@ public final class ChangeReader {
                         in.readList(() -> new Change.DeleteRows.Entry(
                                 in.readLong(), in.readLong(), in.readLong(), in.readInt(), in.readInt())));
             case SET_PRIMARY_KEY -> new Change.SetPrimaryKey(in.readInt(), in.readString(), in.readInts());
+case RECORD_SEQUENCE -> new Change.RecordSequence(in.readInt(), in.readString(), in.readLong());
 case LOCK_FILES -> readLock();
             case QUEUE_LOCK -> new Change.QueueLock(readLock());
             case AWAIT_LOCK -> new Change.AwaitLock(in.readLong(), in.readLong());

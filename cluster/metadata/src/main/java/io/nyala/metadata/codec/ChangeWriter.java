@@ -128,6 +128,7 @@ public final class ChangeWriter {
             case Change.DeleteRows c ->
                 List.of(ChangeTag.DELETE_ROWS, c.tableId(), FileCodec.encodeFiles(c.vectorFiles()), c.entries());
             case Change.SetPrimaryKey c -> List.of(ChangeTag.SET_PRIMARY_KEY, c.tableId(), c.name(), c.columnIds());
+case Change.RecordSequence c -> List.of(ChangeTag.RECORD_SEQUENCE, c.roleId(), c.producerId(), c.sequence());
 case Change.LockFiles c -> List.of(ChangeTag.LOCK_FILES, c.writeId(), c.tableId(), c.fileIds());
             case Change.QueueLock(Change.LockFiles c) ->
                 List.of(ChangeTag.QUEUE_LOCK, c.writeId(), c.tableId(), c.fileIds());

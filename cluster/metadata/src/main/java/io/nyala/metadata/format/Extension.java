@@ -39,6 +39,8 @@ public enum Extension implements Tagged {
 
     /** See PrimaryKey. */
 TABLE_PRIMARY_KEY(70),
+/** See Retention. */
+TABLE_RETENTION(71),
 /** Where the files of an external table are. */
     TABLE_EXTERNAL_DEFINITION(80),
     /** What the last refresh of an external table has seen. */

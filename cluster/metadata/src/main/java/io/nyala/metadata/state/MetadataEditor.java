@@ -186,18 +186,20 @@ case Change.DropNotNull drop -> new ColumnEditor(state, drop.tableId()).dropNotN
             case Change.RecordTime time ->
                 state.undoLog = state.undoLog.addCommitTime(
                         state.version,
-                        LegacyUndo.adjustCommitTime(state.undoLog, time.timeMicros(), state.featureLevel));
+                        LegacyUndo.adjustCommitTime(state.undoLog, time.timeMicros(), state.featureLevel), state.featureLevel);
             case Change.SetOwner setOwner -> relations.setOwner(setOwner);
             case Change.CreateObject create -> new ObjectEditor(state.definitions).createObject(create.object());
             case Change.ReplaceObject replace -> new ObjectEditor(state.definitions).replaceObject(replace.object());
             case Change.DropObject drop -> new ObjectEditor(state.definitions).dropObject(drop.objectId());
             case Change.CreateRole create -> roles.createRole(create.role());
             case Change.AlterRole alter -> roles.alterRole(alter.role(), alter.baseRole());
-            case Change.DropRole drop -> roles.dropRole(drop.roleId());
+            case Change.DropRole drop -> { roles.dropRole(drop.roleId());
+ProducerSequences.removeRole(state, drop.roleId()); }
             case Change.SetMembership membership -> roles.setMembership(membership);
             case Change.SetPrivileges privileges -> roles.setPrivileges(privileges);
             case Change.RecordLabel label -> LoadLabels.recordLabel(state, label);
-            case Change.SetWorkerLifecycle lifecycle -> setWorkerLifecycle(lifecycle);
+            case Change.RecordSequence record -> ProducerSequences.recordSequence(state, record);
+case Change.SetWorkerLifecycle lifecycle -> setWorkerLifecycle(lifecycle);
             case Change.RecordImport record ->
                 state.importedFiles = state.importedFiles.plus(
                         record.tableId(),
@@ -294,7 +296,7 @@ case Change.DropNotNull drop -> new ColumnEditor(state, drop.tableId()).dropNotN
         checkWriteIsOpen(writeId);
         state.fileLocks = state.fileLocks.releaseLocks(writeId);
         state.openWrites = state.openWrites.minus(writeId);
-        state.undoLog = state.undoLog.addClosedWrite(state.version, writeId);
+        state.undoLog = state.undoLog.addClosedWrite(state.version, writeId, state.featureLevel);
         deletions.add(new FileDeletion.ClosedWrite(writeId, addedFileIds));
     }
 

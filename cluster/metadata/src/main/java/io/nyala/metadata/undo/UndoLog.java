@@ -1,5 +1,6 @@
 package io.nyala.metadata.undo;
 
+import io.nyala.metadata.format.Feature;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
@@ -33,6 +34,12 @@ public record UndoLog(
         TreePMap<Long, List<Entry>> entriesByVersion,
         DropIndex drops) {
     private static final KeyLog EMPTY_KEYS = new KeyLog(List.of(), 256, 4096);
+
+/** Two hours at 200 commits a second take 5,625 chunks. */
+private static final int LONG_TIME_CHUNK_COUNT = 6144;
+
+/** The commit of a row change closes three writes: those of its locks, its deletion vectors and its new rows. */
+private static final int LONG_WRITE_CHUNK_COUNT = 3 * LONG_TIME_CHUNK_COUNT;
 
     public enum Kind implements Tagged {
         /** Also for UNDROP. */
@@ -175,13 +182,11 @@ public record UndoLog(
         return addEntry(version, new Entry(Kind.COLUMNS_CHANGED, tableId, List.of(previousDefinition)));
     }
 
-    public UndoLog addCommitTime(long version, long timeMicros) {
-        KeyLog times = commitTimes.appendKey(timeMicros, version);
+    public UndoLog addCommitTime(long version, long timeMicros, int featureLevel) { KeyLog times = extendLimit(commitTimes, LONG_TIME_CHUNK_COUNT, featureLevel).appendKey(timeMicros, version);
         return new UndoLog(oldestVersion, times, closedWrites, entriesByVersion, drops).expireOverflow(times);
     }
 
-    public UndoLog addClosedWrite(long version, long writeId) {
-        KeyLog writes = closedWrites.appendKey(writeId, version);
+    public UndoLog addClosedWrite(long version, long writeId, int featureLevel) { KeyLog writes = extendLimit(closedWrites, LONG_WRITE_CHUNK_COUNT, featureLevel).appendKey(writeId, version);
         return new UndoLog(oldestVersion, commitTimes, writes, entriesByVersion, drops).expireOverflow(writes);
     }
 
@@ -196,7 +201,11 @@ public record UndoLog(
                         drops.removeEntries(entriesByVersion.headMap(version, true)));
     }
 
-    private UndoLog expireOverflow(KeyLog keys) {
+    private static KeyLog extendLimit(KeyLog keys, int maxChunkCount, int featureLevel) {
+return Feature.STREAMING_APPENDS.isEnabledAt(featureLevel) ? new KeyLog(keys.chunks(), keys.chunkKeyCount(), maxChunkCount) : keys;
+}
+
+private UndoLog expireOverflow(KeyLog keys) {
         return keys.coversVersion(oldestVersion) ? this : expireBefore(keys.getFirstVersion());
     }
 

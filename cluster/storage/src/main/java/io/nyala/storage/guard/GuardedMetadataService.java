@@ -1,5 +1,7 @@
 package io.nyala.storage.guard;
 
+import java.util.concurrent.locks.LockSupport;
+import io.nyala.storage.compaction.CompactionBacklog;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
@@ -40,6 +42,7 @@ public final class GuardedMetadataService implements MetadataService {
     private final RemovalGuard removalGuard;
     private final Map<Long, MembershipView> initialViewsByWriteId = new ConcurrentHashMap<>();
     private final AnnouncedFiles announcedFiles = new AnnouncedFiles();
+private final CompactionBacklog backlog = new CompactionBacklog();
 
     /** The state in which each holder has confirmed the announced files of a write, by write id. */
     private final Map<Long, Map<String, CommitGuard.HolderState>> confirmationsByWriteId = new HashMap<>();
@@ -86,7 +89,9 @@ public final class GuardedMetadataService implements MetadataService {
                 .toList()));
     }
 
-    public AnnouncedFiles getAnnouncedFiles() {
+    public CompactionBacklog getCompactionBacklog() { return backlog; }
+
+public AnnouncedFiles getAnnouncedFiles() {
         return announcedFiles;
     }
 
@@ -148,7 +153,10 @@ public final class GuardedMetadataService implements MetadataService {
             throw e;
         }
         writeIds.forEach(initialViewsByWriteId::remove);
-        return delegate.commitChanges(renewTime(guardedChanges), writeIds, sync, client, remainingTimeout);
+        CommitResult result = delegate.commitChanges(renewTime(guardedChanges), writeIds, sync, client, remainingTimeout);
+// The delay follows the commit, which has released the locks that compaction may need. It must not throw.
+LockSupport.parkNanos(backlog.recordCommit(changes).toNanos());
+return result;
     }
 
     @Override

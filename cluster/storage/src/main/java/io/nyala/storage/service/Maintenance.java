@@ -1,5 +1,8 @@
 package io.nyala.storage.service;
 
+import io.nyala.storage.compaction.RetentionEnforcer;
+import java.util.List;
+import java.util.Collections;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.storage.FileStore;
@@ -45,6 +48,7 @@ public final class Maintenance {
     private static final Duration RESTORE_PAUSE = Duration.ofMillis(100);
 
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+private static final Duration MAX_RETENTION_INTERVAL = Duration.ofMinutes(5);
 
     private static final Duration INDEX_INTERVAL = Duration.ofMinutes(1);
     private static final Duration INVENTORY_INTERVAL = Duration.ofMinutes(15);
@@ -167,7 +171,14 @@ public final class Maintenance {
                 sortingWriter,
                 mergedFileCount);
         startLoop("compaction", config.compactionDelay(), config.compactionDelay(), compactor::runRound);
-        startPolling("early compaction", () -> compactor.runEarlyMerges(config.allowsEarlyMerges()));
+        if (config.allowsEarlyMerges()) {
+startPolling("measurement of the compaction backlog", () -> committer.getCompactionBacklog().measureBacklog(committer.getSnapshot()));
+}
+RetentionEnforcer retention = new RetentionEnforcer(services);
+retention.registerHandler();
+Duration retentionInterval = Collections.min(List.of(config.compactionDelay(), MAX_RETENTION_INTERVAL));
+startLoop("retention", retentionInterval, retentionInterval, retention::runRound);
+startPolling("early compaction", () -> compactor.runEarlyMerges(config.allowsEarlyMerges()));
     }
 
     /** Runs task every POLL_INTERVAL on a thread of its own. */

@@ -1,5 +1,7 @@
 package io.nyala.storage.compaction;
 
+import java.time.Duration;
+import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.Change;
@@ -163,7 +165,25 @@ class CompactionPlannerTest {
         assertThat(listFiles(planEarlyMerges())).containsExactlyInAnyOrderElementsOf(findFiles(1));
     }
 
-    private List<Merge> planRound() {
+    @Test
+void writersWaitWhileRecentFilesOfTheirPartitionAreUnmerged() {
+CompactionBacklog backlog = new CompactionBacklog();
+LongFunction<Duration> delayByDepot = depot -> backlog.recordCommit(List.of(new Change.AddFiles(TABLE_ID, List.of(createFile(1, 0, depot, 1)), WriteStatistics.EMPTY)));
+backlog.measureBacklog(workers.getState());
+addFiles(CompactionBacklog.MAX_FREE_WRITE_COUNT + 30, 1, 1);
+assertThat(delayByDepot.apply(0)).isZero();
+
+backlog.measureBacklog(workers.getState());
+assertThat(delayByDepot.apply(0)).isEqualTo(Duration.ofMillis(30));
+assertThat(delayByDepot.apply(1)).isZero();
+
+for (int round = 0; round < CompactionBacklog.WINDOW_ROUND_COUNT; round++) {
+backlog.measureBacklog(workers.getState());
+}
+assertThat(delayByDepot.apply(0)).isZero();
+}
+
+private List<Merge> planRound() {
         return planner.planRound(workers.getState(), ALL_SHARDS);
     }
 

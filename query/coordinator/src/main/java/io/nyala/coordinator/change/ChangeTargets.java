@@ -57,7 +57,7 @@ case Change.DropNotNull change -> change.tableId();
                     Change.VerifyReplicas _,
                     Change.QueueLock _,
                     Change.AwaitLock _,
-                    Change.RecordTime _,
+                    Change.RecordTime _, Change.RecordSequence _,
                     Change.UpdateReplicaSet _,
                     Change.SetWorkerLifecycle _ -> 0;
         };

@@ -7,7 +7,7 @@ import io.nyala.runtime.history.QueryHistory;
 import java.io.InputStream;
 
 /** The channel of a session inside the worker, whose statements the query history does not list. */
-public final class InternalChannel implements ClientChannel {
+public class InternalChannel implements ClientChannel {
     @Override
     public int getProcessId() {
         return QueryHistory.UNLISTED_PROCESS_ID;

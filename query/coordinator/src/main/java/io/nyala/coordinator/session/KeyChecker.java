@@ -69,7 +69,7 @@ public record KeyChecker(StatementContext context) {
     void checkBufferedRows(SnapshotScope scope, InsertBuffer buffer, List<List<Object>> rows) {
         TableMetadata table = scope.getSnapshot().findTable(buffer.getTable().getId()).orElseThrow();
         PrimaryKey key = PrimaryKey.of(table);
-        if (!key.isDefined() || context.getTransaction().getLabels().isRepeated(scope.getSnapshot())) {
+        if (!key.isDefined() || context.getTransaction().isRepeated(scope.getSnapshot())) {
             return;
         }
         KeyQueries queries = new KeyQueries(context, scope, table, key);
@@ -117,7 +117,7 @@ public record KeyChecker(StatementContext context) {
         }
         List<List<Object>> partitions = addedFiles.stream().map(NewFile::partitionValues).distinct().toList();
         // A repeated load finds its own keys, and commits nothing.
-        boolean isRepeated = context.getTransaction().getLabels().isRepeated(committedSnapshot);
+        boolean isRepeated = !table.isTemporary() &&  context.getTransaction().isRepeated(committedSnapshot);
         boolean isUpsert = source == KeySource.UPSERTED;
         if (!isRepeated) {
             KeyQueries queries = new KeyQueries(context, context.getScopes().createScope(committedSnapshot), table, key);
@@ -138,7 +138,7 @@ public record KeyChecker(StatementContext context) {
         List<DataFile> committedFiles = latest.findTable(tableId).map(table -> table.findPartitionFiles(selection)).orElse(List.of());
         boolean isChecked = additions.stream().map(KeyAddition::checkedHorizon).distinct()
                 .allMatch(horizon -> horizon != null && committedFiles.stream().allMatch(file -> horizon.includesFile(file.getContentId())));
-        if (isChecked || context.getTransaction().getLabels().isRepeated(latest)) {
+        if (isChecked || context.getTransaction().isRepeated(latest)) {
             return;
         }
         MetadataSnapshot result = context.getTransaction().getPendingChanges().previewCommit(latest, rebaser);

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.coordinator.client.InternalChannel;
 import io.nyala.metadata.access.Role;
@@ -12,8 +13,7 @@ import java.util.function.Function;
 public final class MaintenanceTransaction {
     private MaintenanceTransaction() {}
 
-    /** Commits what statement adds to its context. */
-    public static void runStatement(SessionServices services, Consumer<StatementContext> statement) {
+    static ProtocolSession openSession(SessionServices services, ClientChannel channel) {
         Role administrator = services.metadata()
                 .getSnapshot()
                 .findRole(Role.ADMINISTRATOR_ID)
@@ -21,8 +21,12 @@ public final class MaintenanceTransaction {
         Function<Statement, Command> commandFactory = _ -> {
             throw new IllegalStateException("a maintenance transaction runs no SQL");
         };
-        try (ProtocolSession client =
-                new ProtocolSession(services, commandFactory, administrator, Map.of(), new InternalChannel())) {
+        return new ProtocolSession(services, commandFactory, administrator, Map.of(), channel);
+}
+
+/** Commits what statement adds to its context. */
+public static void runStatement(SessionServices services, Consumer<StatementContext> statement) {
+try (ProtocolSession client = openSession(services, new InternalChannel())) {
             StatementContext context = new StatementContext(client.getSession(), "", Parameters.NONE);
             try {
                 statement.accept(context);

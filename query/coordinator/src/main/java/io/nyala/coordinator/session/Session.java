@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.transaction.Producer;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -38,6 +39,7 @@ public final class Session {
     private final SessionFence fence;
     private final CatalogCalls catalogCalls;
     private final Committer committer;
+private final Producer producer;
     private final SessionMemory memory;
     private final TemporarySchema temporarySchema;
     private final Cancellation cancellation = new Cancellation();
@@ -66,7 +68,8 @@ public final class Session {
         temporarySchema = new TemporarySchema(services.metadata());
         memory = new SessionMemory(services.memory());
         settings = new SessionSettings(role.name(), role.superuser(), startupSettings);
-        fence = new SessionFence(services.metadata(), settings, roleId);
+        producer = new Producer(settings, roleId);
+fence = new SessionFence(services.metadata(), settings, roleId);
         catalogCalls = new CatalogCalls(
                 services.metadata(),
                 () -> settings.isEnabled(Setting.SYNC_MODE),
@@ -154,7 +157,7 @@ public final class Session {
     /** Returns the current transaction, starting an implicit one if there is none. */
     public Transaction getTransaction() {
         if (transaction == null) {
-            transaction = new Transaction(services.metadata(), settings, temporarySchema, statementMicros);
+            transaction = new Transaction(services.metadata(), settings, temporarySchema, producer, statementMicros);
         }
         return transaction;
     }
@@ -167,17 +170,15 @@ public final class Session {
             if (current.hasChanges()) {
                 cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT), resourceGroup);
                 context.getTrackedQuery();
-                context.flushRows();
-            }
-            CompactionReversal reversal = CompactionReversal.writeCopies(context);
-new KeyChecker(context).checkCommit(reversal::rebaseChanges);
-            isCommitUnreported = !current.getWriteQueryIds().isEmpty();
-            List<CatalogObject> derivedObjects = DerivedDataWait.listCreatedObjects(
-                    current.getPendingChanges().getChanges());
-            Optional<CommitResult> result = committer.commitTransaction(current, reversal::rebaseChanges);
-            settings.clearLocalValues();
-            result.ifPresent(this::recordCommit);
-            result.ifPresent(commit -> DerivedDataWait.waitUntilBuilt(this, derivedObjects, commit.version()));
+}
+if (current.getLabels().hasPermanentWrite()) {
+producer.createRecord(services.metadata().getSnapshot()).ifPresent(current.getSequenceRecords()::add);
+}
+services.appendBatcher().commitTransaction(context, () -> commitAlone(context));
+settings.clearLocalValues();
+if (!current.getSequenceRecords().isEmpty()) {
+producer.resetSequence();
+}
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
             NyalaException error = qualifyError(NyalaException.from(e));
             context.finishStatement(error);
@@ -191,7 +192,26 @@ new KeyChecker(context).checkCommit(reversal::rebaseChanges);
         portals.finishTransaction(true);
     }
 
-    /** Commits as part of the last statement, whose row of the query history then has the commit's time and outcome. */
+    /** Writes the buffered rows, and sends the transaction as a catalog commit of its own. */
+Optional<CommitResult> commitAlone(StatementContext context) {
+Transaction current = getTransaction();
+                context.flushRows();
+            CompactionReversal reversal = CompactionReversal.writeCopies(context);
+new KeyChecker(context).checkCommit(reversal::rebaseChanges);
+            isCommitUnreported = !current.getWriteQueryIds().isEmpty();
+            List<CatalogObject> derivedObjects = DerivedDataWait.listCreatedObjects(
+                    current.getPendingChanges().getChanges());
+            Optional<CommitResult> result = committer.commitTransaction(current, reversal::rebaseChanges);
+            
+            result.ifPresent(this::recordCommit);
+            result.ifPresent(commit -> DerivedDataWait.waitUntilBuilt(this, derivedObjects, commit.version()));
+return result;
+}
+
+/** Records that another session may send a commit with this one's rows. */
+void markCommitUnreported() { isCommitUnreported = true; }
+
+/** Commits as part of the last statement, whose row of the query history then has the commit's time and outcome. */
     void commitImplicitly() {
         StatementContext statement = Objects.requireNonNullElseGet(
                 uncommittedStatement, () -> new StatementContext(this, "", Parameters.NONE));
@@ -330,7 +350,7 @@ new KeyChecker(context).checkCommit(reversal::rebaseChanges);
     private void recordCommit(CommitResult result) {
         fence.recordVersion(result.version());
         if (result.duplicateLabel()) {
-            sendNotice(Notice.ofInformation("the load label has already been committed, skipping this transaction"));
+            sendNotice(Notice.ofInformation("the %s has already been committed, skipping this transaction".formatted(getTransaction().getSequenceRecords().isEmpty() ? "load label" : "producer sequence")));
         }
     }
 

@@ -25,7 +25,7 @@ public record SessionServices(
         QueryRunner runner,
         PreparedPlans preparedPlans,
         DerivedDataService derivedData,
-        QueryHistory history,
+        QueryHistory history, AppendBatcher appendBatcher,
         AuditLog auditLog,
         WorkerMemory memory,
         long queryMemoryBytes,

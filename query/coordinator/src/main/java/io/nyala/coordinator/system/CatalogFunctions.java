@@ -1,5 +1,6 @@
 package io.nyala.coordinator.system;
 
+import io.nyala.metadata.state.ProducerSequences;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.format.PgTypes;
@@ -145,7 +146,8 @@ case "pg_type_is_visible" -> PgTypes.findType(oid).map(_ -> true).orElse(null);
                         .orElse(null);
             case "pg_get_viewdef" -> names.getRelation(text).formatViewStatement(catalog);
             case "pg_database_size" -> getDatabaseSize();
-            case "current_setting" ->
+            case "producer_sequence" -> ProducerSequences.findSequence(catalog.getSnapshot(), catalog.getSessionRole().id(), text).stream().boxed().findFirst().orElse(null);
+case "current_setting" ->
                 Objects.equals(arguments.getLast(), true)
                                 && settings.findValue(text).isEmpty()
                         ? null

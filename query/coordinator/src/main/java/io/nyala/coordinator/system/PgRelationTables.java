@@ -1,5 +1,6 @@
 package io.nyala.coordinator.system;
 
+import io.nyala.metadata.table.Retention;
 import io.nyala.metadata.table.PrimaryKey;
 import java.util.ArrayList;
 import io.nyala.coordinator.format.PgTypes;
@@ -118,6 +119,7 @@ Map.entry(
                         .collect(Collectors.joining(",", option.getKey(), "")))
                 .collect(Collectors.toCollection(ArrayList::new));
 if (key.isDefined()) { options.add("primary_key_name=" + SqlQuoting.quoteIdentifier(key.name())); }
+Retention.findFor(table).ifPresent(retention -> options.add("retention=" + retention.text()));
 return options.isEmpty() ? null : options;
     }
 

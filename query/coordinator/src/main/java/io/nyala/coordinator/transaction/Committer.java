@@ -1,5 +1,7 @@
 package io.nyala.coordinator.transaction;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.conflict.ActingRoles;
 import io.nyala.coordinator.label.CommitLabels;
 import io.nyala.coordinator.security.AuditLog;
@@ -82,7 +84,12 @@ public record Committer(
                     .ifPresent(request::add);
             request.add(new Change.RecordTime(Transaction.getNowMicros()));
         }
-        request.addAll(labels.listChanges());
+        List<Change> labelChanges = labels.listChanges();
+if (!labelChanges.isEmpty() && !transaction.getSequenceRecords().isEmpty()) {
+throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "a transaction cannot have both load_label and producer_sequence");
+}
+request.addAll(labelChanges);
+request.addAll(transaction.getSequenceRecords());
         // A write that changes nothing may owe that to a commit which the witnesses lack, so it waits for them too.
         if (request.isEmpty() && !transaction.getLabels().hasPermanentWrite()) {
             return Optional.empty();
@@ -92,7 +99,7 @@ public record Committer(
         // From here on the catalog decides about the writes.
         CommitResult result = catalogCalls.commitChanges(
                 request, writes.removeWrites(_ -> true), settings.isEnabled(Setting.SYNC_MODE), client);
-        if (result.duplicateLabel()) {
+        if (result.duplicateLabel() && !labelChanges.isEmpty()) {
             labels.checkEffectsStand(catalogCalls.awaitSnapshot(result.version()));
         }
         return Optional.of(result);

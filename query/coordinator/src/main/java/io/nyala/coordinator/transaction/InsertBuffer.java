@@ -43,7 +43,7 @@ copy.byteCount = byteCount;
         return table;
     }
 
-    MetadataSnapshot getCommittedSnapshot() {
+    public MetadataSnapshot getCommittedSnapshot() {
         return committedSnapshot;
     }
 
@@ -69,7 +69,13 @@ public void addRow(List<Object> row) {
         }
     }
 
-    public List<Batch> getBatches() {
+    /** @param other has the same columns, and is not modified */
+public void addRows(InsertBuffer other) {
+batches.addAll(other.batches);
+other.openRows.forEach(this::addRow);
+}
+
+public List<Batch> getBatches() {
         closeBatch();
         return batches;
     }

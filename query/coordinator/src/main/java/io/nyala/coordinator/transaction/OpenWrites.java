@@ -41,7 +41,7 @@ public final class OpenWrites {
 
     public boolean ownsLocksOf(long writeId) { return writeId == lockWriteId && writeIds.contains(writeId); }
 
-int getCount() {
+public int getCount() {
         return writeIds.size();
     }
 

@@ -1,5 +1,7 @@
 package io.nyala.coordinator.transaction;
 
+import io.nyala.metadata.Change;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.common.NyalaException;
@@ -27,6 +29,8 @@ public final class Transaction {
     private final SessionSettings settings;
     private final SessionSettings.State initialSettings;
     private final long startMicros;
+private final Producer producer;
+private final List<Change.RecordSequence> sequenceRecords = new ArrayList<>();
     private final TransactionLabels labels = new TransactionLabels();
     private final PendingChanges pendingChanges;
     private final OpenWrites openWrites;
@@ -44,7 +48,8 @@ public final class Transaction {
     private @Nullable MetadataSnapshot statementSnapshot;
 
     public Transaction(
-            MetadataService metadata, SessionSettings settings, TemporarySchema temporarySchema, long startMicros) {
+            MetadataService metadata, SessionSettings settings, TemporarySchema temporarySchema, Producer producer, long startMicros) {
+this.producer = producer;
         this.settings = settings;
         this.startMicros = startMicros;
         initialSettings = settings.getState();
@@ -101,8 +106,13 @@ public final class Transaction {
 
     /** Returns the row count to report for a write: 0 if snapshot has a label of this transaction, which then commits nothing. */
     public long getReportedRowCount(MetadataSnapshot snapshot, long writtenRowCount) {
-        return labels.isRepeated(snapshot) ? 0 : writtenRowCount;
-    }
+        return isRepeated(snapshot) ? 0 : writtenRowCount; }
+
+/** Whether snapshot has a load label or the producer sequence of this transaction. */
+public boolean isRepeated(MetadataSnapshot snapshot) { return labels.isRepeated(snapshot) || (producer.isRepeated(snapshot) && labels.hasPermanentWrite()); }
+
+/** Returns the list of the producer sequences that the commit records. */
+public List<Change.RecordSequence> getSequenceRecords() { return sequenceRecords; }
 
     /** The savepoint retains the rows that are still buffered, so the caller should have tried to flush them. */
     public void addSavepoint(String name, long portalSequence) {

@@ -104,6 +104,7 @@ final class SessionFunctionFamily {
         declareDelegate(
                 "has_load_label(regclass, text) bool",
                 "Whether a load with this label has been committed to the table.");
+declareDelegate("producer_sequence(text) int8", "The last committed number of a producer of the session's user, or NULL.");
     }
 
     private static void declareCatalogLookups() {

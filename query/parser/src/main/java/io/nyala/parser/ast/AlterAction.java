@@ -22,6 +22,9 @@ record AddPrimaryKey(@Nullable String name, List<String> columnNames) implements
 
 record DropConstraint(String name, boolean ifExists) implements AlterAction {}
 
+/** @param intervalText null to remove the option */
+record SetRetention(@Nullable String intervalText) implements AlterAction {}
+
 /** @param columnNames empty to remove the order */
     record SortBy(List<String> columnNames) implements AlterAction {}
 

@@ -149,7 +149,7 @@ class TransactionPairTest {
                 Change.SplitReplicaSet.class,
                 Change.VerifyReplicas.class,
                 Change.RecordTime.class,
-                Change.RecordLabel.class,
+                Change.RecordLabel.class, Change.RecordSequence.class,
                 Change.LockFiles.class,
                 Change.QueueLock.class,
                 Change.AwaitLock.class,

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.statement.show;
 
+import io.nyala.metadata.table.Retention;
 import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
@@ -43,7 +44,7 @@ public record ShowCreateCommand(Statement.ShowCreate show) implements Command {
             case TableMetadata table ->
                 "CREATE TABLE " + name + formatColumns(table)
                         + formatClause(" PARTITIONED BY ", table.getPartitionKey())
-                        + formatClause(" SORT BY ", SortOrder.of(table).findColumns(table.getColumns()));
+                        + formatClause(" SORT BY ", SortOrder.of(table).findColumns(table.getColumns())) + Retention.findFor(table).map(retention -> " WITH (retention = " + SqlQuoting.quoteLiteral(retention.text()) + ")").orElse("");
         };
         return CommandResult.ofRows("SHOW", COLUMNS, List.of(List.of(statement)));
     }

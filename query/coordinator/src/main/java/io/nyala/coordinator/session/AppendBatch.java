@@ -1,0 +1,119 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.metadata.Change;
+import java.util.concurrent.CompletableFuture;
+import java.util.OptionalLong;
+import io.nyala.metadata.CommitResult;
+import io.nyala.coordinator.client.InternalChannel;
+import java.util.List;
+import io.nyala.coordinator.transaction.InsertBuffer;
+import java.util.function.Consumer;
+import io.nyala.common.Futures;
+import java.util.concurrent.atomic.AtomicReference;
+import io.nyala.analyzer.context.Parameters;
+import io.nyala.common.ErrorKind;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.ClientChannel;
+import io.nyala.common.NyalaException;
+import java.util.ArrayList;
+/**
+ * The rows of several sessions, which an internal session writes and commits as one transaction. AppendBatcher's monitor guards
+ * addMember, which precedes commitRows. awaitCommit is thread-safe.
+ */
+final class AppendBatch {
+    private enum State { PREPARING, SENDING, CANCELLED }
+
+    private final SessionServices services;
+    private final InsertBuffer rows;
+    private final List<ClientChannel> channels = new ArrayList<>();
+    private final List<Change.RecordSequence> sequenceRecords = new ArrayList<>();
+    private final AtomicReference<State> state = new AtomicReference<>(State.PREPARING);
+
+    /** Empty if nothing was committed, for a cause that may concern only one member. */
+    private final CompletableFuture<OptionalLong> commitVersion = new CompletableFuture<>();
+
+    private long byteCount;
+
+    /** @param template supplies the table, and none of its rows */
+    AppendBatch(SessionServices services, InsertBuffer template) {
+        this.services = services;
+        rows = new InsertBuffer(template.getTable(), template.getCommittedSnapshot());
+    }
+
+    /** Returns the size of the batch in bytes. */
+    long addMember(Session session, InsertBuffer buffer) {
+        rows.addRows(buffer);
+        channels.add(session.getChannel());
+        sequenceRecords.addAll(session.getTransaction().getSequenceRecords());
+        byteCount += buffer.getByteCount();
+        return byteCount;
+    }
+
+    /** Returns false if the batch has failed without effect, so that the member of context must commit by itself. */
+    boolean awaitCommit(StatementContext context) {
+        Session session = context.getSession();
+        session.markCommitUnreported();
+        try {
+            context.awaitResult(commitVersion.handle((_, _) -> true));
+        } catch (NyalaException cancellation) {
+            if (state.compareAndExchange(State.PREPARING, State.CANCELLED) != State.SENDING) {
+                throw cancellation;
+            }
+        }
+        OptionalLong version = Futures.awaitResult(commitVersion);
+        version.ifPresent(session.getFence()::recordVersion);
+        return version.isPresent();
+    }
+
+    void commitRows() {
+        commitVersion.completeAsync(this::tryCommit, Runnable::run);
+    }
+
+    private OptionalLong tryCommit() {
+        try (ProtocolSession client = MaintenanceTransaction.openSession(services, new MemberChannels())) {
+            Session session = client.getSession();
+            session.getTransaction().getPendingChanges().getInsertBuffers().put(rows.getTable().getId(), rows);
+            session.getTransaction().getSequenceRecords().addAll(sequenceRecords);
+            StatementContext context = new StatementContext(session, "", Parameters.NONE);
+            try {
+                CommitResult result = session.commitAlone(context).orElseThrow();
+                return result.duplicateLabel() ? OptionalLong.empty() : OptionalLong.of(result.version());
+            } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
+                NyalaException error = session.qualifyError(NyalaException.from(e));
+                if (error.hasKind(ErrorKind.UNKNOWN_OUTCOME) || error.hasKind(ErrorKind.NOT_SERVING)) {
+                    throw error;
+                }
+                return OptionalLong.empty();
+            } finally {
+                context.finishStatement(null);
+            }
+        }
+    }
+
+    /** Counts as connected only while every member's client is. */
+    private final class MemberChannels extends InternalChannel {
+        /** The committer calls this immediately before it sends the commit. */
+        @Override
+        public void verifyAfterDelay() {
+            if (!state.compareAndSet(State.PREPARING, State.SENDING)) {
+                throw new NyalaException(SqlState.QUERY_CANCELED, "a statement of the batch was cancelled");
+            }
+            verifyConcurrently(ClientChannel::verifyAfterDelay);
+        }
+
+        @Override
+        public void verifyConnection() {
+verifyConcurrently(ClientChannel::verifyConnection);
+}
+
+private void verifyConcurrently(Consumer<ClientChannel> verification) {
+            Futures.awaitResult(CompletableFuture.allOf(channels.stream()
+                    .map(channel -> CompletableFuture.runAsync(() -> verification.accept(channel), Thread::startVirtualThread)).toArray(CompletableFuture[]::new)));
+        }
+
+        @Override
+        public long getConnectedNanos() {
+            return channels.stream().mapToLong(ClientChannel::getConnectedNanos).reduce((left, right) -> left - right < 0 ? left : right).orElseThrow();
+        }
+    }
+}
