@@ -169,7 +169,7 @@ rows = access.checkConflictingRows(rows, target.plan().getOutputColumns(), new N
                 : bindCondition(joinScope, syntax, statement.isMerge() ? "JOIN/ON" : "WHERE");
         boolean keepsSource = hasAction(Match.NOT_MATCHED_BY_TARGET);
         boolean keepsTarget = hasAction(Match.NOT_MATCHED_BY_SOURCE);
-        if (statement.sources().isEmpty()) {
+        if (!statement.hasSource()) {
             return DeferredPlanner.planFilter(joinScope, target.plan(), condition);
         } else if (!keepsSource && !keepsTarget) {
             return JoinAnalyzer.planInnerJoin(joinScope, target.plan(), source.plan(), condition, false);

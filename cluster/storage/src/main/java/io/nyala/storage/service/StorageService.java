@@ -183,7 +183,7 @@ public final class StorageService implements FileStore, AutoCloseable {
 
     /** Returns the heap bytes of the cached footers and checksums. */
     public long getCachedMetadataBytes() {
-        return opener.getCachedBytes() + importServer.getCachedBytes();
+        return opener.getCachedBytes() + vectorCache.getCachedBytes() + importServer.getCachedBytes();
     }
 
     public void startCompaction(SortingWriter sortingWriter) {

@@ -1,5 +1,6 @@
 package io.nyala.storage.transfer;
 
+import java.util.stream.Stream;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nyala.common.HeapBudget;
@@ -71,7 +72,11 @@ public final class DeletionVectorCache {
                 .copy();
     }
 
-    private byte[] readFile(DeletionVector.VectorFile file, List<String> workerNames) {
+    public long getCachedBytes() {
+return Stream.of(bitmaps, files).mapToLong(cache -> cache.synchronous().policy().eviction().orElseThrow().weightedSize().orElseThrow()).sum();
+}
+
+private byte[] readFile(DeletionVector.VectorFile file, List<String> workerNames) {
         FileIdentity identity = FileIdentity.of(file);
         Set<String> holderNames = new LinkedHashSet<>(workerNames);
         MetadataSnapshot snapshot = services.metadata().getSnapshot();

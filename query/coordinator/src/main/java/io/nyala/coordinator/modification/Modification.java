@@ -89,7 +89,7 @@ public final class Modification implements AutoCloseable {
                 changedRows.dependencies());
         writer = new TableWriteRunner(context, table);
         boolean mayReturnDuplicates =
-                !statement.returning().isEmpty() && !statement.sources().isEmpty() && !statement.isMerge();
+                !statement.returning().isEmpty() && statement.hasSource() && !statement.isMerge();
         rows = mayReturnDuplicates
                 ? RewritePlanner.removeDuplicates(changedRows, scope.columnAllocator())
                 : changedRows;
@@ -272,7 +272,7 @@ fileChanges.add(context.awaitResult(deletion));
     }
 
     private Plan planCounts() {
-        return createPlan(FileChanges.createQuery(rows, !statement.sources().isEmpty(), scope.columnAllocator()));
+        return createPlan(FileChanges.createQuery(rows, statement.hasSource(), scope.columnAllocator()));
     }
 
     /** No other session sees a file that is not committed, so it needs no lock. */

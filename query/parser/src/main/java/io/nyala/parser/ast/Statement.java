@@ -91,6 +91,8 @@ public sealed interface Statement {
             @Nullable SqlExpression condition,
             List<RowAction> actions,
             List<Query.SelectItem> returning, @Nullable Upsert upsert) implements Statement {
+public boolean hasSource() { return !sources.isEmpty() || upsert != null; }
+
 /** Also for an upsert, which is analyzed as a MERGE on the primary key. */
 public boolean isMerge() { return command.equals("MERGE") || upsert != null; } }
 

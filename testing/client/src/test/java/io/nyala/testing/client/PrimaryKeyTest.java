@@ -138,7 +138,7 @@ class PrimaryKeyTest extends ClientTestBase {
             query(other, "INSERT INTO t VALUES (9, 1, 10)");
             assertFails("COMMIT", "40001");
 
-            query(other, "BEGIN; INSERT INTO t VALUES (9, 1, 0)");
+            query(other, "BEGIN; INSERT INTO t SELECT 9, 1, 0");
             execute("ALTER TABLE t ADD CONSTRAINT k PRIMARY KEY (day, id)");
             assertFails(other, "COMMIT", "40001");
         }
