@@ -88,11 +88,11 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
 
     record DropNotNull(int tableId, int columnId) implements Request {}
 
-/**
- * Defines the table's primary key and makes its columns NOT NULL, or without columnIds removes it. The caller checks the
- * existing rows, and verifies that they stay the same. Needs Feature.PRIMARY_KEYS.
- */
-record SetPrimaryKey(int tableId, String name, List<Integer> columnIds) implements Request {}
+    /**
+     * Defines the table's primary key and makes its columns NOT NULL, or without columnIds removes it. The caller checks the
+     * existing rows, and verifies that they stay the same. Needs Feature.PRIMARY_KEYS.
+     */
+    record SetPrimaryKey(int tableId, String name, List<Integer> columnIds) implements Request {}
 
     /** Conflicts with no other append and no ALTER, except the addition of a NOT NULL column. */
     record AddFiles(int tableId, List<NewFile> files, WriteStatistics statistics) implements Request {}
@@ -186,12 +186,12 @@ record SetPrimaryKey(int tableId, String name, List<Integer> columnIds) implemen
     }
 
     /**
- * If the producer has reached sequence, the whole commit is a no-op. Otherwise sequence must be its first or its next one.
- * Needs Feature.STREAMING_APPENDS.
- */
-record RecordSequence(int roleId, String producerId, long sequence) implements Request {}
+     * If the producer has reached sequence, the whole commit is a no-op. Otherwise sequence must be its first or its next one.
+     * Needs Feature.STREAMING_APPENDS.
+     */
+    record RecordSequence(int roleId, String producerId, long sequence) implements Request {}
 
-/**
+    /**
      * Repair or draining: states that workerNames hold every file of the set. A serialization failure if the set's
      * modifiedVersion is no longer baseModifiedVersion. Workers that leave the set delete their copies after the grace period.
      */

@@ -21,29 +21,29 @@ public record FileLocks(List<Change.LockFiles> locks, List<Change.AwaitLock> wai
     public static final FileLocks EMPTY = new FileLocks(List.of(), List.of(), List.of());
 
     /**
- * Returns the negative id that stands for the primary keys of one partition. It is the same for all partition values that
- * compare as equal, and must stay the same across releases.
- */
-public static long getKeyLockId(List<Object> partitionValues) {
-long hash = 0;
-for (Object value : partitionValues) {
-long valueHash = switch (value) {
-case Long number -> number;
-case Number number -> Double.doubleToLongBits(number.doubleValue() + 0.0);
-case String text -> text.stripTrailing().hashCode();
-case null, default -> 0;
-};
-hash = HashCommon.murmurHash3(hash + valueHash);
-}
-return hash | Long.MIN_VALUE;
-}
+     * Returns the negative id that stands for the primary keys of one partition. It is the same for all partition values that
+     * compare as equal, and must stay the same across releases.
+     */
+    public static long getKeyLockId(List<Object> partitionValues) {
+        long hash = 0;
+        for (Object value : partitionValues) {
+            long valueHash = switch (value) {
+                case Long number -> number;
+                case Number number -> Double.doubleToLongBits(number.doubleValue() + 0.0);
+                case String text -> text.stripTrailing().hashCode();
+                case null, default -> 0;
+            };
+            hash = HashCommon.murmurHash3(hash + valueHash);
+        }
+        return hash | Long.MIN_VALUE;
+    }
 
-/** Returns lockIds without the results of getKeyLockId. */
-public static List<Long> selectFileIds(List<Long> lockIds) {
-return lockIds.stream().filter(id -> id >= 0).toList();
-}
+    /** Returns lockIds without the results of getKeyLockId. */
+    public static List<Long> selectFileIds(List<Long> lockIds) {
+        return lockIds.stream().filter(id -> id >= 0).toList();
+    }
 
-/** Returns the id of another write whose lock conflicts with request. */
+    /** Returns the id of another write whose lock conflicts with request. */
     public OptionalLong findHolder(Change.LockFiles request) {
         return streamConflicts(locks, request).findFirst();
     }

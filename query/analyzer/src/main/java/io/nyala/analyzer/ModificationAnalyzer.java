@@ -64,7 +64,7 @@ final class ModificationAnalyzer {
     private final Column fileId;
     private final Column rowIndex;
     private final FromItem source;
-private final @Nullable UpsertAnalyzer upsert;
+    private final @Nullable UpsertAnalyzer upsert;
 
     /** True in each row of source, and so NULL in a target row without a match. */
     private final Column hasSource;
@@ -86,8 +86,10 @@ private final @Nullable UpsertAnalyzer upsert;
         fileId = scan.outputs().get(table.getColumns().size());
         rowIndex = scan.outputs().getLast();
         target = new FromItem(access.filterTarget(scan), createTargetNamespace(scan.outputs()));
-        upsert = statement.upsert() == null ? null : new UpsertAnalyzer(outerScope, table, statement.upsert(), hasAction(Match.MATCHED));
-FromItem items = upsert == null ? FromAnalyzer.analyzeFrom(scope, statement.sources()) : upsert.getSource();
+        upsert = statement.upsert() == null
+                ? null
+                : new UpsertAnalyzer(outerScope, table, statement.upsert(), hasAction(Match.MATCHED));
+        FromItem items = upsert == null ? FromAnalyzer.analyzeFrom(scope, statement.sources()) : upsert.getSource();
         target.namespace().checkNoConflict(items.namespace());
         hasSource = scope.allocateColumn("has_source", DataType.BOOLEAN);
         source = hasAction(Match.NOT_MATCHED_BY_SOURCE)
@@ -99,9 +101,9 @@ FromItem items = upsert == null ? FromAnalyzer.analyzeFrom(scope, statement.sour
 
     ChangedRows analyzeChanges() {
         PlanNode rows = planJoin();
-if (upsert != null && hasAction(Match.MATCHED)) {
-rows = access.checkConflictingRows(rows, target.plan().getOutputColumns(), new Not(new IsNull(fileId)));
-}
+        if (upsert != null && hasAction(Match.MATCHED)) {
+            rows = access.checkConflictingRows(rows, target.plan().getOutputColumns(), new Not(new IsNull(fileId)));
+        }
         List<Expression> actionTests = List.of(Literal.TRUE);
         if (statement.isMerge()) {
             Column actionIndex = scope.allocateColumn("action", DataType.INTEGER);
@@ -123,8 +125,10 @@ rows = access.checkConflictingRows(rows, target.plan().getOutputColumns(), new N
                         index -> statement.actions().get(index).kind() == RowAction.Kind.DELETE ? Literal.TRUE : null,
                         Literal.FALSE));
         List<Map<Integer, Expression>> assignments = statement.actions().stream()
-                .map(action -> upsert != null && action.kind() == RowAction.Kind.INSERT ? upsert.getInsertedValues() : AssignmentBinder.bindAssignments(
-                        createActionScope(action.match(), Clause.ASSIGNMENT), table, action))
+                .map(action -> upsert != null && action.kind() == RowAction.Kind.INSERT
+                        ? upsert.getInsertedValues()
+                        : AssignmentBinder.bindAssignments(
+                                createActionScope(action.match(), Clause.ASSIGNMENT), table, action))
                 .toList();
         SortedMap<Integer, Column> valuesByColumnId = new TreeMap<>();
         List<Column> newRow = new ArrayList<>(target.plan().getOutputColumns());
@@ -164,9 +168,11 @@ rows = access.checkConflictingRows(rows, target.plan().getOutputColumns(), new N
     private PlanNode planJoin() {
         SqlExpression syntax = statement.condition();
         Scope joinScope = createActionScope(Match.MATCHED, statement.isMerge() ? Clause.JOIN_CONDITION : Clause.WHERE);
-        Expression condition = upsert != null ? upsert.createCondition(target.plan().getOutputColumns()) : syntax == null
-                ? Literal.TRUE
-                : bindCondition(joinScope, syntax, statement.isMerge() ? "JOIN/ON" : "WHERE");
+        Expression condition = upsert != null
+                ? upsert.createCondition(target.plan().getOutputColumns())
+                : syntax == null
+                        ? Literal.TRUE
+                        : bindCondition(joinScope, syntax, statement.isMerge() ? "JOIN/ON" : "WHERE");
         boolean keepsSource = hasAction(Match.NOT_MATCHED_BY_TARGET);
         boolean keepsTarget = hasAction(Match.NOT_MATCHED_BY_SOURCE);
         if (!statement.hasSource()) {
@@ -217,7 +223,11 @@ rows = access.checkConflictingRows(rows, target.plan().getOutputColumns(), new N
     private QueryPlan planReturning(PlanNode rows, List<Column> newRow) {
         Namespace names = createTargetNamespace(newRow);
         Scope returningScope = scope.createChild(
-                upsert != null ? names : statement.isMerge() ? source.namespace().concatenate(names) : names.concatenate(source.namespace()),
+                upsert != null
+                        ? names
+                        : statement.isMerge()
+                                ? source.namespace().concatenate(names)
+                                : names.concatenate(source.namespace()),
                 Clause.RETURNING);
         SelectList items = new SelectList(returningScope, statement.returning());
         List<Expression> values = items.rewriteValues(UnaryOperator.identity());

@@ -45,22 +45,23 @@ final class TargetAccess {
         if (!statement.isMerge()) {
             commands.add(getPrivilege(statement.actions().getFirst()));
         }
-        if (appliesSelectPolicies && statement.upsert() == null) { commands.add(Privilege.SELECT);
+        if (appliesSelectPolicies && statement.upsert() == null) {
+            commands.add(Privilege.SELECT);
         }
         trackReads(scan.getOutputColumns());
         return policies.filterRows(scan, commands);
     }
 
     /** ON CONFLICT also finds hidden rows. Returns rows with a check that fails before any expression sees one. */
-PlanNode checkConflictingRows(PlanNode rows, List<Column> oldRow, Expression isConflicting) {
-PlanNode result = rows;
-for (Privilege command : List.of(Privilege.SELECT, Privilege.UPDATE)) {
-result = policies.checkRows(result, oldRow, isConflicting, command, RowCheck.TARGET_ROW);
-}
-return policies.filterRows(result, List.of());
-}
+    PlanNode checkConflictingRows(PlanNode rows, List<Column> oldRow, Expression isConflicting) {
+        PlanNode result = rows;
+        for (Privilege command : List.of(Privilege.SELECT, Privilege.UPDATE)) {
+            result = policies.checkRows(result, oldRow, isConflicting, command, RowCheck.TARGET_ROW);
+        }
+        return policies.filterRows(result, List.of());
+    }
 
-/**
+    /**
      * Checks the privileges on the assigned columns, and returns rows with the checks of the policies.
      *
      * @param actionTests for each action, whether it applies to a row

@@ -1,35 +1,36 @@
 package io.nyala.analyzer;
 
-import io.nyala.parser.ast.Statement;
-import io.nyala.common.NyalaException;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.Set;
-import io.nyala.function.expression.ComparisonOperator;
-import io.nyala.function.expression.Expressions;
-import io.nyala.analyzer.query.NotNullChecks;
-import io.nyala.metadata.table.PrimaryKey;
-import io.nyala.plan.WindowCall;
-import java.util.stream.Collectors;
-import io.nyala.analyzer.scope.QueryPlan;
-import io.nyala.analyzer.scope.Namespace;
-import io.nyala.analyzer.scope.Scope;
-import io.nyala.plan.SortKey;
 import io.nyala.analyzer.expression.AssignmentBinder;
-import java.util.List;
-import io.nyala.analyzer.scope.FromItem;
-import java.util.Map;
-import io.nyala.plan.PlanNode;
-import io.nyala.common.SqlState;
-import io.nyala.metadata.relation.TableMetadata;
-import io.nyala.vector.type.DataType;
-import java.util.HashMap;
-import io.nyala.function.expression.Expression;
+import io.nyala.analyzer.query.NotNullChecks;
 import io.nyala.analyzer.query.RelationPrivileges;
-import io.nyala.function.expression.Expression.Literal;
-import io.nyala.function.expression.Expression.Comparison;
-import io.nyala.function.expression.Expression.Column;
+import io.nyala.analyzer.scope.FromItem;
+import io.nyala.analyzer.scope.Namespace;
 import io.nyala.analyzer.scope.Namespace.Field;
+import io.nyala.analyzer.scope.QueryPlan;
+import io.nyala.analyzer.scope.Scope;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.function.expression.ComparisonOperator;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Comparison;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.PrimaryKey;
+import io.nyala.parser.ast.Statement;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.SortKey;
+import io.nyala.plan.WindowCall;
+import io.nyala.vector.type.DataType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /** Supplies the parts in which INSERT ... ON CONFLICT differs from a MERGE: the source, the join condition and the inserted values. */
 final class UpsertAnalyzer {
     private final TableMetadata table;
@@ -43,10 +44,14 @@ final class UpsertAnalyzer {
         proposedRows = new InsertAnalyzer(scope, table, upsert.insert()).analyzeSource();
         checkConflictTarget(scope, upsert);
         List<Field> fields = new ArrayList<>();
-        table.getColumns().forEach(column -> fields.add(new Field(column.name(), proposedRows.getColumns().get(fields.size()), null)));
+        table.getColumns()
+                .forEach(column -> fields.add(
+                        new Field(column.name(), proposedRows.getColumns().get(fields.size()), null)));
         // As in PostgreSQL, a proposed row must be valid even if it is not inserted.
         PlanNode rows = NotNullChecks.addChecks(table, proposedRows.root(), proposedRows.getColumns());
-        source = new FromItem(updatesRows || !key.isDefined() ? rows : keepFirstRows(scope, rows), Namespace.ofItem("excluded", null, fields));
+        source = new FromItem(
+                updatesRows || !key.isDefined() ? rows : keepFirstRows(scope, rows),
+                Namespace.ofItem("excluded", null, fields));
     }
 
     FromItem getSource() {
@@ -57,23 +62,36 @@ final class UpsertAnalyzer {
     Expression createCondition(List<Column> targetRow) {
         List<Column> targetKey = key.selectValues(table, targetRow);
         List<Column> proposedKey = key.selectValues(table, proposedRows.getColumns());
-        return !key.isDefined() ? Literal.FALSE : Expressions.combineConjuncts(IntStream.range(0, targetKey.size())
-                .<Expression>mapToObj(index -> new Comparison(ComparisonOperator.EQUAL, targetKey.get(index), proposedKey.get(index))).toList());
+        return !key.isDefined()
+                ? Literal.FALSE
+                : Expressions.combineConjuncts(IntStream.range(0, targetKey.size())
+                        .<Expression>mapToObj(index ->
+                                new Comparison(ComparisonOperator.EQUAL, targetKey.get(index), proposedKey.get(index)))
+                        .toList());
     }
 
     /** Returns the values of the inserted row, by column id. */
     Map<Integer, Expression> getInsertedValues() {
         Map<Integer, Expression> values = new HashMap<>();
-        table.getColumns().forEach(column -> values.put(column.id(), proposedRows.getColumns().get(values.size())));
+        table.getColumns()
+                .forEach(column ->
+                        values.put(column.id(), proposedRows.getColumns().get(values.size())));
         return values;
     }
 
     private void checkConflictTarget(Scope scope, Statement.Upsert upsert) {
-        Set<Integer> namedIds = upsert.keyColumnNames().stream().map(name -> AssignmentBinder.resolveColumn(table, name).id()).collect(Collectors.toSet());
+        Set<Integer> namedIds = upsert.keyColumnNames().stream()
+                .map(name -> AssignmentBinder.resolveColumn(table, name).id())
+                .collect(Collectors.toSet());
         if (upsert.constraintName() != null && !upsert.constraintName().equals(key.name())) {
-            throw new NyalaException(SqlState.UNDEFINED_OBJECT, "constraint \"%s\" for table \"%s\" does not exist".formatted(upsert.constraintName(), table.getName()));
+            throw new NyalaException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "constraint \"%s\" for table \"%s\" does not exist"
+                            .formatted(upsert.constraintName(), table.getName()));
         } else if (!namedIds.isEmpty() && !namedIds.equals(Set.copyOf(key.columnIds()))) {
-            throw new NyalaException(SqlState.INVALID_COLUMN_REFERENCE, "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+            throw new NyalaException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "there is no unique or exclusion constraint matching the ON CONFLICT specification");
         } else if (!namedIds.isEmpty() || upsert.constraintName() != null) {
             new RelationPrivileges(scope, table).checkReadable(Set.copyOf(key.columnIds()));
         }
@@ -83,12 +101,18 @@ final class UpsertAnalyzer {
     private PlanNode keepFirstRows(Scope scope, PlanNode rows) {
         Column position = scope.allocateColumn("position", DataType.BIGINT);
         Column rank = scope.allocateColumn("row_number", DataType.BIGINT);
-        PlanNode ranked = numberRows(numberRows(rows, List.of(), List.of(), position), key.selectValues(table, proposedRows.getColumns()), List.of(new SortKey(position, false, false)), rank);
-        return new PlanNode.Filter(ranked, new Comparison(ComparisonOperator.EQUAL, rank, new Literal(1L, DataType.BIGINT)));
+        PlanNode ranked = numberRows(
+                numberRows(rows, List.of(), List.of(), position),
+                key.selectValues(table, proposedRows.getColumns()),
+                List.of(new SortKey(position, false, false)),
+                rank);
+        return new PlanNode.Filter(
+                ranked, new Comparison(ComparisonOperator.EQUAL, rank, new Literal(1L, DataType.BIGINT)));
     }
 
     private static PlanNode numberRows(PlanNode input, List<Column> partitionBy, List<SortKey> orderBy, Column output) {
-        
-        return new PlanNode.Window(input, partitionBy, orderBy, List.of(WindowCall.createRanking("row_number", output)));
+
+        return new PlanNode.Window(
+                input, partitionBy, orderBy, List.of(WindowCall.createRanking("row_number", output)));
     }
 }

@@ -1,6 +1,5 @@
 package io.nyala.coordinator;
 
-import io.nyala.coordinator.session.AppendBatcher;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
@@ -8,6 +7,7 @@ import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.SessionProvider;
 import io.nyala.coordinator.derived.DerivedDataService;
 import io.nyala.coordinator.security.AuditLog;
+import io.nyala.coordinator.session.AppendBatcher;
 import io.nyala.coordinator.session.ProtocolSession;
 import io.nyala.coordinator.session.SessionServices;
 import io.nyala.coordinator.statement.Commands;
@@ -68,7 +68,8 @@ public final class Coordinator implements SessionProvider {
                 new PreparedPlans(),
                 new DerivedDataService(
                         new DerivedDataService.Environment(transport, membership, metadata, fileStore, engine)),
-                new QueryHistory(transport, membership), new AppendBatcher(),
+                new QueryHistory(transport, membership),
+                new AppendBatcher(),
                 new AuditLog(),
                 memory,
                 executionConfig.queryMemoryLimitBytes(),

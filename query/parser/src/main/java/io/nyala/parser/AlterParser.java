@@ -56,15 +56,18 @@ final class AlterParser {
             return new AlterAction.SortBy(DefinitionParser.parseSortColumns(tokens));
         }
         if (tokens.acceptSequence("reset", "(", "retention", ")")) {
-return new AlterAction.SetRetention(null);
-} else if (tokens.acceptSequence("set", "(", "retention", "=")) {
-AlterAction action = new AlterAction.SetRetention(tokens.readText(Kind.STRING));
-tokens.expectTokens(")");
-return action;
-}
-tokens.rejectFeature("this form of ALTER TABLE", "set", "reset", "attach", "detach", "enable", "disable");
+            return new AlterAction.SetRetention(null);
+        } else if (tokens.acceptSequence("set", "(", "retention", "=")) {
+            AlterAction action = new AlterAction.SetRetention(tokens.readText(Kind.STRING));
+            tokens.expectTokens(")");
+            return action;
+        }
+        tokens.rejectFeature("this form of ALTER TABLE", "set", "reset", "attach", "detach", "enable", "disable");
         return switch (tokens.expectAny("add", "drop", "alter", "import")) {
-            case "add" -> ConstraintParser.isAtPrimaryKey(tokens) ? ConstraintParser.parsePrimaryKey(tokens, null) : parseAddColumn(tokens);
+            case "add" ->
+                ConstraintParser.isAtPrimaryKey(tokens)
+                        ? ConstraintParser.parsePrimaryKey(tokens, null)
+                        : parseAddColumn(tokens);
             case "drop" -> parseDrop(tokens);
             case "alter" -> parseAlterColumn(tokens);
             default -> {
@@ -92,11 +95,11 @@ tokens.rejectFeature("this form of ALTER TABLE", "set", "reset", "attach", "deta
 
     private static AlterAction parseDrop(TokenStream tokens) {
         if (tokens.acceptToken("constraint")) {
-boolean ifExists = tokens.acceptSequence("if", "exists");
-AlterAction drop = new AlterAction.DropConstraint(tokens.readIdentifier(), ifExists);
-DefinitionParser.parseCascade(tokens);
-return drop;
-}
+            boolean ifExists = tokens.acceptSequence("if", "exists");
+            AlterAction drop = new AlterAction.DropConstraint(tokens.readIdentifier(), ifExists);
+            DefinitionParser.parseCascade(tokens);
+            return drop;
+        }
         boolean isColumn = tokens.acceptToken("column");
         boolean ifExists = tokens.acceptSequence("if", "exists");
         if (!isColumn && (tokens.isAtSequence("partition", "(") || tokens.isAtSequence("partition", "if"))) {

@@ -1,9 +1,8 @@
 package io.nyala.parser;
 
-import io.nyala.parser.ast.AlterAction;
-import java.util.Optional;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.Statement;
@@ -11,6 +10,7 @@ import io.nyala.parser.ast.Statement.ColumnDefinition;
 import io.nyala.parser.ast.Statement.CommitAction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ final class CreateTableParser {
     private List<String> sortColumns = List.of();
     private List<ColumnDefinition> nestedColumns = List.of();
     private final List<AlterAction> actions = new ArrayList<>();
-private @Nullable CommitAction commitAction;
+    private @Nullable CommitAction commitAction;
 
     CreateTableParser(TokenStream tokens, boolean isTemporary) {
         this.tokens = tokens;
@@ -44,7 +44,9 @@ private @Nullable CommitAction commitAction;
     private Statement parseDefinition() {
         String afterFirstColumn = tokens.peekToken(2).getSyntax();
         if (tokens.isAt("(") && !afterFirstColumn.equals(",") && !afterFirstColumn.equals(")")) {
-            List<ColumnDefinition> columns = tokens.parseParenthesizedList(_ -> parseElement()).stream().flatMap(Optional::stream).toList();
+            List<ColumnDefinition> columns = tokens.parseParenthesizedList(_ -> parseElement()).stream()
+                    .flatMap(Optional::stream)
+                    .toList();
             parseClauses();
             return new Statement.CreateTable(
                     name, ifNotExists, applyNestedTypes(columns), partitionColumns, sortColumns, actions);
@@ -64,19 +66,19 @@ private @Nullable CommitAction commitAction;
     }
 
     /** Returns nothing for a table constraint. */
-private Optional<ColumnDefinition> parseElement() {
-if (ConstraintParser.isAtPrimaryKey(tokens)) {
-actions.add(ConstraintParser.parsePrimaryKey(tokens, null));
-return Optional.empty();
-}
-return Optional.of(DefinitionParser.parseColumn(tokens, actions));
-}
+    private Optional<ColumnDefinition> parseElement() {
+        if (ConstraintParser.isAtPrimaryKey(tokens)) {
+            actions.add(ConstraintParser.parsePrimaryKey(tokens, null));
+            return Optional.empty();
+        }
+        return Optional.of(DefinitionParser.parseColumn(tokens, actions));
+    }
 
-/** Of the properties that INCLUDING can name, only comments and the primary key are copied. */
+    /** Of the properties that INCLUDING can name, only comments and the primary key are copied. */
     private Statement parseLike() {
         QualifiedName source = tokens.readQualifiedName();
         boolean includesComments = false;
-boolean includesIndexes = false;
+        boolean includesIndexes = false;
         while (tokens.isAt("including") || tokens.isAt("excluding")) {
             boolean isIncluded = tokens.readLabel().equals("including");
             String property = tokens.expectAny(
@@ -93,7 +95,9 @@ boolean includesIndexes = false;
             if (property.equals("all") || property.equals("comments")) {
                 includesComments = isIncluded;
             }
-if (property.equals("all") || property.equals("indexes")) { includesIndexes = isIncluded; }
+            if (property.equals("all") || property.equals("indexes")) {
+                includesIndexes = isIncluded;
+            }
         }
         tokens.rejectFeature("LIKE together with other columns", ",");
         tokens.expectTokens(")");
@@ -115,7 +119,9 @@ if (property.equals("all") || property.equals("indexes")) { includesIndexes = is
                 partitionColumns = tokens.parseParenthesizedList(TokenStream::readIdentifier);
             }
             sortColumns = DefinitionParser.parseSortColumns(tokens);
-if (tokens.acceptSequence("with", "(")) { parseOptions(); }
+            if (tokens.acceptSequence("with", "(")) {
+                parseOptions();
+            }
         }
         if (tokens.acceptSequence("on", "commit")) {
             if (tokens.acceptToken("drop")) {
@@ -131,20 +137,20 @@ if (tokens.acceptSequence("with", "(")) { parseOptions(); }
 
     /** Parses the form in which pg_dump writes PARTITIONED BY, SORT BY, and the types that the catalog lists as json. */
     private void parseOptions() {
-String keyName = null;
-List<String> keyColumns = List.of();
+        String keyName = null;
+        List<String> keyColumns = List.of();
         do {
             if (acceptOption("partitioned_by")) {
                 partitionColumns = parseOptionColumns();
             } else if (acceptOption("sort_by")) {
                 sortColumns = parseOptionColumns();
             } else if (acceptOption("primary_key_name")) {
-keyName = parseOptionColumns().getFirst();
-} else if (acceptOption("primary_key")) {
-keyColumns = parseOptionColumns();
-} else if (acceptOption("retention")) {
-actions.add(new AlterAction.SetRetention(tokens.readText(Token.Kind.STRING)));
-} else if (acceptOption("nested_types")) {
+                keyName = parseOptionColumns().getFirst();
+            } else if (acceptOption("primary_key")) {
+                keyColumns = parseOptionColumns();
+            } else if (acceptOption("retention")) {
+                actions.add(new AlterAction.SetRetention(tokens.readText(Token.Kind.STRING)));
+            } else if (acceptOption("nested_types")) {
                 nestedColumns = parseQuotedList(DefinitionParser::parseColumn);
             } else {
                 throw tokens.createUnsupportedError(
@@ -152,7 +158,9 @@ actions.add(new AlterAction.SetRetention(tokens.readText(Token.Kind.STRING)));
             }
         } while (tokens.acceptToken(","));
         tokens.expectTokens(")");
-if (!keyColumns.isEmpty()) { actions.add(new AlterAction.AddPrimaryKey(keyName, keyColumns)); }
+        if (!keyColumns.isEmpty()) {
+            actions.add(new AlterAction.AddPrimaryKey(keyName, keyColumns));
+        }
     }
 
     /** Consumes name, which may be quoted, and the equals sign after it. */

@@ -1,8 +1,7 @@
 package io.nyala.parser;
 
-import io.nyala.parser.ast.AlterAction;
-import org.jspecify.annotations.Nullable;
 import io.nyala.common.NyalaException;
+import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.Statement;
@@ -12,6 +11,7 @@ import io.nyala.parser.ast.TypeName;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Parses CREATE, DROP, TRUNCATE, COMMENT and LOCK. */
 final class DefinitionParser {
@@ -92,11 +92,11 @@ final class DefinitionParser {
     }
 
     static ColumnDefinition parseColumn(TokenStream tokens) {
-return parseColumn(tokens, null);
-}
+        return parseColumn(tokens, null);
+    }
 
-/** @param constraints receives a PRIMARY KEY of the column, which is refused if this is null */
-static ColumnDefinition parseColumn(TokenStream tokens, @Nullable List<AlterAction> constraints) {
+    /** @param constraints receives a PRIMARY KEY of the column, which is refused if this is null */
+    static ColumnDefinition parseColumn(TokenStream tokens, @Nullable List<AlterAction> constraints) {
         tokens.rejectFeature("LIKE together with other columns", "like");
         rejectConstraint(tokens);
         int position = tokens.getPosition();
@@ -105,9 +105,10 @@ static ColumnDefinition parseColumn(TokenStream tokens, @Nullable List<AlterActi
         boolean isNotNull = false;
         while (true) {
             if (tokens.acceptSequence("not", "null")) {
-                isNotNull = true; } else if (constraints != null && ConstraintParser.isAtPrimaryKey(tokens)) {
-constraints.add(ConstraintParser.parsePrimaryKey(tokens, name));
-} else if (!tokens.acceptToken("null") && !tokens.acceptSequence("default", "null")) {
+                isNotNull = true;
+            } else if (constraints != null && ConstraintParser.isAtPrimaryKey(tokens)) {
+                constraints.add(ConstraintParser.parsePrimaryKey(tokens, name));
+            } else if (!tokens.acceptToken("null") && !tokens.acceptSequence("default", "null")) {
                 tokens.rejectFeature("a column default", "default", "generated");
                 tokens.rejectFeature("a column collation", "collate");
                 rejectConstraint(tokens);

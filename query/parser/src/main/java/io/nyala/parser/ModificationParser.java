@@ -1,13 +1,11 @@
 package io.nyala.parser;
 
-import io.nyala.parser.ast.Query;
-import org.jspecify.annotations.Nullable;
-import io.nyala.parser.ast.TableReference.Alias;
 import static io.nyala.parser.ExpressionParser.parseExpression;
 
 import io.nyala.common.SqlState;
 import io.nyala.parser.QueryParser.WithClause;
 import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.RowAction;
 import io.nyala.parser.ast.RowAction.Assignment;
 import io.nyala.parser.ast.RowAction.Match;
@@ -18,6 +16,7 @@ import io.nyala.parser.ast.TableReference.NamedRelation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Parses DELETE, UPDATE and MERGE. */
 final class ModificationParser {
@@ -63,32 +62,49 @@ final class ModificationParser {
                 sources,
                 condition,
                 actions,
-                parseReturning(tokens), null); }
+                parseReturning(tokens),
+                null);
+    }
 
-/** Parses what follows ON CONFLICT. */
-static Statement parseUpsert(TokenStream tokens, WithClause with, Statement.Insert insert, TableReference.@Nullable Alias alias) {
-List<String> keyColumnNames = tokens.readOptionalColumnNames();
-String constraintName = keyColumnNames.isEmpty() && tokens.acceptSequence("on", "constraint") ? tokens.readIdentifier() : null;
-tokens.rejectFeature("an index predicate in ON CONFLICT", "where");
-tokens.expectTokens("do");
-List<RowAction> actions = new ArrayList<>();
-if (tokens.expectAny("nothing", "update").equals("update")) {
-if (keyColumnNames.isEmpty() && constraintName == null) {
-throw tokens.createError(SqlState.SYNTAX_ERROR, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
-.withHint("For example, ON CONFLICT (column_name).");
-}
-List<Assignment> assignments = parseSetClause(tokens);
-actions.add(new RowAction(Match.MATCHED, tokens.acceptToken("where") ? parseExpression(tokens) : null, RowAction.Kind.UPDATE, assignments));
-}
-actions.add(new RowAction(Match.NOT_MATCHED_BY_TARGET, null, RowAction.Kind.INSERT, List.of()));
-return new Statement.ModifyRows("INSERT", with.tables(), with.isRecursive(), new NamedRelation(insert.table(), alias), List.of(), null,
-actions,
-parseReturning(tokens), new Statement.Upsert(insert, keyColumnNames, constraintName));
-}
+    /** Parses what follows ON CONFLICT. */
+    static Statement parseUpsert(
+            TokenStream tokens, WithClause with, Statement.Insert insert, TableReference.@Nullable Alias alias) {
+        List<String> keyColumnNames = tokens.readOptionalColumnNames();
+        String constraintName =
+                keyColumnNames.isEmpty() && tokens.acceptSequence("on", "constraint") ? tokens.readIdentifier() : null;
+        tokens.rejectFeature("an index predicate in ON CONFLICT", "where");
+        tokens.expectTokens("do");
+        List<RowAction> actions = new ArrayList<>();
+        if (tokens.expectAny("nothing", "update").equals("update")) {
+            if (keyColumnNames.isEmpty() && constraintName == null) {
+                throw tokens.createError(
+                                SqlState.SYNTAX_ERROR,
+                                "ON CONFLICT DO UPDATE requires inference specification or constraint name")
+                        .withHint("For example, ON CONFLICT (column_name).");
+            }
+            List<Assignment> assignments = parseSetClause(tokens);
+            actions.add(new RowAction(
+                    Match.MATCHED,
+                    tokens.acceptToken("where") ? parseExpression(tokens) : null,
+                    RowAction.Kind.UPDATE,
+                    assignments));
+        }
+        actions.add(new RowAction(Match.NOT_MATCHED_BY_TARGET, null, RowAction.Kind.INSERT, List.of()));
+        return new Statement.ModifyRows(
+                "INSERT",
+                with.tables(),
+                with.isRecursive(),
+                new NamedRelation(insert.table(), alias),
+                List.of(),
+                null,
+                actions,
+                parseReturning(tokens),
+                new Statement.Upsert(insert, keyColumnNames, constraintName));
+    }
 
-private static List<Query.SelectItem> parseReturning(TokenStream tokens) {
-return tokens.acceptToken("returning") ? tokens.parseList(SelectParser::parseItem) : List.of();
-}
+    private static List<Query.SelectItem> parseReturning(TokenStream tokens) {
+        return tokens.acceptToken("returning") ? tokens.parseList(SelectParser::parseItem) : List.of();
+    }
 
     private static NamedRelation parseTarget(TokenStream tokens) {
         tokens.acceptToken("only");

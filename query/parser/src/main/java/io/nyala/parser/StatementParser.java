@@ -1,6 +1,5 @@
 package io.nyala.parser;
 
-import io.nyala.parser.ast.TableReference;
 import io.nyala.common.SqlState;
 import io.nyala.parser.QueryParser.WithClause;
 import io.nyala.parser.Token.Kind;
@@ -9,6 +8,7 @@ import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.Query.ValuesList;
 import io.nyala.parser.ast.Statement;
+import io.nyala.parser.ast.TableReference;
 import io.nyala.parser.ast.TypeName;
 import java.util.List;
 import java.util.Locale;
@@ -93,7 +93,9 @@ final class StatementParser {
         }
         tokens.acceptToken("table");
         QualifiedName table = tokens.readQualifiedName();
-        TableReference.Alias alias = tokens.acceptToken("as") ? new TableReference.Alias(tokens.readIdentifier(), List.of(), table.position()) : null;
+        TableReference.Alias alias = tokens.acceptToken("as")
+                ? new TableReference.Alias(tokens.readIdentifier(), List.of(), table.position())
+                : null;
         List<Statement.PartitionValue> partitionValues = parsePartitionClause(tokens);
         boolean hasColumns = tokens.isAt("(")
                 && tokens.peekToken(1).isIdentifier()
@@ -111,11 +113,11 @@ final class StatementParser {
                     : QueryParser.parseQueryAfter(tokens, withClause);
         }
         Statement.Insert insert = new Statement.Insert(table, columnNames, partitionValues, source, isOverwrite);
-if (!isOverwrite && tokens.acceptSequence("on", "conflict")) {
-return ModificationParser.parseUpsert(tokens, withClause, insert, alias);
-}
-tokens.rejectFeature("RETURNING", "returning");
-return insert;
+        if (!isOverwrite && tokens.acceptSequence("on", "conflict")) {
+            return ModificationParser.parseUpsert(tokens, withClause, insert, alias);
+        }
+        tokens.rejectFeature("RETURNING", "returning");
+        return insert;
     }
 
     private static List<Statement.PartitionValue> parsePartitionClause(TokenStream tokens) {

@@ -1,6 +1,5 @@
 package io.nyala.catalog.state;
 
-import io.nyala.metadata.state.ProducerSequences;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -14,6 +13,7 @@ import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.state.LoadLabels;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.ProducerSequences;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -104,7 +104,9 @@ final class CommitProcessor {
             return finishUnapplied(editor, createResponse(CommitResponse.Outcome.OUTCOME_APPLIED));
         }
         if (changes.stream()
-                .anyMatch(change -> (change instanceof Change.RecordLabel label && LoadLabels.isRepeated(base, label)) || (change instanceof Change.RecordSequence record && ProducerSequences.isRepeated(base, record)))) {
+                .anyMatch(change -> (change instanceof Change.RecordLabel label && LoadLabels.isRepeated(base, label))
+                        || (change instanceof Change.RecordSequence record
+                                && ProducerSequences.isRepeated(base, record)))) {
             return finishUnapplied(editor, createResponse(CommitResponse.Outcome.OUTCOME_DUPLICATE_LABEL));
         }
         SketchStore sketches = baseSketches;

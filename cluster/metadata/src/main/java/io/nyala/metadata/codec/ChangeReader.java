@@ -96,7 +96,8 @@ public final class ChangeReader {
                                 in.readInt(),
                                 in.readString(),
                                 in.readString(),
-                                in.readMap(in::readInt, in::readString)), in.readLong());
+                                in.readMap(in::readInt, in::readString)),
+                        in.readLong());
             case RECORD_DIGESTED_LABEL -> new Change.RecordLabel(in.readInt(), in.readString(), in.readLong());
             case RECORD_IMPORT -> new Change.RecordImport(in.readInt(), in.readBytes(), in.readBoolean());
             case SET_FILE_ATTRIBUTES ->
@@ -110,8 +111,8 @@ public final class ChangeReader {
                         in.readList(() -> new Change.DeleteRows.Entry(
                                 in.readLong(), in.readLong(), in.readLong(), in.readInt(), in.readInt())));
             case SET_PRIMARY_KEY -> new Change.SetPrimaryKey(in.readInt(), in.readString(), in.readInts());
-case RECORD_SEQUENCE -> new Change.RecordSequence(in.readInt(), in.readString(), in.readLong());
-case LOCK_FILES -> readLock();
+            case RECORD_SEQUENCE -> new Change.RecordSequence(in.readInt(), in.readString(), in.readLong());
+            case LOCK_FILES -> readLock();
             case QUEUE_LOCK -> new Change.QueueLock(readLock());
             case AWAIT_LOCK -> new Change.AwaitLock(in.readLong(), in.readLong());
             case UNDROP_TABLE -> new Change.UndropTable(in.readInt(), in.readInt(), in.readInt());

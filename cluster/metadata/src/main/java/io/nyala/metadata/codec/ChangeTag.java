@@ -74,8 +74,8 @@ public enum ChangeTag implements Tagged {
     REPLACE_OBJECT(64),
     DROP_OBJECT(65),
     DELETE_ROWS(104),
-SET_PRIMARY_KEY(105),
-RECORD_SEQUENCE(106);
+    SET_PRIMARY_KEY(105),
+    RECORD_SEQUENCE(106);
 
     private final int tag;
 

@@ -128,8 +128,9 @@ public final class ChangeWriter {
             case Change.DeleteRows c ->
                 List.of(ChangeTag.DELETE_ROWS, c.tableId(), FileCodec.encodeFiles(c.vectorFiles()), c.entries());
             case Change.SetPrimaryKey c -> List.of(ChangeTag.SET_PRIMARY_KEY, c.tableId(), c.name(), c.columnIds());
-case Change.RecordSequence c -> List.of(ChangeTag.RECORD_SEQUENCE, c.roleId(), c.producerId(), c.sequence());
-case Change.LockFiles c -> List.of(ChangeTag.LOCK_FILES, c.writeId(), c.tableId(), c.fileIds());
+            case Change.RecordSequence c ->
+                List.of(ChangeTag.RECORD_SEQUENCE, c.roleId(), c.producerId(), c.sequence());
+            case Change.LockFiles c -> List.of(ChangeTag.LOCK_FILES, c.writeId(), c.tableId(), c.fileIds());
             case Change.QueueLock(Change.LockFiles c) ->
                 List.of(ChangeTag.QUEUE_LOCK, c.writeId(), c.tableId(), c.fileIds());
             case Change.AwaitLock c -> List.of(ChangeTag.AWAIT_LOCK, c.writeId(), c.holderWriteId());
@@ -169,7 +170,13 @@ case Change.LockFiles c -> List.of(ChangeTag.LOCK_FILES, c.writeId(), c.tableId(
                 List.of(ChangeTag.VERIFY_ROWS, k.tableId(), k.selection(), k.baseVersion(), k.baseHorizon(), value);
             case ReadKey.OtherTables k -> List.of(ChangeTag.VERIFY_TABLES, k.schemaId(), k.tableIds());
             case ReadKey.AppendTarget k ->
-                List.of(ChangeTag.VERIFY_APPEND, k.tableId(), k.schemaName(), k.tableName(), k.columnNamesById(), value);
+                List.of(
+                        ChangeTag.VERIFY_APPEND,
+                        k.tableId(),
+                        k.schemaName(),
+                        k.tableName(),
+                        k.columnNamesById(),
+                        value);
         };
     }
 

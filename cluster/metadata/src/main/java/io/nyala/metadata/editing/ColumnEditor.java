@@ -1,17 +1,17 @@
 package io.nyala.metadata.editing;
 
-import io.nyala.metadata.conflict.Conflicts;
-import io.nyala.metadata.table.PrimaryKey;
-import io.nyala.metadata.format.Extension;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.TypeWidening;
+import io.nyala.metadata.conflict.Conflicts;
+import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.legacy.LegacyUndo;
 import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.metadata.table.TableDefinition;
 import io.nyala.metadata.table.TableState;
 import io.nyala.metadata.undo.UndoLog;
@@ -91,8 +91,10 @@ public final class ColumnEditor {
                         change.cascade(),
                         describeColumn(column));
         new RelationEditor(state).dropDependentViews(table, column.id(), change.cascade(), describeColumn(column));
-if (isInPrimaryKey(column)) { putPrimaryKey(PrimaryKey.NONE); }
-setColumns(definition.columns().stream()
+        if (isInPrimaryKey(column)) {
+            putPrimaryKey(PrimaryKey.NONE);
+        }
+        setColumns(definition.columns().stream()
                 .filter(other -> other.id() != column.id())
                 .toList());
     }
@@ -121,22 +123,29 @@ setColumns(definition.columns().stream()
     public void dropNotNull(Change.DropNotNull change) {
         Column column = requireColumn(definition.columns(), change.columnId(), table);
         if (isInPrimaryKey(column)) {
-throw new NyalaException(SqlState.INVALID_TABLE_DEFINITION, "column \"" + column.name() + "\" is in a primary key");
-}
-replaceColumn(new Column(column.id(), column.name(), column.type(), false));
+            throw new NyalaException(
+                    SqlState.INVALID_TABLE_DEFINITION, "column \"" + column.name() + "\" is in a primary key");
+        }
+        replaceColumn(new Column(column.id(), column.name(), column.type(), false));
     }
 
-public void setPrimaryKey(PrimaryKey key) {
-if (key.isDefined() && PrimaryKey.decode(definition.extensions()).isDefined()) {
-throw new NyalaException(SqlState.INVALID_TABLE_DEFINITION, "multiple primary keys for table \"" + table.getName() + "\" are not allowed");
-} else if (!key.isDefined() && !PrimaryKey.decode(definition.extensions()).name().equals(key.name())) {
-throw Conflicts.createDefinitionConflict("the primary key of table \"" + table.getName() + "\"");
-}
-key.columnIds().forEach(columnId -> requireColumn(definition.columns(), columnId, table));
-putPrimaryKey(key);
-setColumns(definition.columns().stream()
-.map(column -> key.columnIds().contains(column.id()) ? new Column(column.id(), column.name(), column.type(), true) : column).toList());
-}
+    public void setPrimaryKey(PrimaryKey key) {
+        if (key.isDefined() && PrimaryKey.decode(definition.extensions()).isDefined()) {
+            throw new NyalaException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "multiple primary keys for table \"" + table.getName() + "\" are not allowed");
+        } else if (!key.isDefined()
+                && !PrimaryKey.decode(definition.extensions()).name().equals(key.name())) {
+            throw Conflicts.createDefinitionConflict("the primary key of table \"" + table.getName() + "\"");
+        }
+        key.columnIds().forEach(columnId -> requireColumn(definition.columns(), columnId, table));
+        putPrimaryKey(key);
+        setColumns(definition.columns().stream()
+                .map(column -> key.columnIds().contains(column.id())
+                        ? new Column(column.id(), column.name(), column.type(), true)
+                        : column)
+                .toList());
+    }
 
     public void setStatistics(Operation.SetStatistics operation) {
         state.definitions.putRelation(
@@ -155,15 +164,16 @@ setColumns(definition.columns().stream()
     }
 
     private boolean isInPrimaryKey(Column column) {
-return PrimaryKey.decode(definition.extensions()).columnIds().contains(column.id());
-}
+        return PrimaryKey.decode(definition.extensions()).columnIds().contains(column.id());
+    }
 
-/** Takes effect with the next setColumns. */
-private void putPrimaryKey(PrimaryKey key) {
-definition = definition.withExtensions(definition.extensions().withValue(Extension.TABLE_PRIMARY_KEY, key.encode()));
-}
+    /** Takes effect with the next setColumns. */
+    private void putPrimaryKey(PrimaryKey key) {
+        definition =
+                definition.withExtensions(definition.extensions().withValue(Extension.TABLE_PRIMARY_KEY, key.encode()));
+    }
 
-private void checkNameIsFree(String name) {
+    private void checkNameIsFree(String name) {
         if (definition.columns().stream().anyMatch(column -> column.name().equals(name))) {
             throw new NyalaException(
                     SqlState.DUPLICATE_COLUMN,

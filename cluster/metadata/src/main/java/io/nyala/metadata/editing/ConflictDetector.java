@@ -1,7 +1,7 @@
 package io.nyala.metadata.editing;
 
-import io.nyala.metadata.FileLocks;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.FileLocks;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.ReadKey;
 import io.nyala.metadata.blob.Blob;

@@ -49,8 +49,8 @@ public final class MutableState {
     public UndoLog undoLog = UndoLog.startAt(0);
     public KeyLog commitIds = new KeyLog(List.of(), 128, 256);
     public LabelIndex labelIndex = LabelIndex.EMPTY;
-/** See ProducerSequences. */
-public TreePMap<String, Long> producerSequences = TreePMap.empty();
+    /** See ProducerSequences. */
+    public TreePMap<String, Long> producerSequences = TreePMap.empty();
 
     /** The last million load labels that were recorded without Feature.PERMANENT_LABELS. */
     public KeyLog labels = new KeyLog(List.of(), 1024, 1024);
@@ -86,7 +86,7 @@ public TreePMap<String, Long> producerSequences = TreePMap.empty();
         commitIds = base.commitIds;
         labels = base.labels;
         labelIndex = base.labelIndex;
-producerSequences = base.producerSequences;
+        producerSequences = base.producerSequences;
     }
 
     public ImportedFiles getImportedFiles(int tableId) {

@@ -38,10 +38,10 @@ public enum Extension implements Tagged {
     TABLE_MIGRATION_COUNT(21),
 
     /** See PrimaryKey. */
-TABLE_PRIMARY_KEY(70),
-/** See Retention. */
-TABLE_RETENTION(71),
-/** Where the files of an external table are. */
+    TABLE_PRIMARY_KEY(70),
+    /** See Retention. */
+    TABLE_RETENTION(71),
+    /** Where the files of an external table are. */
     TABLE_EXTERNAL_DEFINITION(80),
     /** What the last refresh of an external table has seen. */
     TABLE_EXTERNAL_STATE(81),

@@ -54,5 +54,5 @@ public non-sealed interface TableMetadata extends Relation {
     /** @param featureLevel that of the snapshot, by whose rules the catalog selects the partitions */
     long countRows(PartitionSelection selection, int featureLevel);
 
-List<DataFile> findPartitionFiles(PartitionSelection selection);
+    List<DataFile> findPartitionFiles(PartitionSelection selection);
 }

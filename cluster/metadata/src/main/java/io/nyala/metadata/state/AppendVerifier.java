@@ -1,10 +1,9 @@
 package io.nyala.metadata.state;
 
-import io.nyala.metadata.table.PrimaryKey;
-import io.nyala.metadata.blob.BlobId;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.ReadKey;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.Column;
@@ -12,6 +11,7 @@ import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.PrimaryKey;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -26,13 +26,15 @@ public final class AppendVerifier {
     }
 
     /** Returns the value of ReadKey.AppendTarget: the migration count, and in the upper half a hash of the primary key, or 0. */
-static long computeValue(TableMetadata table) {
-PrimaryKey key = PrimaryKey.of(table);
-long keyHash = key.isDefined() ? BlobId.computeId(key.encode().asReadOnlyByteBuffer()).high() | 1 : 0;
-return keyHash << Integer.SIZE | getMigrationCount(table);
-}
+    static long computeValue(TableMetadata table) {
+        PrimaryKey key = PrimaryKey.of(table);
+        long keyHash = key.isDefined()
+                ? BlobId.computeId(key.encode().asReadOnlyByteBuffer()).high() | 1
+                : 0;
+        return keyHash << Integer.SIZE | getMigrationCount(table);
+    }
 
-/** Returns the change that increments the migration count of table. */
+    /** Returns the change that increments the migration count of table. */
     public static Change createMigrationRecord(TableMetadata table) {
         return new Change.SetExtension(
                 table.getId(),
@@ -49,9 +51,9 @@ return keyHash << Integer.SIZE | getMigrationCount(table);
         }
         TableMetadata table = state.content.definitions.requireTable(key.tableId());
         if (computeValue(table) >>> Integer.SIZE != expectedValue >>> Integer.SIZE) {
-throw Conflicts.createDefinitionConflict("the primary key of " + tableDescription);
-}
-boolean isMigrated = getMigrationCount(table) != (int) expectedValue;
+            throw Conflicts.createDefinitionConflict("the primary key of " + tableDescription);
+        }
+        boolean isMigrated = getMigrationCount(table) != (int) expectedValue;
         if (isMigrated && namedRelation.isEmpty()) {
             throw Conflicts.createDefinitionConflict("the name of " + tableDescription);
         }

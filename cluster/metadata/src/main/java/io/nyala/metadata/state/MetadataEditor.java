@@ -1,6 +1,5 @@
 package io.nyala.metadata.state;
 
-import io.nyala.metadata.table.PrimaryKey;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -27,6 +26,7 @@ import io.nyala.metadata.legacy.LegacyUndo;
 import io.nyala.metadata.legacy.UnrecordedImports;
 import io.nyala.metadata.manifest.FileSelector;
 import io.nyala.metadata.relation.PartitionSelection;
+import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.metadata.undo.UndoLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -169,8 +169,9 @@ public final class MetadataEditor {
                 new RelationEditor(state).renameViewColumn(rename);
             case Change.RenameColumn rename -> new ColumnEditor(state, rename.tableId()).renameColumn(rename);
             case Change.AlterColumnType alter -> new ColumnEditor(state, alter.tableId()).alterColumnType(alter);
-            case Change.SetPrimaryKey set -> new ColumnEditor(state, set.tableId()).setPrimaryKey(new PrimaryKey(set.name(), set.columnIds()));
-case Change.DropNotNull drop -> new ColumnEditor(state, drop.tableId()).dropNotNull(drop);
+            case Change.SetPrimaryKey set ->
+                new ColumnEditor(state, set.tableId()).setPrimaryKey(new PrimaryKey(set.name(), set.columnIds()));
+            case Change.DropNotNull drop -> new ColumnEditor(state, drop.tableId()).dropNotNull(drop);
             case Change.DropPartitions drop -> new FileEditor(state).dropPartitions(drop);
             case Change.SetFileAttributes set -> new FileEditor(state).setFileAttributes(set);
             case Change.SplitReplicaSet split -> new FileEditor(state).splitReplicaSet(split);
@@ -186,20 +187,23 @@ case Change.DropNotNull drop -> new ColumnEditor(state, drop.tableId()).dropNotN
             case Change.RecordTime time ->
                 state.undoLog = state.undoLog.addCommitTime(
                         state.version,
-                        LegacyUndo.adjustCommitTime(state.undoLog, time.timeMicros(), state.featureLevel), state.featureLevel);
+                        LegacyUndo.adjustCommitTime(state.undoLog, time.timeMicros(), state.featureLevel),
+                        state.featureLevel);
             case Change.SetOwner setOwner -> relations.setOwner(setOwner);
             case Change.CreateObject create -> new ObjectEditor(state.definitions).createObject(create.object());
             case Change.ReplaceObject replace -> new ObjectEditor(state.definitions).replaceObject(replace.object());
             case Change.DropObject drop -> new ObjectEditor(state.definitions).dropObject(drop.objectId());
             case Change.CreateRole create -> roles.createRole(create.role());
             case Change.AlterRole alter -> roles.alterRole(alter.role(), alter.baseRole());
-            case Change.DropRole drop -> { roles.dropRole(drop.roleId());
-ProducerSequences.removeRole(state, drop.roleId()); }
+            case Change.DropRole drop -> {
+                roles.dropRole(drop.roleId());
+                ProducerSequences.removeRole(state, drop.roleId());
+            }
             case Change.SetMembership membership -> roles.setMembership(membership);
             case Change.SetPrivileges privileges -> roles.setPrivileges(privileges);
             case Change.RecordLabel label -> LoadLabels.recordLabel(state, label);
             case Change.RecordSequence record -> ProducerSequences.recordSequence(state, record);
-case Change.SetWorkerLifecycle lifecycle -> setWorkerLifecycle(lifecycle);
+            case Change.SetWorkerLifecycle lifecycle -> setWorkerLifecycle(lifecycle);
             case Change.RecordImport record ->
                 state.importedFiles = state.importedFiles.plus(
                         record.tableId(),

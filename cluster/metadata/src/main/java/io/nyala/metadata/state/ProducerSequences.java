@@ -1,12 +1,13 @@
 package io.nyala.metadata.state;
 
-import io.nyala.metadata.MetadataSnapshot;
-import java.util.Set;
+import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
-import io.nyala.common.NyalaException;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.editing.MutableState;
 import java.util.OptionalLong;
+import java.util.Set;
+
 /** Stores the last committed sequence number of each producer. Each role has its own producer ids. */
 public final class ProducerSequences {
     private static final int MAX_PRODUCERS_PER_ROLE = 10_000;
@@ -27,12 +28,16 @@ public final class ProducerSequences {
         String key = getKey(change.roleId(), change.producerId());
         Long lastSequence = state.producerSequences.get(key);
         if (lastSequence != null && change.sequence() != lastSequence + 1) {
-            throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "producer_sequence is %d, but the next one of producer \"%s\" is %d".formatted(change.sequence(), change.producerId(), lastSequence + 1))
-                .withHint("Nothing was changed. Send the missing transactions first.");
+            throw new NyalaException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "producer_sequence is %d, but the next one of producer \"%s\" is %d"
+                                    .formatted(change.sequence(), change.producerId(), lastSequence + 1))
+                    .withHint("Nothing was changed. Send the missing transactions first.");
         } else if (lastSequence == null && listKeys(state, change.roleId()).size() >= MAX_PRODUCERS_PER_ROLE) {
-            throw new NyalaException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a role can have at most " + MAX_PRODUCERS_PER_ROLE + " producers")
-                .withHint("Keep a producer's id across its restarts, and resume after producer_sequence(id).");
+            throw new NyalaException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "a role can have at most " + MAX_PRODUCERS_PER_ROLE + " producers")
+                    .withHint("Keep a producer's id across its restarts, and resume after producer_sequence(id).");
         }
         state.producerSequences = state.producerSequences.plus(key, change.sequence());
     }

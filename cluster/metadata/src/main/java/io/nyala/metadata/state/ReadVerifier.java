@@ -18,8 +18,7 @@ public final class ReadVerifier {
                 base.findTable(rows.tableId()).orElseThrow().countRows(rows.selection(), base.getFeatureLevel());
             case ReadKey.OtherTables _ -> 0;
             case ReadKey.AppendTarget target ->
-                AppendVerifier.computeValue(
-                        base.findTable(target.tableId()).orElseThrow());
+                AppendVerifier.computeValue(base.findTable(target.tableId()).orElseThrow());
         };
         return new Change.Verify(key, value);
     }

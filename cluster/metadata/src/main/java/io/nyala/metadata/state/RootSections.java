@@ -38,7 +38,7 @@ final class RootSections {
     private static final int LOCK_QUEUE = 13;
     private static final int LABEL_INDEX = 14;
     private static final int CATALOG_OBJECTS = 15;
-private static final int PRODUCER_SEQUENCES = 35;
+    private static final int PRODUCER_SEQUENCES = 35;
 
     private RootSections() {}
 
@@ -69,7 +69,7 @@ private static final int PRODUCER_SEQUENCES = 35;
                 CATALOG_OBJECTS,
                 encodeField(state.definitions.objects.getObjectsById().values()));
         sections.put(PRODUCER_SEQUENCES, encodeField(state.producerSequences));
-return sections;
+        return sections;
     }
 
     static void decodeSection(int tag, ByteString section, MutableState state, Map<BlobId, Blob> blobs) {
@@ -97,8 +97,9 @@ return sections;
                 state.fileLocks =
                         new FileLocks(locks.locks(), locks.waits(), decodeChanges(section, Change.LockFiles.class));
             case UNDO_LOG -> state.undoLog = UndoLog.decode(in, blobs);
-            case PRODUCER_SEQUENCES -> state.producerSequences = TreePMap.from(in.readMap(in::readString, in::readLong));
-case LABEL_INDEX -> state.labelIndex = LabelIndex.decode(in, blobs);
+            case PRODUCER_SEQUENCES ->
+                state.producerSequences = TreePMap.from(in.readMap(in::readString, in::readLong));
+            case LABEL_INDEX -> state.labelIndex = LabelIndex.decode(in, blobs);
             case CATALOG_OBJECTS ->
                 in.readList(in::readCatalogObject)
                         .forEach(object -> state.definitions.objects = state.definitions.objects.withObject(object));

@@ -1,13 +1,14 @@
 package io.nyala.metadata.table;
 
-import io.nyala.metadata.codec.BinaryReader;
-import io.nyala.metadata.format.Extension;
-import io.nyala.metadata.codec.BinaryWriter;
-import java.util.List;
-import io.nyala.metadata.relation.Relation;
-import io.nyala.metadata.column.Column;
-import io.nyala.metadata.format.Extensions;
 import com.google.protobuf.ByteString;
+import io.nyala.metadata.codec.BinaryReader;
+import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.relation.Relation;
+import java.util.List;
+
 /** The primary key of a table. Its columns are NOT NULL, and include the partition key. See journal/primary-keys.md. */
 public record PrimaryKey(String name, List<Integer> columnIds) {
     /** Stands for a table without a key. */
@@ -35,11 +36,15 @@ public record PrimaryKey(String name, List<Integer> columnIds) {
     }
 
     public List<Column> listColumns(Relation table) {
-        return columnIds.stream().map(columnId -> table.findColumn(columnId).orElseThrow()).toList();
+        return columnIds.stream()
+                .map(columnId -> table.findColumn(columnId).orElseThrow())
+                .toList();
     }
 
     /** Returns the key's entries of row, which begins with one entry per column of table. */
     public <T> List<T> selectValues(Relation table, List<T> row) {
-        return listColumns(table).stream().map(column -> row.get(table.getColumns().indexOf(column))).toList();
+        return listColumns(table).stream()
+                .map(column -> row.get(table.getColumns().indexOf(column)))
+                .toList();
     }
 }

@@ -1,22 +1,23 @@
 package io.nyala.metadata.table;
 
-import io.nyala.metadata.format.Extension;
-import io.nyala.vector.type.TypeKind;
-import java.util.concurrent.TimeUnit;
-import io.nyala.metadata.relation.TableMetadata;
-import java.util.Set;
-import java.time.Instant;
-import java.util.Optional;
-import java.time.temporal.ChronoUnit;
-import io.nyala.metadata.codec.BinaryWriter;
-import java.util.List;
-import io.nyala.metadata.relation.KeyCondition;
-import java.time.ZoneOffset;
-import io.nyala.metadata.codec.BinaryReader;
-import java.util.EnumSet;
 import com.google.protobuf.ByteString;
-import java.time.OffsetDateTime;
+import io.nyala.metadata.codec.BinaryReader;
+import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.relation.KeyCondition;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.vector.type.TypeKind;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
 /**
  * The table option retention: the age beyond which partitions are dropped.
  *
@@ -26,13 +27,18 @@ public record Retention(String text, int months, int days, long micros) {
     private static final Set<TypeKind> TIME_KINDS = EnumSet.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
     public static Optional<Retention> findFor(TableMetadata table) {
-        return Optional.of(table.getExtensions().getValue(Extension.TABLE_RETENTION)).filter(value -> !value.isEmpty()).map(BinaryReader::new)
-                .map(reader -> new Retention(reader.readString(), reader.readInt(), reader.readInt(), reader.readLong()));
+        return Optional.of(table.getExtensions().getValue(Extension.TABLE_RETENTION))
+                .filter(value -> !value.isEmpty())
+                .map(BinaryReader::new)
+                .map(reader ->
+                        new Retention(reader.readString(), reader.readInt(), reader.readInt(), reader.readLong()));
     }
 
     /** Returns the partition key columns that can give a partition its age. A table with a retention has exactly one. */
     public static List<Column> listTimeColumns(TableMetadata table) {
-        return table.getPartitionKey().stream().filter(column -> TIME_KINDS.contains(column.type().kind())).toList();
+        return table.getPartitionKey().stream()
+                .filter(column -> TIME_KINDS.contains(column.type().kind()))
+                .toList();
     }
 
     public ByteString encode() {
@@ -42,8 +48,13 @@ public record Retention(String text, int months, int days, long micros) {
     /** Returns the condition on the partitions that have expired at now. A date expires with its last moment in UTC. */
     public KeyCondition createExpiryCondition(TableMetadata table, Instant now) {
         Column column = listTimeColumns(table).getFirst();
-        OffsetDateTime cutoff = now.atOffset(ZoneOffset.UTC).minusMonths(months).minusDays(days).minus(micros, ChronoUnit.MICROS);
-        return new KeyCondition(column.id(), KeyCondition.Comparison.LESS,
-                column.type().kind() == TypeKind.DATE ? cutoff.toLocalDate().toEpochDay() : TimeUnit.SECONDS.toMicros(cutoff.toEpochSecond()));
+        OffsetDateTime cutoff =
+                now.atOffset(ZoneOffset.UTC).minusMonths(months).minusDays(days).minus(micros, ChronoUnit.MICROS);
+        return new KeyCondition(
+                column.id(),
+                KeyCondition.Comparison.LESS,
+                column.type().kind() == TypeKind.DATE
+                        ? cutoff.toLocalDate().toEpochDay()
+                        : TimeUnit.SECONDS.toMicros(cutoff.toEpochSecond()));
     }
 }

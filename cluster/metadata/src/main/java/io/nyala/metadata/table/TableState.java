@@ -119,11 +119,11 @@ public final class TableState implements TableMetadata {
     }
 
     @Override
-public List<DataFile> findPartitionFiles(PartitionSelection selection) {
-return selectFiles(createSelector(selection, FeatureLevel.SUPPORTED));
-}
+    public List<DataFile> findPartitionFiles(PartitionSelection selection) {
+        return selectFiles(createSelector(selection, FeatureLevel.SUPPORTED));
+    }
 
-@Override
+    @Override
     public List<DataFile> findFilesById(List<Long> fileIds) {
         return fileIds.isEmpty() ? List.of() : selectFiles(FileSelector.ofFileIds(fileIds));
     }

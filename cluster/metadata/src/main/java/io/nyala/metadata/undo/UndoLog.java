@@ -1,11 +1,11 @@
 package io.nyala.metadata.undo;
 
-import io.nyala.metadata.format.Feature;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.format.Tagged;
 import io.nyala.metadata.index.KeyLog;
 import java.util.ArrayList;
@@ -35,11 +35,11 @@ public record UndoLog(
         DropIndex drops) {
     private static final KeyLog EMPTY_KEYS = new KeyLog(List.of(), 256, 4096);
 
-/** Two hours at 200 commits a second take 5,625 chunks. */
-private static final int LONG_TIME_CHUNK_COUNT = 6144;
+    /** Two hours at 200 commits a second take 5,625 chunks. */
+    private static final int LONG_TIME_CHUNK_COUNT = 6144;
 
-/** The commit of a row change closes three writes: those of its locks, its deletion vectors and its new rows. */
-private static final int LONG_WRITE_CHUNK_COUNT = 3 * LONG_TIME_CHUNK_COUNT;
+    /** The commit of a row change closes three writes: those of its locks, its deletion vectors and its new rows. */
+    private static final int LONG_WRITE_CHUNK_COUNT = 3 * LONG_TIME_CHUNK_COUNT;
 
     public enum Kind implements Tagged {
         /** Also for UNDROP. */
@@ -182,11 +182,15 @@ private static final int LONG_WRITE_CHUNK_COUNT = 3 * LONG_TIME_CHUNK_COUNT;
         return addEntry(version, new Entry(Kind.COLUMNS_CHANGED, tableId, List.of(previousDefinition)));
     }
 
-    public UndoLog addCommitTime(long version, long timeMicros, int featureLevel) { KeyLog times = extendLimit(commitTimes, LONG_TIME_CHUNK_COUNT, featureLevel).appendKey(timeMicros, version);
+    public UndoLog addCommitTime(long version, long timeMicros, int featureLevel) {
+        KeyLog times =
+                extendLimit(commitTimes, LONG_TIME_CHUNK_COUNT, featureLevel).appendKey(timeMicros, version);
         return new UndoLog(oldestVersion, times, closedWrites, entriesByVersion, drops).expireOverflow(times);
     }
 
-    public UndoLog addClosedWrite(long version, long writeId, int featureLevel) { KeyLog writes = extendLimit(closedWrites, LONG_WRITE_CHUNK_COUNT, featureLevel).appendKey(writeId, version);
+    public UndoLog addClosedWrite(long version, long writeId, int featureLevel) {
+        KeyLog writes =
+                extendLimit(closedWrites, LONG_WRITE_CHUNK_COUNT, featureLevel).appendKey(writeId, version);
         return new UndoLog(oldestVersion, commitTimes, writes, entriesByVersion, drops).expireOverflow(writes);
     }
 
@@ -202,10 +206,12 @@ private static final int LONG_WRITE_CHUNK_COUNT = 3 * LONG_TIME_CHUNK_COUNT;
     }
 
     private static KeyLog extendLimit(KeyLog keys, int maxChunkCount, int featureLevel) {
-return Feature.STREAMING_APPENDS.isEnabledAt(featureLevel) ? new KeyLog(keys.chunks(), keys.chunkKeyCount(), maxChunkCount) : keys;
-}
+        return Feature.STREAMING_APPENDS.isEnabledAt(featureLevel)
+                ? new KeyLog(keys.chunks(), keys.chunkKeyCount(), maxChunkCount)
+                : keys;
+    }
 
-private UndoLog expireOverflow(KeyLog keys) {
+    private UndoLog expireOverflow(KeyLog keys) {
         return keys.coversVersion(oldestVersion) ? this : expireBefore(keys.getFirstVersion());
     }
 

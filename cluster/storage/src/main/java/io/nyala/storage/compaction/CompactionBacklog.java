@@ -1,25 +1,26 @@
 package io.nyala.storage.compaction;
 
-import io.nyala.metadata.relation.TableMetadata;
-import java.util.Set;
 import io.nyala.metadata.Change;
-import io.nyala.metadata.file.NewFile;
-import java.util.stream.IntStream;
-import io.nyala.storage.references.FileReferences;
 import io.nyala.metadata.MetadataSnapshot;
-import java.util.stream.Collectors;
-import java.util.HashMap;
+import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.storage.references.FileReferences;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import io.nyala.metadata.file.FileIds;
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.Deque;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import io.nyala.metadata.file.Manifest;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * Delays the acknowledgement of appends to the partitions in which compaction has fallen behind. Only recent writes count, so
  * files that can never be merged slow nobody down for long. Thread-safe, but measureBacklog is for one thread.
@@ -50,20 +51,24 @@ public final class CompactionBacklog {
                 }
             }
         }
-        return DELAY_PER_WRITE.multipliedBy(Math.clamp((long) maxWriteCount - MAX_FREE_WRITE_COUNT, 0, MAX_DELAYING_WRITE_COUNT));
+        return DELAY_PER_WRITE.multipliedBy(
+                Math.clamp((long) maxWriteCount - MAX_FREE_WRITE_COUNT, 0, MAX_DELAYING_WRITE_COUNT));
     }
 
     /** Covers the tables that have a backlog, or to which this worker has committed since the last call. */
     public void measureBacklog(MetadataSnapshot snapshot) {
         nextWriteIds.add(snapshot.getWriteHorizon().nextWriteId());
-        long firstWriteId = nextWriteIds.size() > WINDOW_ROUND_COUNT ? nextWriteIds.removeFirst() : nextWriteIds.getFirst();
+        long firstWriteId =
+                nextWriteIds.size() > WINDOW_ROUND_COUNT ? nextWriteIds.removeFirst() : nextWriteIds.getFirst();
         Set<Integer> tableIds = new HashSet<>(writtenTableIds);
         writtenTableIds.removeAll(tableIds);
         tableIds.addAll(writeCountsByTableId.keySet());
         Map<Integer, Map<List<Object>, Integer>> measured = new HashMap<>();
         for (int tableId : tableIds) {
-            snapshot.findTable(tableId).filter(table -> table.getStatistics().fileCount() > MAX_FREE_WRITE_COUNT)
-                    .map(table -> countWrites(table, firstWriteId)).filter(counts -> !counts.isEmpty())
+            snapshot.findTable(tableId)
+                    .filter(table -> table.getStatistics().fileCount() > MAX_FREE_WRITE_COUNT)
+                    .map(table -> countWrites(table, firstWriteId))
+                    .filter(counts -> !counts.isEmpty())
                     .ifPresent(counts -> measured.put(tableId, counts));
         }
         writeCountsByTableId = measured;
@@ -73,19 +78,26 @@ public final class CompactionBacklog {
     private static Map<List<Object>, Integer> countWrites(TableMetadata table, long firstWriteId) {
         Map<List<Object>, LongSet> writeIdsByPartition = new HashMap<>();
         for (Manifest manifest : table.getManifests().reversed()) {
-            int[] recentIndexes = IntStream.range(0, manifest.getFileCount()).filter(index -> FileIds.getWriteId(manifest.getFileId(index)) >= firstWriteId).toArray();
+            int[] recentIndexes = IntStream.range(0, manifest.getFileCount())
+                    .filter(index -> FileIds.getWriteId(manifest.getFileId(index)) >= firstWriteId)
+                    .toArray();
             if (recentIndexes.length == 0) {
                 break;
             }
             for (int index : recentIndexes) {
                 long writeId = FileIds.getWriteId(manifest.getContentId(index));
-                if (writeId >= firstWriteId && CandidateIndex.isSmallFile(manifest.getRowCount(index), manifest.getSizeBytes(index))) {
-                    writeIdsByPartition.computeIfAbsent(manifest.getPartitionValues(index), _ -> new LongOpenHashSet()).add(writeId);
+                if (writeId >= firstWriteId
+                        && CandidateIndex.isSmallFile(manifest.getRowCount(index), manifest.getSizeBytes(index))) {
+                    writeIdsByPartition
+                            .computeIfAbsent(manifest.getPartitionValues(index), _ -> new LongOpenHashSet())
+                            .add(writeId);
                 }
             }
             FileReferences.yieldCarrier();
         }
-        return writeIdsByPartition.entrySet().stream().filter(entry -> entry.getValue().size() > MAX_FREE_WRITE_COUNT)
-                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().size()));
+        return writeIdsByPartition.entrySet().stream()
+                .filter(entry -> entry.getValue().size() > MAX_FREE_WRITE_COUNT)
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().size()));
     }
 }

@@ -1,7 +1,5 @@
 package io.nyala.storage.guard;
 
-import java.util.concurrent.locks.LockSupport;
-import io.nyala.storage.compaction.CompactionBacklog;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
@@ -12,6 +10,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.storage.compaction.CompactionBacklog;
 import io.nyala.storage.references.AnnouncedFiles;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -40,9 +40,12 @@ public final class GuardedMetadataService implements MetadataService {
     private final MetadataService delegate;
     private final CommitGuard guard;
     private final RemovalGuard removalGuard;
+    /** The first write of every transaction passes a barrier. */
+    private final RequestCoalescer<Long> barriers;
+
     private final Map<Long, MembershipView> initialViewsByWriteId = new ConcurrentHashMap<>();
     private final AnnouncedFiles announcedFiles = new AnnouncedFiles();
-private final CompactionBacklog backlog = new CompactionBacklog();
+    private final CompactionBacklog backlog = new CompactionBacklog();
 
     /** The state in which each holder has confirmed the announced files of a write, by write id. */
     private final Map<Long, Map<String, CommitGuard.HolderState>> confirmationsByWriteId = new HashMap<>();
@@ -50,6 +53,7 @@ private final CompactionBacklog backlog = new CompactionBacklog();
     public GuardedMetadataService(ClusterServices services, ReplicaCopier copier) {
         this.services = services;
         delegate = services.metadata();
+        barriers = new RequestCoalescer<>(() -> delegate.waitForOverdueCommits(TIMEOUT));
         guard = new CommitGuard(services, copier);
         removalGuard = new RemovalGuard(services, copier);
     }
@@ -61,7 +65,7 @@ private final CompactionBacklog backlog = new CompactionBacklog();
 
     @Override
     public CompletableFuture<Long> waitForOverdueCommits(Duration timeout) {
-        return delegate.waitForOverdueCommits(timeout);
+        return timeout.equals(TIMEOUT) ? barriers.requestResult() : delegate.waitForOverdueCommits(timeout);
     }
 
     @Override
@@ -89,9 +93,11 @@ private final CompactionBacklog backlog = new CompactionBacklog();
                 .toList()));
     }
 
-    public CompactionBacklog getCompactionBacklog() { return backlog; }
+    public CompactionBacklog getCompactionBacklog() {
+        return backlog;
+    }
 
-public AnnouncedFiles getAnnouncedFiles() {
+    public AnnouncedFiles getAnnouncedFiles() {
         return announcedFiles;
     }
 
@@ -153,10 +159,11 @@ public AnnouncedFiles getAnnouncedFiles() {
             throw e;
         }
         writeIds.forEach(initialViewsByWriteId::remove);
-        CommitResult result = delegate.commitChanges(renewTime(guardedChanges), writeIds, sync, client, remainingTimeout);
-// The delay follows the commit, which has released the locks that compaction may need. It must not throw.
-LockSupport.parkNanos(backlog.recordCommit(changes).toNanos());
-return result;
+        CommitResult result =
+                delegate.commitChanges(renewTime(guardedChanges), writeIds, sync, client, remainingTimeout);
+        // The delay follows the commit, which has released the locks that compaction may need. It must not throw.
+        LockSupport.parkNanos(backlog.recordCommit(changes).toNanos());
+        return result;
     }
 
     @Override

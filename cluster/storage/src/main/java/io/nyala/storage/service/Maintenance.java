@@ -1,14 +1,12 @@
 package io.nyala.storage.service;
 
-import io.nyala.storage.compaction.RetentionEnforcer;
-import java.util.List;
-import java.util.Collections;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.storage.FileStore;
 import io.nyala.storage.compaction.BoundsMaintainer;
 import io.nyala.storage.compaction.Compactor;
 import io.nyala.storage.compaction.FooterBounds;
+import io.nyala.storage.compaction.RetentionEnforcer;
 import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.deletion.FileDeleter;
 import io.nyala.storage.guard.GuardedMetadataService;
@@ -30,7 +28,9 @@ import io.nyala.storage.transfer.ReplicaReports;
 import io.nyala.storage.write.SortingWriter;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -48,7 +48,7 @@ public final class Maintenance {
     private static final Duration RESTORE_PAUSE = Duration.ofMillis(100);
 
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-private static final Duration MAX_RETENTION_INTERVAL = Duration.ofMinutes(5);
+    private static final Duration MAX_RETENTION_INTERVAL = Duration.ofMinutes(5);
 
     private static final Duration INDEX_INTERVAL = Duration.ofMinutes(1);
     private static final Duration INVENTORY_INTERVAL = Duration.ofMinutes(15);
@@ -172,13 +172,15 @@ private static final Duration MAX_RETENTION_INTERVAL = Duration.ofMinutes(5);
                 mergedFileCount);
         startLoop("compaction", config.compactionDelay(), config.compactionDelay(), compactor::runRound);
         if (config.allowsEarlyMerges()) {
-startPolling("measurement of the compaction backlog", () -> committer.getCompactionBacklog().measureBacklog(committer.getSnapshot()));
-}
-RetentionEnforcer retention = new RetentionEnforcer(services);
-retention.registerHandler();
-Duration retentionInterval = Collections.min(List.of(config.compactionDelay(), MAX_RETENTION_INTERVAL));
-startLoop("retention", retentionInterval, retentionInterval, retention::runRound);
-startPolling("early compaction", () -> compactor.runEarlyMerges(config.allowsEarlyMerges()));
+            startPolling(
+                    "measurement of the compaction backlog",
+                    () -> committer.getCompactionBacklog().measureBacklog(committer.getSnapshot()));
+        }
+        RetentionEnforcer retention = new RetentionEnforcer(services);
+        retention.registerHandler();
+        Duration retentionInterval = Collections.min(List.of(config.compactionDelay(), MAX_RETENTION_INTERVAL));
+        startLoop("retention", retentionInterval, retentionInterval, retention::runRound);
+        startPolling("early compaction", () -> compactor.runEarlyMerges(config.allowsEarlyMerges()));
     }
 
     /** Runs task every POLL_INTERVAL on a thread of its own. */

@@ -1,6 +1,5 @@
 package io.nyala.storage.transfer;
 
-import java.util.stream.Stream;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nyala.common.HeapBudget;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The decoded deletion vectors that this worker has read, from its own disks or from other workers. Thread-safe. */
@@ -73,10 +73,17 @@ public final class DeletionVectorCache {
     }
 
     public long getCachedBytes() {
-return Stream.of(bitmaps, files).mapToLong(cache -> cache.synchronous().policy().eviction().orElseThrow().weightedSize().orElseThrow()).sum();
-}
+        return Stream.of(bitmaps, files)
+                .mapToLong(cache -> cache.synchronous()
+                        .policy()
+                        .eviction()
+                        .orElseThrow()
+                        .weightedSize()
+                        .orElseThrow())
+                .sum();
+    }
 
-private byte[] readFile(DeletionVector.VectorFile file, List<String> workerNames) {
+    private byte[] readFile(DeletionVector.VectorFile file, List<String> workerNames) {
         FileIdentity identity = FileIdentity.of(file);
         Set<String> holderNames = new LinkedHashSet<>(workerNames);
         MetadataSnapshot snapshot = services.metadata().getSnapshot();

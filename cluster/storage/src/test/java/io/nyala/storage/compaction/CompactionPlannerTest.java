@@ -1,7 +1,5 @@
 package io.nyala.storage.compaction;
 
-import java.time.Duration;
-import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.Change;
@@ -20,9 +18,11 @@ import io.nyala.storage.TestWorkers;
 import io.nyala.storage.compaction.CompactionPlanner.Merge;
 import io.nyala.vector.type.DataType;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -166,24 +166,25 @@ class CompactionPlannerTest {
     }
 
     @Test
-void writersWaitWhileRecentFilesOfTheirPartitionAreUnmerged() {
-CompactionBacklog backlog = new CompactionBacklog();
-LongFunction<Duration> delayByDepot = depot -> backlog.recordCommit(List.of(new Change.AddFiles(TABLE_ID, List.of(createFile(1, 0, depot, 1)), WriteStatistics.EMPTY)));
-backlog.measureBacklog(workers.getState());
-addFiles(CompactionBacklog.MAX_FREE_WRITE_COUNT + 30, 1, 1);
-assertThat(delayByDepot.apply(0)).isZero();
+    void writersWaitWhileRecentFilesOfTheirPartitionAreUnmerged() {
+        CompactionBacklog backlog = new CompactionBacklog();
+        LongFunction<Duration> delayByDepot = depot -> backlog.recordCommit(
+                List.of(new Change.AddFiles(TABLE_ID, List.of(createFile(1, 0, depot, 1)), WriteStatistics.EMPTY)));
+        backlog.measureBacklog(workers.getState());
+        addFiles(CompactionBacklog.MAX_FREE_WRITE_COUNT + 30, 1, 1);
+        assertThat(delayByDepot.apply(0)).isZero();
 
-backlog.measureBacklog(workers.getState());
-assertThat(delayByDepot.apply(0)).isEqualTo(Duration.ofMillis(30));
-assertThat(delayByDepot.apply(1)).isZero();
+        backlog.measureBacklog(workers.getState());
+        assertThat(delayByDepot.apply(0)).isEqualTo(Duration.ofMillis(30));
+        assertThat(delayByDepot.apply(1)).isZero();
 
-for (int round = 0; round < CompactionBacklog.WINDOW_ROUND_COUNT; round++) {
-backlog.measureBacklog(workers.getState());
-}
-assertThat(delayByDepot.apply(0)).isZero();
-}
+        for (int round = 0; round < CompactionBacklog.WINDOW_ROUND_COUNT; round++) {
+            backlog.measureBacklog(workers.getState());
+        }
+        assertThat(delayByDepot.apply(0)).isZero();
+    }
 
-private List<Merge> planRound() {
+    private List<Merge> planRound() {
         return planner.planRound(workers.getState(), ALL_SHARDS);
     }
 

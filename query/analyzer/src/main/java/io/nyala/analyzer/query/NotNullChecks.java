@@ -1,20 +1,19 @@
 package io.nyala.analyzer.query;
 
 import io.nyala.common.NyalaException;
-import io.nyala.function.registry.FunctionRegistry;
-import io.nyala.metadata.relation.TableMetadata;
-import java.util.List;
-import io.nyala.metadata.file.NewFile;
-import java.util.ArrayList;
-import io.nyala.function.expression.Expression;
-import io.nyala.vector.type.DataType;
-import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.common.SqlState;
-import io.nyala.plan.PlanNode;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.plan.PlanNode;
+import io.nyala.vector.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+
 /** The NOT NULL constraints of the rows that a statement writes. */
 public final class NotNullChecks {
-private NotNullChecks() {}
+    private NotNullChecks() {}
 
     public static NyalaException createError(TableMetadata table, Column column) {
         return new NyalaException(

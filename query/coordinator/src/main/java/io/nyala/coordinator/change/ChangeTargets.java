@@ -23,7 +23,7 @@ public final class ChangeTargets {
             case Change.RenameColumn change -> change.tableId();
             case Change.AlterColumnType change -> change.tableId();
             case Change.SetPrimaryKey change -> change.tableId();
-case Change.DropNotNull change -> change.tableId();
+            case Change.DropNotNull change -> change.tableId();
             case Change.AddFiles change -> change.tableId();
             case Change.OverwritePartitions change -> change.tableId();
             case Change.DropPartitions change -> change.tableId();
@@ -57,7 +57,8 @@ case Change.DropNotNull change -> change.tableId();
                     Change.VerifyReplicas _,
                     Change.QueueLock _,
                     Change.AwaitLock _,
-                    Change.RecordTime _, Change.RecordSequence _,
+                    Change.RecordTime _,
+                    Change.RecordSequence _,
                     Change.UpdateReplicaSet _,
                     Change.SetWorkerLifecycle _ -> 0;
         };

@@ -41,8 +41,9 @@ record RemovalChecks(ReadSet readSet, FirstReads reads, MetadataSnapshot committ
                         .ifPresent(table -> addRowCheck(table.getId(), overwrite.getSelection(table), true));
             case Change.DropPartitions drop ->
                 addRowCheck(drop.tableId(), new PartitionSelection.Matching(drop.conditions()), false);
-            case Change.SetPrimaryKey set when !set.columnIds().isEmpty() -> addRowCheck(set.tableId(), PartitionSelection.ALL, true);
-case Change.DropRelation drop -> addDropChecks(drop.relationId());
+            case Change.SetPrimaryKey set
+            when !set.columnIds().isEmpty() -> addRowCheck(set.tableId(), PartitionSelection.ALL, true);
+            case Change.DropRelation drop -> addDropChecks(drop.relationId());
             case Change.RenameRelation rename -> addNameRemoval(rename.relationId());
             case Change.RenameColumn rename -> addNameRemoval(rename.tableId());
             case Change.DropColumn drop when reads.hasReadRows(drop.tableId()) -> addNameRemoval(drop.tableId());

@@ -4,7 +4,6 @@ import io.nyala.analyzer.query.NotNullChecks;
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.format.PgValueFormat;
 import io.nyala.coordinator.format.Utf8Validator;
-import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.Evaluator;
 import io.nyala.function.evaluator.ExpressionCompiler;
@@ -157,8 +156,7 @@ final class RowDecoder {
     private void checkNotNull(Column column, Vector values) {
         for (int row = 0; column.notNull() && row < values.size(); row++) {
             if (values.isNull(row)) {
-                throw addLocation(
-                        NotNullChecks.createError(table, column), table, "line " + lineNumbers[row]);
+                throw addLocation(NotNullChecks.createError(table, column), table, "line " + lineNumbers[row]);
             }
         }
     }

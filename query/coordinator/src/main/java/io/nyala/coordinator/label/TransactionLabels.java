@@ -190,9 +190,11 @@ public final class TransactionLabels {
         return streamStatements().anyMatch(statement -> !statement.isTemporary());
     }
 
-    public boolean hasLabel() { return streamStatements().anyMatch(statement -> !statement.label.isEmpty()); }
+    public boolean hasLabel() {
+        return streamStatements().anyMatch(statement -> !statement.label.isEmpty());
+    }
 
-/** Whether a statement is one that adds or changes rows, even if it has found none. */
+    /** Whether a statement is one that adds or changes rows, even if it has found none. */
     public boolean hasRowWrite() {
         return streamStatements().anyMatch(statement -> statement.rowTableId != 0);
     }

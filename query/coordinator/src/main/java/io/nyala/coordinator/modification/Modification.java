@@ -1,13 +1,11 @@
 package io.nyala.coordinator.modification;
 
-import io.nyala.coordinator.session.KeyChecker;
-import io.nyala.metadata.table.PrimaryKey;
-import java.util.HashSet;
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.session.FileLocker;
+import io.nyala.coordinator.session.KeyChecker;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.session.TableWriteRunner;
@@ -18,6 +16,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
@@ -31,6 +30,7 @@ import io.nyala.runtime.spool.ResultSpool;
 import io.nyala.vector.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -88,8 +88,7 @@ public final class Modification implements AutoCloseable {
                         changedRows.listColumns().stream().distinct().toList()),
                 changedRows.dependencies());
         writer = new TableWriteRunner(context, table);
-        boolean mayReturnDuplicates =
-                !statement.returning().isEmpty() && statement.hasSource() && !statement.isMerge();
+        boolean mayReturnDuplicates = !statement.returning().isEmpty() && statement.hasSource() && !statement.isMerge();
         rows = mayReturnDuplicates
                 ? RewritePlanner.removeDuplicates(changedRows, scope.columnAllocator())
                 : changedRows;
@@ -121,8 +120,8 @@ public final class Modification implements AutoCloseable {
         FileChanges changes = findChanges(isProfiled);
         List<Long> fileIds = changes.listFileIds();
         if (changes.hasDuplicates() && statement.upsert() != null) {
-throw KeyChecker.createRepeatedRowError();
-} else if (changes.hasDuplicates() && statement.isMerge()) {
+            throw KeyChecker.createRepeatedRowError();
+        } else if (changes.hasDuplicates() && statement.isMerge()) {
             throw new NyalaException(SqlState.CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time")
                     .withHint("Ensure that not more than one source row matches any one target row.");
         } else if (!lockFiles(fileIds)) {
@@ -133,10 +132,13 @@ throw KeyChecker.createRepeatedRowError();
                 writer,
                 changes.hasDuplicates() ? RewritePlanner.removeDuplicates(rows, scope.columnAllocator()) : rows);
         List<Change> fileChanges = writeChangedFiles(changes, planner);
-        WriteResult insertion = changes.insertedRowCount() > 0 && statement.upsert() == null ? runWrite(planner.createInsertion(), changes.insertedRowCount()) : null;
+        WriteResult insertion = changes.insertedRowCount() > 0 && statement.upsert() == null
+                ? runWrite(planner.createInsertion(), changes.insertedRowCount())
+                : null;
         context.getTransaction().labelWrite(table);
         context.getTransaction().getLabels().recordSource(source);
-        if (statement.upsert() == null && statement.actions().stream().anyMatch(action -> action.kind() == RowAction.Kind.INSERT)) {
+        if (statement.upsert() == null
+                && statement.actions().stream().anyMatch(action -> action.kind() == RowAction.Kind.INSERT)) {
             context.getTransaction().getLabels().recordMerge(scope.committedSnapshot(), this::writeEmptyTableInsertion);
         }
         context.addChanges(fileChanges, findKeySource());
@@ -206,38 +208,49 @@ throw KeyChecker.createRepeatedRowError();
     }
 
     private KeyChecker.KeySource findKeySource() {
-List<Integer> keyIds = PrimaryKey.of(table).columnIds();
-boolean assignsKey = statement.actions().stream().filter(action -> action.kind() == RowAction.Kind.UPDATE)
-.flatMap(action -> action.assignments().stream()).flatMap(assignment -> assignment.columnNames().stream())
-.anyMatch(name -> keyIds.contains(table.findColumn(name).orElseThrow().id()));
-return assignsKey ? KeyChecker.KeySource.UNKNOWN : statement.upsert() == null ? KeyChecker.KeySource.MOVED : KeyChecker.KeySource.UPSERTED;
-}
+        List<Integer> keyIds = PrimaryKey.of(table).columnIds();
+        boolean assignsKey = statement.actions().stream()
+                .filter(action -> action.kind() == RowAction.Kind.UPDATE)
+                .flatMap(action -> action.assignments().stream())
+                .flatMap(assignment -> assignment.columnNames().stream())
+                .anyMatch(name ->
+                        keyIds.contains(table.findColumn(name).orElseThrow().id()));
+        return assignsKey
+                ? KeyChecker.KeySource.UNKNOWN
+                : statement.upsert() == null ? KeyChecker.KeySource.MOVED : KeyChecker.KeySource.UPSERTED;
+    }
 
-/** Gives each file with a changed row either a deletion vector or a replacement. */
+    /** Gives each file with a changed row either a deletion vector or a replacement. */
     private List<Change> writeChangedFiles(FileChanges changes, RewritePlanner planner) {
         List<DataFile> files = table.findFilesById(changes.listFileIds());
         RowDeleter deleter = new RowDeleter(context, scope, table, changes);
         List<DataFile> markedFiles = deleter.chooseFiles(files);
         List<Change> fileChanges = new ArrayList<>();
-CompletableFuture<Change.DeleteRows> deletion = markedFiles.isEmpty() ? null : deleter.writeVectors(markedFiles, rows, spooledRows);
-// An upsert writes all its rows at once, so that a stream of them adds one file per partition and statement.
-boolean isUpsert = statement.upsert() != null;
-Set<DataFile> updatedFiles = new HashSet<>(markedFiles);
-updatedFiles.addAll(Plans.filterList(files, file -> isUpsert && changes.countChangedRows(file) == file.getLiveRowCount()));
-updatedFiles.removeIf(file -> changes.countUpdatedRows(file) == 0);
-long newRowCount = updatedFiles.stream().mapToLong(changes::countUpdatedRows).sum() + (isUpsert ? changes.insertedRowCount() : 0);
-if (newRowCount > 0) {
-WriteResult result = runWrite(planner.createUpdate(Plans.mapList(updatedFiles, DataFile::fileId), isUpsert), newRowCount);
-fileChanges.add(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
-}
-if (deletion != null) {
-fileChanges.add(context.awaitResult(deletion));
-}
+        CompletableFuture<Change.DeleteRows> deletion =
+                markedFiles.isEmpty() ? null : deleter.writeVectors(markedFiles, rows, spooledRows);
+        // An upsert writes all its rows at once, so that a stream of them adds one file per partition and statement.
+        boolean isUpsert = statement.upsert() != null;
+        Set<DataFile> updatedFiles = new HashSet<>(markedFiles);
+        updatedFiles.addAll(
+                Plans.filterList(files, file -> isUpsert && changes.countChangedRows(file) == file.getLiveRowCount()));
+        updatedFiles.removeIf(file -> changes.countUpdatedRows(file) == 0);
+        long newRowCount =
+                updatedFiles.stream().mapToLong(changes::countUpdatedRows).sum()
+                        + (isUpsert ? changes.insertedRowCount() : 0);
+        if (newRowCount > 0) {
+            WriteResult result = runWrite(
+                    planner.createUpdate(Plans.mapList(updatedFiles, DataFile::fileId), isUpsert), newRowCount);
+            fileChanges.add(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
+        }
+        if (deletion != null) {
+            fileChanges.add(context.awaitResult(deletion));
+        }
         List<DataFile> removedFiles = Plans.filterList(files, Predicate.not(Set.copyOf(markedFiles)::contains));
         if (!removedFiles.isEmpty()) {
             fileChanges.add(new Change.DeleteFiles(table.getId(), Plans.mapList(removedFiles, DataFile::fileId)));
         }
-        List<DataFile> rewrittenFiles = Plans.filterList(removedFiles, file -> changes.countRemainingRows(file) > 0 && !updatedFiles.contains(file));
+        List<DataFile> rewrittenFiles = Plans.filterList(
+                removedFiles, file -> changes.countRemainingRows(file) > 0 && !updatedFiles.contains(file));
         if (!rewrittenFiles.isEmpty()) {
             WriteResult result = runWrite(
                     planner.createRewrite(Plans.mapList(rewrittenFiles, DataFile::fileId)),

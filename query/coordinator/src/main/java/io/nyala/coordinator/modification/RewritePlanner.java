@@ -1,6 +1,5 @@
 package io.nyala.coordinator.modification;
 
-import java.util.Objects;
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.analyzer.query.TableScans;
 import io.nyala.coordinator.session.TableWriteRunner;
@@ -30,6 +29,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Builds the writes that apply ChangedRows to their table. */
 record RewritePlanner(SnapshotScope scope, TableWriteRunner writer, ChangedRows rows) {
@@ -97,17 +97,29 @@ record RewritePlanner(SnapshotScope scope, TableWriteRunner writer, ChangedRows 
     }
 
     /**
- * Writes only the new versions of the updated rows of fileIds.
- *
- * @param includesInsertions whether to write the inserted rows too. It requires that rows has all columns
- */
-PlanNode createUpdate(List<Long> fileIds, boolean includesInsertions) {
-if (rows.valuesByColumnId().size() == rows.table().getColumns().size()) {
-Expression isSelected = fileIds.isEmpty() ? Literal.FALSE : new Expression.InList(rows.fileId(), Plans.mapList(fileIds, id -> new Literal(id, DataType.BIGINT)));
-PlanNode input = new Filter(new Filter(rows.root(), new Not(rows.isDeleted())),
-includesInsertions ? new Expression.Or(List.of(new IsNull(rows.fileId()), isSelected)) : isSelected);
-return writer.createWrite(scope, input, Plans.mapList(rows.table().getColumns(), column -> Objects.requireNonNull(rows.valuesByColumnId().get(column.id()))));
-}
+     * Writes only the new versions of the updated rows of fileIds.
+     *
+     * @param includesInsertions whether to write the inserted rows too. It requires that rows has all columns
+     */
+    PlanNode createUpdate(List<Long> fileIds, boolean includesInsertions) {
+        if (rows.valuesByColumnId().size() == rows.table().getColumns().size()) {
+            Expression isSelected = fileIds.isEmpty()
+                    ? Literal.FALSE
+                    : new Expression.InList(
+                            rows.fileId(), Plans.mapList(fileIds, id -> new Literal(id, DataType.BIGINT)));
+            PlanNode input = new Filter(
+                    new Filter(rows.root(), new Not(rows.isDeleted())),
+                    includesInsertions
+                            ? new Expression.Or(List.of(new IsNull(rows.fileId()), isSelected))
+                            : isSelected);
+            return writer.createWrite(
+                    scope,
+                    input,
+                    Plans.mapList(
+                            rows.table().getColumns(),
+                            column -> Objects.requireNonNull(
+                                    rows.valuesByColumnId().get(column.id()))));
+        }
         MarkedRows marked = isRowByRow(rows) ? markByCondition(fileIds) : markByJoin(JoinKind.INNER, fileIds);
         Map<Column, Expression> values = new LinkedHashMap<>();
         for (var column : rows.table().getColumns()) {

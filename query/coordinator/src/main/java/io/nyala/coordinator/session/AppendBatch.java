@@ -1,27 +1,32 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.metadata.Change;
-import java.util.concurrent.CompletableFuture;
-import java.util.OptionalLong;
-import io.nyala.metadata.CommitResult;
-import io.nyala.coordinator.client.InternalChannel;
-import java.util.List;
-import io.nyala.coordinator.transaction.InsertBuffer;
-import java.util.function.Consumer;
-import io.nyala.common.Futures;
-import java.util.concurrent.atomic.AtomicReference;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.ErrorKind;
+import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
-import io.nyala.common.NyalaException;
+import io.nyala.coordinator.client.InternalChannel;
+import io.nyala.coordinator.transaction.InsertBuffer;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitResult;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+
 /**
  * The rows of several sessions, which an internal session writes and commits as one transaction. AppendBatcher's monitor guards
  * addMember, which precedes commitRows. awaitCommit is thread-safe.
  */
 final class AppendBatch {
-    private enum State { PREPARING, SENDING, CANCELLED }
+    private enum State {
+        PREPARING,
+        SENDING,
+        CANCELLED
+    }
 
     private final SessionServices services;
     private final InsertBuffer rows;
@@ -72,7 +77,10 @@ final class AppendBatch {
     private OptionalLong tryCommit() {
         try (ProtocolSession client = MaintenanceTransaction.openSession(services, new MemberChannels())) {
             Session session = client.getSession();
-            session.getTransaction().getPendingChanges().getInsertBuffers().put(rows.getTable().getId(), rows);
+            session.getTransaction()
+                    .getPendingChanges()
+                    .getInsertBuffers()
+                    .put(rows.getTable().getId(), rows);
             session.getTransaction().getSequenceRecords().addAll(sequenceRecords);
             StatementContext context = new StatementContext(session, "", Parameters.NONE);
             try {
@@ -103,17 +111,22 @@ final class AppendBatch {
 
         @Override
         public void verifyConnection() {
-verifyConcurrently(ClientChannel::verifyConnection);
-}
+            verifyConcurrently(ClientChannel::verifyConnection);
+        }
 
-private void verifyConcurrently(Consumer<ClientChannel> verification) {
+        private void verifyConcurrently(Consumer<ClientChannel> verification) {
             Futures.awaitResult(CompletableFuture.allOf(channels.stream()
-                    .map(channel -> CompletableFuture.runAsync(() -> verification.accept(channel), Thread::startVirtualThread)).toArray(CompletableFuture[]::new)));
+                    .map(channel ->
+                            CompletableFuture.runAsync(() -> verification.accept(channel), Thread::startVirtualThread))
+                    .toArray(CompletableFuture[]::new)));
         }
 
         @Override
         public long getConnectedNanos() {
-            return channels.stream().mapToLong(ClientChannel::getConnectedNanos).reduce((left, right) -> left - right < 0 ? left : right).orElseThrow();
+            return channels.stream()
+                    .mapToLong(ClientChannel::getConnectedNanos)
+                    .reduce((left, right) -> left - right < 0 ? left : right)
+                    .orElseThrow();
         }
     }
 }

@@ -1,23 +1,24 @@
 package io.nyala.coordinator.session;
 
-import java.util.Collection;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.concurrent.TimeUnit;
-import io.nyala.metadata.relation.TableMetadata;
-import io.nyala.metadata.format.Extensions;
-import io.nyala.runtime.setting.Setting;
-import io.nyala.metadata.table.PrimaryKey;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.Objects;
-import java.util.List;
 import io.nyala.coordinator.transaction.InsertBuffer;
-import java.util.concurrent.Executor;
-import io.nyala.metadata.relation.RelationHeader;
-import java.util.concurrent.CompletableFuture;
 import io.nyala.coordinator.transaction.Transaction;
-import java.util.Map;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.relation.RelationHeader;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.PrimaryKey;
+import io.nyala.runtime.setting.Setting;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Lets the small appends of one worker's sessions share files and commits. An append commits by itself unless another one to
  * its table is running. Otherwise it joins the AppendBatch that starts next. Thread-safe. See journal/streaming-appends.md.
@@ -27,20 +28,27 @@ public final class AppendBatcher {
     private static final long MAX_BATCH_BYTES = 16 << 20;
 
     /** After this time a batch starts beside the running commits, so that a stalled one does not block it. */
-    private static final Executor START_TIMER = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+    private static final Executor START_TIMER =
+            CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
 
     /** All that the commit of an append verifies. */
     private record Target(RelationHeader header, String schemaName, List<Column> columns, Extensions extensions) {
         static Target of(InsertBuffer buffer) {
             TableMetadata table = buffer.getTable();
-            return new Target(table.getHeader(), buffer.getCommittedSnapshot().getSchemaName(table), table.getColumns(), table.getExtensions());
+            return new Target(
+                    table.getHeader(),
+                    buffer.getCommittedSnapshot().getSchemaName(table),
+                    table.getColumns(),
+                    table.getExtensions());
         }
     }
 
     /** The commits to one Target. The batcher's monitor guards it. */
     private static final class CommitQueue {
         int runningCount;
-        @Nullable AppendBatch nextBatch;
+
+        @Nullable
+        AppendBatch nextBatch;
     }
 
     @GuardedBy("this")
@@ -65,14 +73,20 @@ public final class AppendBatcher {
     /** Returns null unless the transaction consists of a few buffered rows of one permanent table. */
     private static @Nullable InsertBuffer findShareableBuffer(Session session) {
         Transaction transaction = session.getTransaction();
-        Collection<InsertBuffer> buffers = transaction.getPendingChanges().getInsertBuffers().values();
-        if (buffers.size() != 1 || !transaction.getPendingChanges().getChanges().isEmpty()
-                || transaction.getOpenWrites().getCount() > 0 || transaction.getLabels().hasLabel()) {
+        Collection<InsertBuffer> buffers =
+                transaction.getPendingChanges().getInsertBuffers().values();
+        if (buffers.size() != 1
+                || !transaction.getPendingChanges().getChanges().isEmpty()
+                || transaction.getOpenWrites().getCount() > 0
+                || transaction.getLabels().hasLabel()) {
             return null;
         }
         InsertBuffer buffer = buffers.iterator().next();
-        boolean limitsLockWait = session.getSettings().getMillis(Setting.LOCK_TIMEOUT) > 0 && PrimaryKey.of(buffer.getTable()).isDefined();
-        return buffer.getByteCount() > MAX_APPEND_BYTES || buffer.getTable().isTemporary() || limitsLockWait ? null : buffer;
+        boolean limitsLockWait = session.getSettings().getMillis(Setting.LOCK_TIMEOUT) > 0
+                && PrimaryKey.of(buffer.getTable()).isDefined();
+        return buffer.getByteCount() > MAX_APPEND_BYTES || buffer.getTable().isTemporary() || limitsLockWait
+                ? null
+                : buffer;
     }
 
     /** Returns null, and counts the caller as running, if no commit to target is running. */
@@ -113,7 +127,8 @@ public final class AppendBatcher {
     private synchronized void finishCommit(Target target) {
         CommitQueue queue = Objects.requireNonNull(queues.get(target));
         queue.runningCount--;
-        if (queue.runningCount == 0 && queue.nextBatch != null) { startBatch(target, queue, queue.nextBatch);
+        if (queue.runningCount == 0 && queue.nextBatch != null) {
+            startBatch(target, queue, queue.nextBatch);
         } else if (queue.runningCount == 0) {
             queues.remove(target);
         }

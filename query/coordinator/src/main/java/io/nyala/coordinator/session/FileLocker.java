@@ -1,9 +1,5 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.metadata.conflict.Conflicts;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.stream.Collectors;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -11,15 +7,19 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.FileLocks;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.runtime.setting.Setting;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +42,7 @@ public final class FileLocker {
     private final Session session;
     private final MetadataService metadata;
     private long awaitedWriteId;
-private long committedVersion;
+    private long committedVersion;
 
     /** Whether the catalog may have a Change.QueueLock or a Change.AwaitLock of the current request. */
     private boolean hasAnnouncedWait;
@@ -59,20 +59,23 @@ private long committedVersion;
     }
 
     /** Keeps other transactions from committing new keys to partitions, and returns a snapshot with all earlier commits. */
-public MetadataSnapshot lockKeys(int tableId, Collection<List<Object>> partitions) {
-Set<Long> lockIds = partitions.stream().map(FileLocks::getKeyLockId).collect(Collectors.toCollection(HashSet::new));
-for (Change.LockFiles lock : metadata.getSnapshot().getFileLocks().locks()) {
-if (lock.tableId() == tableId && context.getTransaction().getOpenWrites().ownsLocksOf(lock.writeId())) {
-lockIds.removeAll(Set.copyOf(lock.fileIds().isEmpty() ? lockIds : lock.fileIds()));
-}
-}
-if (!lockIds.isEmpty() && !lockFiles(tableId, lockIds.size() > MAX_LOCKED_FILE_COUNT ? List.of() : List.copyOf(lockIds))) {
-throw Conflicts.createDefinitionConflict("a table with a primary key");
-}
-return session.getCatalogCalls().awaitSnapshot(committedVersion);
-}
+    public MetadataSnapshot lockKeys(int tableId, Collection<List<Object>> partitions) {
+        Set<Long> lockIds =
+                partitions.stream().map(FileLocks::getKeyLockId).collect(Collectors.toCollection(HashSet::new));
+        for (Change.LockFiles lock : metadata.getSnapshot().getFileLocks().locks()) {
+            if (lock.tableId() == tableId
+                    && context.getTransaction().getOpenWrites().ownsLocksOf(lock.writeId())) {
+                lockIds.removeAll(Set.copyOf(lock.fileIds().isEmpty() ? lockIds : lock.fileIds()));
+            }
+        }
+        if (!lockIds.isEmpty()
+                && !lockFiles(tableId, lockIds.size() > MAX_LOCKED_FILE_COUNT ? List.of() : List.copyOf(lockIds))) {
+            throw Conflicts.createDefinitionConflict("a table with a primary key");
+        }
+        return session.getCatalogCalls().awaitSnapshot(committedVersion);
+    }
 
-/**
+    /**
      * Returns false if one of fileIds has left the table. Under REPEATABLE READ, which cannot start again, this locks the files
      * that compaction has merged them into, for CompactionReversal.
      */
@@ -238,8 +241,10 @@ return session.getCatalogCalls().awaitSnapshot(committedVersion);
 
     private void commitChange(Change change) {
         try {
-            committedVersion = session.getCatalogCalls().commitChanges(List.of(change), List.of(), false).version();
-session.getFence().recordVersion(committedVersion);
+            committedVersion = session.getCatalogCalls()
+                    .commitChanges(List.of(change), List.of(), false)
+                    .version();
+            session.getFence().recordVersion(committedVersion);
         } catch (NyalaException e) {
             // No row has changed, whatever became of this commit.
             throw e.hasKind(ErrorKind.UNKNOWN_OUTCOME)

@@ -1,31 +1,32 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.common.NyalaException;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import io.nyala.metadata.Change;
-import io.nyala.optimizer.tree.Plans;
-import io.nyala.metadata.file.WriteHorizon;
-import io.nyala.metadata.conflict.Conflicts;
-import io.nyala.metadata.table.PrimaryKey;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import io.nyala.metadata.file.DataFile;
-import io.nyala.metadata.file.NewFile;
-import io.nyala.runtime.attempt.QueryResult;
-import java.util.List;
-import io.nyala.coordinator.transaction.PendingChanges;
-import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.system.SnapshotScope;
-import io.nyala.metadata.relation.PartitionSelection;
-import io.nyala.coordinator.transaction.KeyAddition;
-import io.nyala.metadata.relation.TableMetadata;
-import io.nyala.vector.type.DataType;
-import io.nyala.analyzer.context.AnalyzedQuery;
-import java.util.TreeMap;
 import io.nyala.coordinator.transaction.InsertBuffer;
+import io.nyala.coordinator.transaction.KeyAddition;
+import io.nyala.coordinator.transaction.PendingChanges;
 import io.nyala.function.expression.Expression;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.conflict.Conflicts;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.file.WriteHorizon;
+import io.nyala.metadata.relation.PartitionSelection;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.PrimaryKey;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.runtime.attempt.QueryResult;
+import io.nyala.vector.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * Enforces primary keys. Each statement checks its new keys on its own snapshot. The commit locks their partitions, and checks
  * again if others have added files to them. See journal/primary-keys.md.
@@ -42,14 +43,19 @@ public record KeyChecker(StatementContext context) {
 
     /** Locks the partitions of the rows that an upsert proposes. Returns false if they have changed since the snapshot of scope. */
     public boolean lockPartitions(SnapshotScope scope, TableMetadata table, AnalyzedQuery source) {
-        TableMetadata committed = scope.committedSnapshot().findTable(table.getId()).orElse(null);
+        TableMetadata committed =
+                scope.committedSnapshot().findTable(table.getId()).orElse(null);
         if (committed == null || !PrimaryKey.of(table).isDefined()) {
             return true;
         }
-        List<List<Object>> partitions = table.getPartitionKey().isEmpty() ? List.of(List.of()) : queryPartitions(scope, table, source);
+        List<List<Object>> partitions =
+                table.getPartitionKey().isEmpty() ? List.of(List.of()) : queryPartitions(scope, table, source);
         PartitionSelection selection = new PartitionSelection.Listed(partitions);
-        return new FileLocker(context).lockKeys(table.getId(), partitions).findTable(table.getId())
-                .filter(latest -> latest.findPartitionFiles(selection).equals(committed.findPartitionFiles(selection))).isPresent();
+        return new FileLocker(context)
+                .lockKeys(table.getId(), partitions)
+                .findTable(table.getId())
+                .filter(latest -> latest.findPartitionFiles(selection).equals(committed.findPartitionFiles(selection)))
+                .isPresent();
     }
 
     /** Throws unless key can become the primary key of table. */
@@ -57,17 +63,27 @@ public record KeyChecker(StatementContext context) {
         KeyQueries queries = new KeyQueries(context, context.getScope(), table, key);
         List<DataFile> files = table.streamFiles().toList();
         queries.findIncomplete(files).ifPresent(values -> {
-            throw new NyalaException(SqlState.NOT_NULL_VIOLATION,
-                    "column \"%s\" of relation \"%s\" contains null values".formatted(key.listColumns(table).get(values.indexOf(null)).name(), table.getName()));
+            throw new NyalaException(
+                    SqlState.NOT_NULL_VIOLATION,
+                    "column \"%s\" of relation \"%s\" contains null values"
+                            .formatted(
+                                    key.listColumns(table)
+                                            .get(values.indexOf(null))
+                                            .name(),
+                                    table.getName()));
         });
         queries.findDuplicate(files, files).ifPresent(values -> {
-            throw new NyalaException(SqlState.UNIQUE_VIOLATION, "could not create primary key \"" + key.name() + "\"" + queries.describeKey(values, "is duplicated"));
+            throw new NyalaException(
+                    SqlState.UNIQUE_VIOLATION,
+                    "could not create primary key \"" + key.name() + "\""
+                            + queries.describeKey(values, "is duplicated"));
         });
     }
 
     /** Reports a duplicate at its own statement, although rows will be written later. buffer does not have them yet. */
     void checkBufferedRows(SnapshotScope scope, InsertBuffer buffer, List<List<Object>> rows) {
-        TableMetadata table = scope.getSnapshot().findTable(buffer.getTable().getId()).orElseThrow();
+        TableMetadata table =
+                scope.getSnapshot().findTable(buffer.getTable().getId()).orElseThrow();
         PrimaryKey key = PrimaryKey.of(table);
         if (!key.isDefined() || context.getTransaction().isRepeated(scope.getSnapshot())) {
             return;
@@ -75,14 +91,17 @@ public record KeyChecker(StatementContext context) {
         KeyQueries queries = new KeyQueries(context, scope, table, key);
         List<List<Object>> partitions = new ArrayList<>();
         for (List<Object> row : rows) {
-            partitions.add(Plans.mapList(table.getPartitionKey(), column -> row.get(table.getColumns().indexOf(column))));
+            partitions.add(Plans.mapList(
+                    table.getPartitionKey(),
+                    column -> row.get(table.getColumns().indexOf(column))));
             if (!buffer.addKey(key.selectValues(table, row))) {
                 throw createDuplicateError(queries, key.selectValues(table, row));
             }
         }
-        queries.findExisting(table.findPartitionFiles(new PartitionSelection.Listed(partitions)), rows).ifPresent(values -> {
-            throw createDuplicateError(queries, values);
-        });
+        queries.findExisting(table.findPartitionFiles(new PartitionSelection.Listed(partitions)), rows)
+                .ifPresent(values -> {
+                    throw createDuplicateError(queries, values);
+                });
     }
 
     /** Checks the files of changes, which the statement has just added to its transaction. */
@@ -104,69 +123,108 @@ public record KeyChecker(StatementContext context) {
     }
 
     public static NyalaException createRepeatedRowError() {
-        return new NyalaException(SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
-                .withHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
+        return new NyalaException(
+                        SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
+                .withHint(
+                        "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
     }
 
-    private void checkFiles(MetadataSnapshot committedSnapshot, int tableId, List<NewFile> addedFiles, KeySource source) {
+    private void checkFiles(
+            MetadataSnapshot committedSnapshot, int tableId, List<NewFile> addedFiles, KeySource source) {
         PendingChanges pending = context.getTransaction().getPendingChanges();
-        TableMetadata table = pending.applyChanges(committedSnapshot).findTable(tableId).orElseThrow();
+        TableMetadata table =
+                pending.applyChanges(committedSnapshot).findTable(tableId).orElseThrow();
         PrimaryKey key = PrimaryKey.of(table);
         if (!key.isDefined() || addedFiles.isEmpty()) {
             return;
         }
-        List<List<Object>> partitions = addedFiles.stream().map(NewFile::partitionValues).distinct().toList();
+        List<List<Object>> partitions =
+                addedFiles.stream().map(NewFile::partitionValues).distinct().toList();
         // A repeated load finds its own keys, and commits nothing.
-        boolean isRepeated = !table.isTemporary() &&  context.getTransaction().isRepeated(committedSnapshot);
+        boolean isRepeated = !table.isTemporary() && context.getTransaction().isRepeated(committedSnapshot);
         boolean isUpsert = source == KeySource.UPSERTED;
         if (!isRepeated) {
-            KeyQueries queries = new KeyQueries(context, context.getScopes().createScope(committedSnapshot), table, key);
+            KeyQueries queries =
+                    new KeyQueries(context, context.getScopes().createScope(committedSnapshot), table, key);
             List<DataFile> newFiles = table.findFilesById(Plans.mapList(addedFiles, NewFile::fileId));
-            queries.findDuplicate(isUpsert ? newFiles : table.findPartitionFiles(new PartitionSelection.Listed(partitions)), newFiles).ifPresent(values -> {
-                throw isUpsert ? createRepeatedRowError() : createDuplicateError(queries, values);
-            });
+            queries.findDuplicate(
+                            isUpsert ? newFiles : table.findPartitionFiles(new PartitionSelection.Listed(partitions)),
+                            newFiles)
+                    .ifPresent(values -> {
+                        throw isUpsert ? createRepeatedRowError() : createDuplicateError(queries, values);
+                    });
         }
         if (committedSnapshot.findTable(tableId).isPresent()) {
-            pending.getKeyAdditions().add(new KeyAddition(tableId, partitions, isRepeated ? null : committedSnapshot.getWriteHorizon(), isUpsert, pending.getChanges().size()));
+            pending.getKeyAdditions()
+                    .add(new KeyAddition(
+                            tableId,
+                            partitions,
+                            isRepeated ? null : committedSnapshot.getWriteHorizon(),
+                            isUpsert,
+                            pending.getChanges().size()));
         }
     }
 
     private void checkAdditions(int tableId, List<KeyAddition> additions, Consumer<List<Change>> rebaser) {
-        List<List<Object>> partitions = additions.stream().flatMap(addition -> addition.partitions().stream()).distinct().toList();
+        List<List<Object>> partitions = additions.stream()
+                .flatMap(addition -> addition.partitions().stream())
+                .distinct()
+                .toList();
         PartitionSelection selection = new PartitionSelection.Listed(partitions);
         MetadataSnapshot latest = new FileLocker(context).lockKeys(tableId, partitions);
-        List<DataFile> committedFiles = latest.findTable(tableId).map(table -> table.findPartitionFiles(selection)).orElse(List.of());
-        boolean isChecked = additions.stream().map(KeyAddition::checkedHorizon).distinct()
-                .allMatch(horizon -> horizon != null && committedFiles.stream().allMatch(file -> horizon.includesFile(file.getContentId())));
+        List<DataFile> committedFiles = latest.findTable(tableId)
+                .map(table -> table.findPartitionFiles(selection))
+                .orElse(List.of());
+        boolean isChecked = additions.stream()
+                .map(KeyAddition::checkedHorizon)
+                .distinct()
+                .allMatch(horizon -> horizon != null
+                        && committedFiles.stream().allMatch(file -> horizon.includesFile(file.getContentId())));
         if (isChecked || context.getTransaction().isRepeated(latest)) {
             return;
         }
         MetadataSnapshot result = context.getTransaction().getPendingChanges().previewCommit(latest, rebaser);
-        result.findTable(tableId).filter(table -> PrimaryKey.of(table).isDefined()).ifPresent(table -> {
-            KeyQueries queries = new KeyQueries(context, context.getScopes().createCommittedScope(result), table, PrimaryKey.of(table));
-            List<DataFile> files = table.findPartitionFiles(selection);
-            WriteHorizon horizon = latest.getWriteHorizon();
-            queries.findDuplicate(files, Plans.filterList(files, file -> !horizon.includesFile(file.getContentId()))).ifPresent(values -> {
-                throw additions.stream().anyMatch(KeyAddition::isUpsert)
-                        ? Conflicts.createConflict("the concurrent insertion of the same key into table \"" + table.getName() + "\"")
-                        : createDuplicateError(queries, values);
-            });
-        });
+        result.findTable(tableId)
+                .filter(table -> PrimaryKey.of(table).isDefined())
+                .ifPresent(table -> {
+                    KeyQueries queries = new KeyQueries(
+                            context, context.getScopes().createCommittedScope(result), table, PrimaryKey.of(table));
+                    List<DataFile> files = table.findPartitionFiles(selection);
+                    WriteHorizon horizon = latest.getWriteHorizon();
+                    queries.findDuplicate(
+                                    files, Plans.filterList(files, file -> !horizon.includesFile(file.getContentId())))
+                            .ifPresent(values -> {
+                                throw additions.stream().anyMatch(KeyAddition::isUpsert)
+                                        ? Conflicts.createConflict(
+                                                "the concurrent insertion of the same key into table \""
+                                                        + table.getName() + "\"")
+                                        : createDuplicateError(queries, values);
+                            });
+                });
     }
 
     private List<List<Object>> queryPartitions(SnapshotScope scope, TableMetadata table, AnalyzedQuery source) {
-        List<Expression.Column> columns = Plans.mapList(table.getPartitionKey(), column -> source.getResultColumns().get(table.getColumns().indexOf(column)));
+        List<Expression.Column> columns = Plans.mapList(
+                table.getPartitionKey(),
+                column -> source.getResultColumns().get(table.getColumns().indexOf(column)));
         List<DataType> types = Plans.mapList(columns, Expression.Column::type);
         PlanRunner runner = context.getRunner();
         List<List<Object>> partitions = new ArrayList<>();
-        try (QueryResult result = runner.runPlan(runner.createPlan(scope, Plans.createDistinct(source.root(), columns), columns), runner.getRunOptions(true, false))) {
-            result.rows().readBatches().forEachRemaining(batch -> IntStream.range(0, batch.rowCount()).forEach(row -> partitions.add(batch.getRow(types, row))));
+        try (QueryResult result = runner.runPlan(
+                runner.createPlan(scope, Plans.createDistinct(source.root(), columns), columns),
+                runner.getRunOptions(true, false))) {
+            result.rows()
+                    .readBatches()
+                    .forEachRemaining(batch -> IntStream.range(0, batch.rowCount())
+                            .forEach(row -> partitions.add(batch.getRow(types, row))));
         }
         return partitions;
     }
 
     private static NyalaException createDuplicateError(KeyQueries queries, List<Object> values) {
-        return new NyalaException(SqlState.UNIQUE_VIOLATION,
-                "duplicate key value violates unique constraint \"" + queries.key().name() + "\"" + queries.describeKey(values, "already exists"));
+        return new NyalaException(
+                SqlState.UNIQUE_VIOLATION,
+                "duplicate key value violates unique constraint \""
+                        + queries.key().name() + "\"" + queries.describeKey(values, "already exists"));
     }
 }

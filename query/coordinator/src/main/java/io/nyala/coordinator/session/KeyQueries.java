@@ -1,28 +1,29 @@
 package io.nyala.coordinator.session;
 
-import java.util.stream.IntStream;
-import io.nyala.optimizer.tree.Plans;
-import io.nyala.function.expression.ComparisonOperator;
-import io.nyala.function.expression.Expressions;
-import io.nyala.metadata.table.PrimaryKey;
-import java.util.stream.Collectors;
-import io.nyala.metadata.file.DataFile;
-import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.analyzer.query.TableScans;
-import io.nyala.runtime.attempt.QueryResult;
+import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.execution.write.TableWrites;
+import io.nyala.function.expression.ComparisonOperator;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expressions;
+import io.nyala.function.text.TextFormat;
 import io.nyala.metadata.access.Privilege;
-import java.util.List;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.PrimaryKey;
+import io.nyala.optimizer.planner.QueryPlanner;
+import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
-import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.vector.Batch;
-import java.util.Optional;
-import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.vector.type.DataType;
-import io.nyala.function.expression.Expression;
-import io.nyala.execution.write.TableWrites;
-import io.nyala.function.text.TextFormat;
-import io.nyala.metadata.column.Column;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * The queries that look for duplicate primary keys. They see the rows that policies hide, and do not count as reads of the
  * transaction.
@@ -33,15 +34,23 @@ record KeyQueries(StatementContext context, SnapshotScope scope, TableMetadata t
 
     /** Returns a key that occurs in newFiles, and more than once in files, which include newFiles. */
     Optional<List<Object>> findDuplicate(List<DataFile> files, List<DataFile> newFiles) {
-        if (newFiles.isEmpty() || files.stream().mapToLong(DataFile::getLiveRowCount).sum() < 2) {
+        if (newFiles.isEmpty()
+                || files.stream().mapToLong(DataFile::getLiveRowCount).sum() < 2) {
             return Optional.empty();
         }
         Keys keys = scanKeys(files);
         Expression.Column count = scope.columnAllocator().allocateColumn("count", DataType.BIGINT);
         PlanNode groups = new PlanNode.Aggregate(
                 files.size() == newFiles.size() ? keys.root : selectMatches(keys, scanKeys(newFiles)),
-                keys.columns, List.of(Plans.createAggregateCall("count", List.of(), null, count)), PlanNode.AggregateStep.SINGLE);
-        return findAny(new PlanNode.Filter(groups, new Expression.Comparison(ComparisonOperator.GREATER, count, new Expression.Literal(1L, DataType.BIGINT))), keys.columns);
+                keys.columns,
+                List.of(Plans.createAggregateCall("count", List.of(), null, count)),
+                PlanNode.AggregateStep.SINGLE);
+        return findAny(
+                new PlanNode.Filter(
+                        groups,
+                        new Expression.Comparison(
+                                ComparisonOperator.GREATER, count, new Expression.Literal(1L, DataType.BIGINT))),
+                keys.columns);
     }
 
     /** Returns the key of one of rows, which have all columns of the table, that occurs in files. */
@@ -50,8 +59,14 @@ record KeyQueries(StatementContext context, SnapshotScope scope, TableMetadata t
             return Optional.empty();
         }
         Keys keys = scanKeys(files);
-        PlanNode values = TableWrites.createScan(table, List.of(Batch.fromRows(Plans.mapList(table.getColumns(), Column::type), rows)), rows.size(), scope.columnAllocator());
-        return findAny(selectMatches(keys, new Keys(values, key.selectValues(table, values.getOutputColumns()))), keys.columns);
+        PlanNode values = TableWrites.createScan(
+                table,
+                List.of(Batch.fromRows(Plans.mapList(table.getColumns(), Column::type), rows)),
+                rows.size(),
+                scope.columnAllocator());
+        return findAny(
+                selectMatches(keys, new Keys(values, key.selectValues(table, values.getOutputColumns()))),
+                keys.columns);
     }
 
     /** Returns a key with a NULL. */
@@ -60,40 +75,60 @@ record KeyQueries(StatementContext context, SnapshotScope scope, TableMetadata t
             return Optional.empty();
         }
         Keys keys = scanKeys(files);
-        Expression isComplete = Expressions.combineConjuncts(Plans.mapList(keys.columns, column -> new Expression.Not(new Expression.IsNull(column))));
+        Expression isComplete = Expressions.combineConjuncts(
+                Plans.mapList(keys.columns, column -> new Expression.Not(new Expression.IsNull(column))));
         return findAny(new PlanNode.Filter(keys.root, new Expression.Not(isComplete)), keys.columns);
     }
 
     /** Returns the text of an error about values, which is empty unless the role may read them. */
     String describeKey(List<Object> values, String predicate) {
-        if (scope.catalog().isRestrictedByPolicies(table) || !scope.getSnapshot().hasPrivilege(scope.catalog().getRole().id(), table.getId(), Privilege.SELECT)) {
+        if (scope.catalog().isRestrictedByPolicies(table)
+                || !scope.getSnapshot().hasPrivilege(scope.catalog().getRole().id(), table.getId(), Privilege.SELECT)) {
             return "";
         }
         List<Column> columns = key.listColumns(table);
-        return ": key (%s)=(%s) %s".formatted(
-                String.join(", ", Plans.mapList(columns, Column::name)),
-                IntStream.range(0, columns.size()).mapToObj(index -> TextFormat.formatValue(columns.get(index).type(), values.get(index), scope.evaluationContext())).collect(Collectors.joining(", ")),
-                predicate);
+        return ": key (%s)=(%s) %s"
+                .formatted(
+                        String.join(", ", Plans.mapList(columns, Column::name)),
+                        IntStream.range(0, columns.size())
+                                .mapToObj(index -> TextFormat.formatValue(
+                                        columns.get(index).type(), values.get(index), scope.evaluationContext()))
+                                .collect(Collectors.joining(", ")),
+                        predicate);
     }
 
     private Keys scanKeys(List<DataFile> files) {
         PlanNode.TableScan scan = TableScans.createScanWithRowIds(table, scope.columnAllocator());
         return new Keys(
-                files.size() == table.getStatistics().fileCount() ? scan : TableScans.selectFiles(scan, scan.outputs().get(table.getColumns().size()), Plans.mapList(files, DataFile::fileId)),
+                files.size() == table.getStatistics().fileCount()
+                        ? scan
+                        : TableScans.selectFiles(
+                                scan,
+                                scan.outputs().get(table.getColumns().size()),
+                                Plans.mapList(files, DataFile::fileId)),
                 key.selectValues(table, scan.outputs()));
     }
 
     private static PlanNode selectMatches(Keys keys, Keys searchedKeys) {
-        return Plans.createJoin(JoinKind.SEMI, keys.root, searchedKeys.root, IntStream.range(0, keys.columns.size())
-                .<Expression>mapToObj(index -> new Expression.Comparison(ComparisonOperator.EQUAL, keys.columns.get(index), searchedKeys.columns.get(index))).toList());
+        return Plans.createJoin(
+                JoinKind.SEMI,
+                keys.root,
+                searchedKeys.root,
+                IntStream.range(0, keys.columns.size())
+                        .<Expression>mapToObj(index -> new Expression.Comparison(
+                                ComparisonOperator.EQUAL, keys.columns.get(index), searchedKeys.columns.get(index)))
+                        .toList());
     }
 
     private Optional<List<Object>> findAny(PlanNode rows, List<Expression.Column> columns) {
         PlanNode root = new PlanNode.Limit(rows, 0, 1);
         PlanRunner runner = context.getRunner();
-        try (QueryResult result = runner.runQuery(scope, QueryPlanner.planQuery(root, columns, runner.createPlanningContext(scope)), root)) {
-            return IntStream.range(0, result.rows().getBatchCount()).mapToObj(result.rows()::readBatch)
-                    .filter(batch -> batch.rowCount() > 0).findFirst()
+        try (QueryResult result = runner.runQuery(
+                scope, QueryPlanner.planQuery(root, columns, runner.createPlanningContext(scope)), root)) {
+            return IntStream.range(0, result.rows().getBatchCount())
+                    .mapToObj(result.rows()::readBatch)
+                    .filter(batch -> batch.rowCount() > 0)
+                    .findFirst()
                     .map(batch -> batch.getRow(Plans.mapList(columns, Expression.Column::type), 0));
         }
     }

@@ -1,7 +1,7 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.analyzer.context.Parameters;
+import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.InternalChannel;
 import io.nyala.metadata.access.Role;
 import io.nyala.parser.ast.Statement;
@@ -22,11 +22,11 @@ public final class MaintenanceTransaction {
             throw new IllegalStateException("a maintenance transaction runs no SQL");
         };
         return new ProtocolSession(services, commandFactory, administrator, Map.of(), channel);
-}
+    }
 
-/** Commits what statement adds to its context. */
-public static void runStatement(SessionServices services, Consumer<StatementContext> statement) {
-try (ProtocolSession client = openSession(services, new InternalChannel())) {
+    /** Commits what statement adds to its context. */
+    public static void runStatement(SessionServices services, Consumer<StatementContext> statement) {
+        try (ProtocolSession client = openSession(services, new InternalChannel())) {
             StatementContext context = new StatementContext(client.getSession(), "", Parameters.NONE);
             try {
                 statement.accept(context);

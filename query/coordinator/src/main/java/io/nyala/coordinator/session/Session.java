@@ -1,6 +1,5 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.coordinator.transaction.Producer;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -10,6 +9,7 @@ import io.nyala.coordinator.system.CatalogView;
 import io.nyala.coordinator.transaction.CatalogCalls;
 import io.nyala.coordinator.transaction.CommitClients;
 import io.nyala.coordinator.transaction.Committer;
+import io.nyala.coordinator.transaction.Producer;
 import io.nyala.coordinator.transaction.TemporarySchema;
 import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.metadata.CommitResult;
@@ -39,7 +39,7 @@ public final class Session {
     private final SessionFence fence;
     private final CatalogCalls catalogCalls;
     private final Committer committer;
-private final Producer producer;
+    private final Producer producer;
     private final SessionMemory memory;
     private final TemporarySchema temporarySchema;
     private final Cancellation cancellation = new Cancellation();
@@ -69,7 +69,7 @@ private final Producer producer;
         memory = new SessionMemory(services.memory());
         settings = new SessionSettings(role.name(), role.superuser(), startupSettings);
         producer = new Producer(settings, roleId);
-fence = new SessionFence(services.metadata(), settings, roleId);
+        fence = new SessionFence(services.metadata(), settings, roleId);
         catalogCalls = new CatalogCalls(
                 services.metadata(),
                 () -> settings.isEnabled(Setting.SYNC_MODE),
@@ -170,15 +170,15 @@ fence = new SessionFence(services.metadata(), settings, roleId);
             if (current.hasChanges()) {
                 cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT), resourceGroup);
                 context.getTrackedQuery();
-}
-if (current.getLabels().hasPermanentWrite()) {
-producer.createRecord(services.metadata().getSnapshot()).ifPresent(current.getSequenceRecords()::add);
-}
-services.appendBatcher().commitTransaction(context, () -> commitAlone(context));
-settings.clearLocalValues();
-if (!current.getSequenceRecords().isEmpty()) {
-producer.resetSequence();
-}
+            }
+            if (current.getLabels().hasPermanentWrite()) {
+                producer.createRecord(services.metadata().getSnapshot()).ifPresent(current.getSequenceRecords()::add);
+            }
+            services.appendBatcher().commitTransaction(context, () -> commitAlone(context));
+            settings.clearLocalValues();
+            if (!current.getSequenceRecords().isEmpty()) {
+                producer.resetSequence();
+            }
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
             NyalaException error = qualifyError(NyalaException.from(e));
             context.finishStatement(error);
@@ -193,25 +193,27 @@ producer.resetSequence();
     }
 
     /** Writes the buffered rows, and sends the transaction as a catalog commit of its own. */
-Optional<CommitResult> commitAlone(StatementContext context) {
-Transaction current = getTransaction();
-                context.flushRows();
-            CompactionReversal reversal = CompactionReversal.writeCopies(context);
-new KeyChecker(context).checkCommit(reversal::rebaseChanges);
-            isCommitUnreported = !current.getWriteQueryIds().isEmpty();
-            List<CatalogObject> derivedObjects = DerivedDataWait.listCreatedObjects(
-                    current.getPendingChanges().getChanges());
-            Optional<CommitResult> result = committer.commitTransaction(current, reversal::rebaseChanges);
-            
-            result.ifPresent(this::recordCommit);
-            result.ifPresent(commit -> DerivedDataWait.waitUntilBuilt(this, derivedObjects, commit.version()));
-return result;
-}
+    Optional<CommitResult> commitAlone(StatementContext context) {
+        Transaction current = getTransaction();
+        context.flushRows();
+        CompactionReversal reversal = CompactionReversal.writeCopies(context);
+        new KeyChecker(context).checkCommit(reversal::rebaseChanges);
+        isCommitUnreported = !current.getWriteQueryIds().isEmpty();
+        List<CatalogObject> derivedObjects =
+                DerivedDataWait.listCreatedObjects(current.getPendingChanges().getChanges());
+        Optional<CommitResult> result = committer.commitTransaction(current, reversal::rebaseChanges);
 
-/** Records that another session may send a commit with this one's rows. */
-void markCommitUnreported() { isCommitUnreported = true; }
+        result.ifPresent(this::recordCommit);
+        result.ifPresent(commit -> DerivedDataWait.waitUntilBuilt(this, derivedObjects, commit.version()));
+        return result;
+    }
 
-/** Commits as part of the last statement, whose row of the query history then has the commit's time and outcome. */
+    /** Records that another session may send a commit with this one's rows. */
+    void markCommitUnreported() {
+        isCommitUnreported = true;
+    }
+
+    /** Commits as part of the last statement, whose row of the query history then has the commit's time and outcome. */
     void commitImplicitly() {
         StatementContext statement = Objects.requireNonNullElseGet(
                 uncommittedStatement, () -> new StatementContext(this, "", Parameters.NONE));
@@ -350,7 +352,8 @@ void markCommitUnreported() { isCommitUnreported = true; }
     private void recordCommit(CommitResult result) {
         fence.recordVersion(result.version());
         if (result.duplicateLabel()) {
-            sendNotice(Notice.ofInformation("the %s has already been committed, skipping this transaction".formatted(getTransaction().getSequenceRecords().isEmpty() ? "load label" : "producer sequence")));
+            sendNotice(Notice.ofInformation("the %s has already been committed, skipping this transaction"
+                    .formatted(getTransaction().getSequenceRecords().isEmpty() ? "load label" : "producer sequence")));
         }
     }
 

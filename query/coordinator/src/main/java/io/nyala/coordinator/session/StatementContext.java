@@ -167,22 +167,23 @@ public final class StatementContext {
 
     /** Validates changes and adds them to the transaction. A later getScope includes them. */
     public void addChanges(List<? extends Change> changes) {
-addChanges(changes, KeyChecker.KeySource.UNKNOWN);
-}
+        addChanges(changes, KeyChecker.KeySource.UNKNOWN);
+    }
 
-public void addChanges(List<? extends Change> changes, KeyChecker.KeySource keySource) {
+    public void addChanges(List<? extends Change> changes, KeyChecker.KeySource keySource) {
         scopes.findScope()
                 .ifPresent(
                         scope -> changes.forEach(change -> ExternalTargets.checkChange(scope.getSnapshot(), change)));
-        new KeyChecker(this).checkChanges(addToTransaction(changes), changes, keySource); }
+        new KeyChecker(this).checkChanges(addToTransaction(changes), changes, keySource);
+    }
 
     /** Like addChanges, and may also change the files and columns of an external table. */
     public void addRefreshChanges(List<? extends Change> changes) {
-addToTransaction(changes);
-}
+        addToTransaction(changes);
+    }
 
-/** Returns the committed snapshot against which changes were validated. */
-private MetadataSnapshot addToTransaction(List<? extends Change> changes) {
+    /** Returns the committed snapshot against which changes were validated. */
+    private MetadataSnapshot addToTransaction(List<? extends Change> changes) {
         MetadataSnapshot snapshot =
                 scopes.findScope().map(SnapshotScope::committedSnapshot).orElseGet(scopes::getUnfencedSnapshot);
         Supplier<MetadataSnapshot> changedSnapshot =
@@ -211,7 +212,7 @@ private MetadataSnapshot addToTransaction(List<? extends Change> changes) {
                 changes.stream().map(ChangeTargets::getObjectId).toList();
         recordTables(snapshot, targetIds);
         scopes.findScope().ifPresent(scope -> recordTables(scope.getSnapshot(), targetIds));
-return snapshot;
+        return snapshot;
     }
 
     public void addChange(Change change) {
@@ -256,10 +257,10 @@ return snapshot;
         MetadataSnapshot committedSnapshot = scopes.findScope().orElseThrow().committedSnapshot();
         recordTables(scopes.findScope().orElseThrow().getSnapshot(), List.of(table.getId()));
         InsertBuffer buffer = buffers.computeIfAbsent(table.getId(), _ -> new InsertBuffer(table, committedSnapshot));
-if (getTransaction().isBlock()) {
-new KeyChecker(this).checkBufferedRows(scopes.findScope().orElseThrow(), buffer, rows);
-}
-rows.forEach(buffer::addRow);
+        if (getTransaction().isBlock()) {
+            new KeyChecker(this).checkBufferedRows(scopes.findScope().orElseThrow(), buffer, rows);
+        }
+        rows.forEach(buffer::addRow);
         if (buffers.values().stream().mapToLong(InsertBuffer::getByteCount).sum() > MAX_BUFFERED_BYTES
                 || session.isOverMemoryQuota()) {
             flushRows();

@@ -9,10 +9,8 @@ import io.nyala.coordinator.transaction.TemporarySchema;
 import io.nyala.execution.write.TableWrites;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.function.expression.Expression;
-import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.plan.PlanNode;
@@ -23,8 +21,6 @@ import io.nyala.runtime.setting.ByteSizes;
 import io.nyala.runtime.setting.GroupOption;
 import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.vector.Batch;
-import io.nyala.vector.type.DataType;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Plans and runs the write of rows to one table, and adds the new files to the session's transaction. */
@@ -99,11 +95,6 @@ public final class TableWriteRunner {
         }
     }
 
-
-
-
-
-
     private void checkTemporaryBytes(WriteResult result) {
         ResourceGroup group = context.getSession().getResourceGroup();
         if (!table.isTemporary()
@@ -130,5 +121,4 @@ public final class TableWriteRunner {
                                     group.describeLimit(GroupOption.MAX_TEMPORARY_BYTES)));
         }
     }
-
 }

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.system;
 
-import io.nyala.metadata.state.ProducerSequences;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.format.PgTypes;
@@ -8,6 +7,7 @@ import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.LoadLabels;
+import io.nyala.metadata.state.ProducerSequences;
 import io.nyala.parser.Keywords;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
@@ -93,8 +93,11 @@ record CatalogFunctions(CatalogView catalog) {
             case "pg_get_userbyid" -> catalog.getRoleName((int) oid);
             case "pg_table_is_visible" ->
                 catalog.findAnyRelation(oid).map(catalog::isVisible).orElse(null);
-            case "pg_get_constraintdef" -> catalog.findAnyRelation(oid).map(ConstraintTables::formatDefinition).orElse(null);
-case "pg_type_is_visible" -> PgTypes.findType(oid).map(_ -> true).orElse(null);
+            case "pg_get_constraintdef" ->
+                catalog.findAnyRelation(oid)
+                        .map(ConstraintTables::formatDefinition)
+                        .orElse(null);
+            case "pg_type_is_visible" -> PgTypes.findType(oid).map(_ -> true).orElse(null);
             case "pg_get_viewdef" ->
                 catalog.findAnyRelation(oid)
                         .map(relation -> relation.formatViewStatement(catalog))
@@ -146,8 +149,14 @@ case "pg_type_is_visible" -> PgTypes.findType(oid).map(_ -> true).orElse(null);
                         .orElse(null);
             case "pg_get_viewdef" -> names.getRelation(text).formatViewStatement(catalog);
             case "pg_database_size" -> getDatabaseSize();
-            case "producer_sequence" -> ProducerSequences.findSequence(catalog.getSnapshot(), catalog.getSessionRole().id(), text).stream().boxed().findFirst().orElse(null);
-case "current_setting" ->
+            case "producer_sequence" ->
+                ProducerSequences.findSequence(
+                                catalog.getSnapshot(), catalog.getSessionRole().id(), text)
+                        .stream()
+                        .boxed()
+                        .findFirst()
+                        .orElse(null);
+            case "current_setting" ->
                 Objects.equals(arguments.getLast(), true)
                                 && settings.findValue(text).isEmpty()
                         ? null

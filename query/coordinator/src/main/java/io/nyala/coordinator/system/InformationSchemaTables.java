@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** The views of information_schema. They list only the relations on which the role has a privilege. */
 final class InformationSchemaTables {
     private static final String CONSTRAINT_COLUMNS = "constraint_catalog constraint_schema constraint_name name, ";
-    
 
     private record TableGrant(CatalogRelation relation, Grant grant) {}
 

@@ -1,8 +1,5 @@
 package io.nyala.coordinator.system;
 
-import io.nyala.metadata.table.Retention;
-import io.nyala.metadata.table.PrimaryKey;
-import java.util.ArrayList;
 import io.nyala.coordinator.format.PgTypes;
 import io.nyala.coordinator.system.CatalogRelation.Attribute;
 import io.nyala.function.text.SqlQuoting;
@@ -10,9 +7,12 @@ import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.PrimaryKey;
+import io.nyala.metadata.table.Retention;
 import io.nyala.storage.layout.SortOrder;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -103,11 +103,11 @@ final class PgRelationTables {
             return null;
         }
         PrimaryKey key = PrimaryKey.of(table);
-List<String> options = Stream.of(
+        List<String> options = Stream.of(
                         Map.entry("partitioned_by=", table.getPartitionKey()),
                         Map.entry("sort_by=", SortOrder.of(table).findColumns(table.getColumns())),
                         Map.entry("primary_key=", key.listColumns(table)),
-Map.entry(
+                        Map.entry(
                                 NESTED_TYPES_OPTION,
                                 table.getColumns().stream()
                                         .filter(PgRelationTables::isListedAsJson)
@@ -118,9 +118,11 @@ Map.entry(
                                 + (option.getKey().equals(NESTED_TYPES_OPTION) ? " " + column.type() : ""))
                         .collect(Collectors.joining(",", option.getKey(), "")))
                 .collect(Collectors.toCollection(ArrayList::new));
-if (key.isDefined()) { options.add("primary_key_name=" + SqlQuoting.quoteIdentifier(key.name())); }
-Retention.findFor(table).ifPresent(retention -> options.add("retention=" + retention.text()));
-return options.isEmpty() ? null : options;
+        if (key.isDefined()) {
+            options.add("primary_key_name=" + SqlQuoting.quoteIdentifier(key.name()));
+        }
+        Retention.findFor(table).ifPresent(retention -> options.add("retention=" + retention.text()));
+        return options.isEmpty() ? null : options;
     }
 
     private static SystemTable<Attribute> defineAttribute() {

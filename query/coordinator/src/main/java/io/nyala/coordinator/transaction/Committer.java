@@ -85,11 +85,12 @@ public record Committer(
             request.add(new Change.RecordTime(Transaction.getNowMicros()));
         }
         List<Change> labelChanges = labels.listChanges();
-if (!labelChanges.isEmpty() && !transaction.getSequenceRecords().isEmpty()) {
-throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "a transaction cannot have both load_label and producer_sequence");
-}
-request.addAll(labelChanges);
-request.addAll(transaction.getSequenceRecords());
+        if (!labelChanges.isEmpty() && !transaction.getSequenceRecords().isEmpty()) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "a transaction cannot have both load_label and producer_sequence");
+        }
+        request.addAll(labelChanges);
+        request.addAll(transaction.getSequenceRecords());
         // A write that changes nothing may owe that to a commit which the witnesses lack, so it waits for them too.
         if (request.isEmpty() && !transaction.getLabels().hasPermanentWrite()) {
             return Optional.empty();

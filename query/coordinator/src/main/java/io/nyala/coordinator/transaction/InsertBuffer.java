@@ -1,16 +1,16 @@
 package io.nyala.coordinator.transaction;
 
-import java.util.Set;
-import java.util.TreeSet;
-import io.nyala.vector.Values;
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.vector.Batch;
+import io.nyala.vector.Values;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Rows that INSERT ... VALUES statements have added to one table, and that are not yet in a file. */
 public final class InsertBuffer {
@@ -20,7 +20,7 @@ public final class InsertBuffer {
     private final List<Batch> batches = new ArrayList<>();
     private final List<List<Object>> openRows = new ArrayList<>();
     private final Set<List<Object>> keys = new TreeSet<>(Values::compareLists);
-private long byteCount;
+    private long byteCount;
 
     /** @param committedSnapshot the snapshot on which the first of the statements was analyzed */
     public InsertBuffer(TableMetadata table, MetadataSnapshot committedSnapshot) {
@@ -35,7 +35,7 @@ private long byteCount;
         copy.batches.addAll(batches);
         copy.openRows.addAll(openRows);
         copy.keys.addAll(keys);
-copy.byteCount = byteCount;
+        copy.byteCount = byteCount;
         return copy;
     }
 
@@ -52,9 +52,11 @@ copy.byteCount = byteCount;
     }
 
     /** Returns false if a buffered row already has the primary key values. */
-public boolean addKey(List<Object> values) { return keys.add(values); }
+    public boolean addKey(List<Object> values) {
+        return keys.add(values);
+    }
 
-public void addRow(List<Object> row) {
+    public void addRow(List<Object> row) {
         openRows.add(row);
         for (Object value : row) {
             byteCount += switch (value) {
@@ -70,12 +72,12 @@ public void addRow(List<Object> row) {
     }
 
     /** @param other has the same columns, and is not modified */
-public void addRows(InsertBuffer other) {
-batches.addAll(other.batches);
-other.openRows.forEach(this::addRow);
-}
+    public void addRows(InsertBuffer other) {
+        batches.addAll(other.batches);
+        other.openRows.forEach(this::addRow);
+    }
 
-public List<Batch> getBatches() {
+    public List<Batch> getBatches() {
         closeBatch();
         return batches;
     }

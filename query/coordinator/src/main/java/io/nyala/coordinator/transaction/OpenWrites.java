@@ -39,9 +39,11 @@ public final class OpenWrites {
         return lockWriteId;
     }
 
-    public boolean ownsLocksOf(long writeId) { return writeId == lockWriteId && writeIds.contains(writeId); }
+    public boolean ownsLocksOf(long writeId) {
+        return writeId == lockWriteId && writeIds.contains(writeId);
+    }
 
-public int getCount() {
+    public int getCount() {
         return writeIds.size();
     }
 

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.transaction;
 
-import java.util.function.Consumer;
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.coordinator.conflict.ActingRoles;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ public final class PendingChanges {
     private final BitSet temporaryChangeIndexes = new BitSet();
     private final Map<Integer, InsertBuffer> insertBuffers = new LinkedHashMap<>();
     private final List<KeyAddition> keyAdditions = new ArrayList<>();
-private final ReadSet readSet = new ReadSet();
+    private final ReadSet readSet = new ReadSet();
 
     /** Each key is the index of the first change of the record's statement. */
     private final NavigableMap<Integer, AuditRecord.Builder> auditRecords = new TreeMap<>();
@@ -64,16 +64,19 @@ private final ReadSet readSet = new ReadSet();
         return insertBuffers;
     }
 
-    public List<KeyAddition> getKeyAdditions() { return keyAdditions; }
+    public List<KeyAddition> getKeyAdditions() {
+        return keyAdditions;
+    }
 
-/** Returns latestSnapshot as the commit would leave it, or throws the commit's conflict. */
-public MetadataSnapshot previewCommit(MetadataSnapshot latestSnapshot, Consumer<List<Change>> rebaser) {
-List<Change> permanentChanges = new ArrayList<>(listPermanentChanges());
-rebaser.accept(permanentChanges);
-return latestSnapshot.withUncommitted(Stream.concat(streamVerifications(false), permanentChanges.stream()).toList());
-}
+    /** Returns latestSnapshot as the commit would leave it, or throws the commit's conflict. */
+    public MetadataSnapshot previewCommit(MetadataSnapshot latestSnapshot, Consumer<List<Change>> rebaser) {
+        List<Change> permanentChanges = new ArrayList<>(listPermanentChanges());
+        rebaser.accept(permanentChanges);
+        return latestSnapshot.withUncommitted(Stream.concat(streamVerifications(false), permanentChanges.stream())
+                .toList());
+    }
 
-public void createTemporarySchema() {
+    public void createTemporarySchema() {
         if (!temporarySchema.isCreated()) {
             temporarySchema.createSchema();
             changedSnapshot = null;
@@ -200,7 +203,7 @@ public void createTemporarySchema() {
         changes.subList(mark.changeCount(), changes.size()).clear();
         auditRecords.tailMap(mark.changeCount()).clear();
         insertBuffers.clear();
-keyAdditions.removeIf(addition -> addition.changeCount() > mark.changeCount());
+        keyAdditions.removeIf(addition -> addition.changeCount() > mark.changeCount());
         changedSnapshot = null;
         readSet.discardAfter(mark.readSetMark());
         labels.truncate(mark.statementCount());

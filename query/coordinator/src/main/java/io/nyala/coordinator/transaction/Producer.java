@@ -1,14 +1,15 @@
 package io.nyala.coordinator.transaction;
 
-import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.runtime.setting.Setting;
+import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
-import java.util.Optional;
-import io.nyala.runtime.setting.SessionSettings;
-import io.nyala.common.NyalaException;
-import io.nyala.metadata.state.ProducerSequences;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.format.Feature;
+import io.nyala.metadata.state.ProducerSequences;
+import io.nyala.runtime.setting.SessionSettings;
+import io.nyala.runtime.setting.Setting;
+import java.util.Optional;
+
 /** A session's settings producer_id and producer_sequence. */
 public record Producer(SessionSettings settings, int sessionRoleId) {
     private static final int MAX_ID_LENGTH = 128;
@@ -16,7 +17,9 @@ public record Producer(SessionSettings settings, int sessionRoleId) {
 
     /** Whether the commit of the current transaction will be skipped. */
     public boolean isRepeated(MetadataSnapshot snapshot) {
-        return findRecord().filter(record -> record.sequence() != NO_SEQUENCE && ProducerSequences.isRepeated(snapshot, record)).isPresent();
+        return findRecord()
+                .filter(record -> record.sequence() != NO_SEQUENCE && ProducerSequences.isRepeated(snapshot, record))
+                .isPresent();
     }
 
     /** Returns the change with which a transaction that writes records its number. Throws if the settings are incomplete. */
@@ -25,10 +28,13 @@ public record Producer(SessionSettings settings, int sessionRoleId) {
         result.ifPresent(record -> {
             snapshot.checkFeature(Feature.STREAMING_APPENDS, "producer_id");
             if (record.producerId().isEmpty() || record.sequence() == NO_SEQUENCE) {
-                throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "a write needs both producer_id and producer_sequence, or neither")
+                throw new NyalaException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "a write needs both producer_id and producer_sequence, or neither")
                         .withHint("Nothing was changed. Set producer_sequence for each transaction.");
             } else if (record.producerId().length() > MAX_ID_LENGTH) {
-                throw new NyalaException(SqlState.INVALID_PARAMETER_VALUE, "producer_id has more than " + MAX_ID_LENGTH + " characters");
+                throw new NyalaException(
+                        SqlState.INVALID_PARAMETER_VALUE, "producer_id has more than " + MAX_ID_LENGTH + " characters");
             }
         });
         return result;
@@ -44,6 +50,8 @@ public record Producer(SessionSettings settings, int sessionRoleId) {
     private Optional<Change.RecordSequence> findRecord() {
         String producerId = settings.getValue(Setting.PRODUCER_ID);
         long sequence = settings.getInteger(Setting.PRODUCER_SEQUENCE);
-        return producerId.isEmpty() && sequence == NO_SEQUENCE ? Optional.empty() : Optional.of(new Change.RecordSequence(sessionRoleId, producerId, sequence));
+        return producerId.isEmpty() && sequence == NO_SEQUENCE
+                ? Optional.empty()
+                : Optional.of(new Change.RecordSequence(sessionRoleId, producerId, sequence));
     }
 }

@@ -1,7 +1,5 @@
 package io.nyala.coordinator.transaction;
 
-import io.nyala.metadata.Change;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.common.NyalaException;
@@ -9,6 +7,7 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.label.TransactionLabels;
 import io.nyala.coordinator.label.WriteStatement;
 import io.nyala.coordinator.transaction.SavepointStack.Savepoint;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.TableMetadata;
@@ -18,6 +17,7 @@ import io.nyala.runtime.setting.Setting;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
@@ -29,8 +29,8 @@ public final class Transaction {
     private final SessionSettings settings;
     private final SessionSettings.State initialSettings;
     private final long startMicros;
-private final Producer producer;
-private final List<Change.RecordSequence> sequenceRecords = new ArrayList<>();
+    private final Producer producer;
+    private final List<Change.RecordSequence> sequenceRecords = new ArrayList<>();
     private final TransactionLabels labels = new TransactionLabels();
     private final PendingChanges pendingChanges;
     private final OpenWrites openWrites;
@@ -48,8 +48,12 @@ private final List<Change.RecordSequence> sequenceRecords = new ArrayList<>();
     private @Nullable MetadataSnapshot statementSnapshot;
 
     public Transaction(
-            MetadataService metadata, SessionSettings settings, TemporarySchema temporarySchema, Producer producer, long startMicros) {
-this.producer = producer;
+            MetadataService metadata,
+            SessionSettings settings,
+            TemporarySchema temporarySchema,
+            Producer producer,
+            long startMicros) {
+        this.producer = producer;
         this.settings = settings;
         this.startMicros = startMicros;
         initialSettings = settings.getState();
@@ -106,13 +110,18 @@ this.producer = producer;
 
     /** Returns the row count to report for a write: 0 if snapshot has a label of this transaction, which then commits nothing. */
     public long getReportedRowCount(MetadataSnapshot snapshot, long writtenRowCount) {
-        return isRepeated(snapshot) ? 0 : writtenRowCount; }
+        return isRepeated(snapshot) ? 0 : writtenRowCount;
+    }
 
-/** Whether snapshot has a load label or the producer sequence of this transaction. */
-public boolean isRepeated(MetadataSnapshot snapshot) { return labels.isRepeated(snapshot) || (producer.isRepeated(snapshot) && labels.hasPermanentWrite()); }
+    /** Whether snapshot has a load label or the producer sequence of this transaction. */
+    public boolean isRepeated(MetadataSnapshot snapshot) {
+        return labels.isRepeated(snapshot) || (producer.isRepeated(snapshot) && labels.hasPermanentWrite());
+    }
 
-/** Returns the list of the producer sequences that the commit records. */
-public List<Change.RecordSequence> getSequenceRecords() { return sequenceRecords; }
+    /** Returns the list of the producer sequences that the commit records. */
+    public List<Change.RecordSequence> getSequenceRecords() {
+        return sequenceRecords;
+    }
 
     /** The savepoint retains the rows that are still buffered, so the caller should have tried to flush them. */
     public void addSavepoint(String name, long portalSequence) {

@@ -265,9 +265,10 @@ class SessionVisibilityTest {
                 null,
                 null,
                 new QueryHistory(transport, null),
-                new AppendBatcher(), new AuditLog(),
+                new AppendBatcher(),
+                new AuditLog(),
                 WorkerMemory.createQuotas(new MemoryPool(1 << 20)),
-                0, 
+                0,
                 null);
         return new ProtocolSession(services, Commands::createCommand, ADMINISTRATOR, Map.of(), channel);
     }

@@ -104,7 +104,9 @@ final class SessionFunctionFamily {
         declareDelegate(
                 "has_load_label(regclass, text) bool",
                 "Whether a load with this label has been committed to the table.");
-declareDelegate("producer_sequence(text) int8", "The last committed number of a producer of the session's user, or NULL.");
+        declareDelegate(
+                "producer_sequence(text) int8",
+                "The last committed number of a producer of the session's user, or NULL.");
     }
 
     private static void declareCatalogLookups() {
@@ -163,7 +165,7 @@ declareDelegate("producer_sequence(text) int8", "The last committed number of a 
                 .markInfallible()
                 .evaluateRows(row -> row.getString(0));
         declareDelegate("pg_get_constraintdef(oid, bool?) text", "The definition of a primary key.");
-declareConstant("pg_get_ruledef pg_get_triggerdef(oid, bool?) text", absentObject, null);
+        declareConstant("pg_get_ruledef pg_get_triggerdef(oid, bool?) text", absentObject, null);
         declareConstant("pg_get_indexdef(oid, int4?, bool?) text", absentObject, null);
         declareConstant("pg_get_serial_sequence(text, text) text", absentObject, null);
         declareConstant(

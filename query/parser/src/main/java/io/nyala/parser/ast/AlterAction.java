@@ -18,14 +18,14 @@ public sealed interface AlterAction {
     record SetNotNull(String name, boolean isNotNull) implements AlterAction {}
 
     /** @param name null for the default */
-record AddPrimaryKey(@Nullable String name, List<String> columnNames) implements AlterAction {}
+    record AddPrimaryKey(@Nullable String name, List<String> columnNames) implements AlterAction {}
 
-record DropConstraint(String name, boolean ifExists) implements AlterAction {}
+    record DropConstraint(String name, boolean ifExists) implements AlterAction {}
 
-/** @param intervalText null to remove the option */
-record SetRetention(@Nullable String intervalText) implements AlterAction {}
+    /** @param intervalText null to remove the option */
+    record SetRetention(@Nullable String intervalText) implements AlterAction {}
 
-/** @param columnNames empty to remove the order */
+    /** @param columnNames empty to remove the order */
     record SortBy(List<String> columnNames) implements AlterAction {}
 
     record Rename(String newName) implements AlterAction {}

@@ -90,14 +90,24 @@ public sealed interface Statement {
             List<TableReference> sources,
             @Nullable SqlExpression condition,
             List<RowAction> actions,
-            List<Query.SelectItem> returning, @Nullable Upsert upsert) implements Statement {
-public boolean hasSource() { return !sources.isEmpty() || upsert != null; }
+            List<Query.SelectItem> returning,
+            @Nullable Upsert upsert)
+            implements Statement {
+        public boolean hasSource() {
+            return !sources.isEmpty() || upsert != null;
+        }
 
-/** Also for an upsert, which is analyzed as a MERGE on the primary key. */
-public boolean isMerge() { return command.equals("MERGE") || upsert != null; } }
+        /** Also for an upsert, which is analyzed as a MERGE on the primary key. */
+        public boolean isMerge() {
+            return command.equals("MERGE") || upsert != null;
+        }
+    }
 
-/** The source and the conflict target of INSERT ... ON CONFLICT. The target has keyColumnNames, a constraintName or neither. */
-record Upsert(Insert insert, List<String> keyColumnNames, @Nullable String constraintName) {}
+    /** The source and the conflict target of INSERT ... ON CONFLICT. The target has keyColumnNames, a constraintName or neither. */
+    record Upsert(
+            Insert insert,
+            List<String> keyColumnNames,
+            @Nullable String constraintName) {}
 
     record Explain(Statement statement, boolean isAnalyze, boolean isVerbose, boolean isJson) implements Statement {}
 
@@ -115,7 +125,13 @@ record Upsert(Insert insert, List<String> keyColumnNames, @Nullable String const
     record ColumnDefinition(String name, TypeName type, boolean isNotNull, int position) {}
 
     /** @param actions are applied to the new table */
-record CreateTable(QualifiedName name, boolean ifNotExists, List<ColumnDefinition> columns, List<String> partitionColumns, List<String> sortColumns, List<AlterAction> actions)
+    record CreateTable(
+            QualifiedName name,
+            boolean ifNotExists,
+            List<ColumnDefinition> columns,
+            List<String> partitionColumns,
+            List<String> sortColumns,
+            List<AlterAction> actions)
             implements Statement {}
 
     /** CREATE TABLE ... FROM FILES. An empty partitionColumns stands for the columns of the directories. */
@@ -146,7 +162,8 @@ record CreateTable(QualifiedName name, boolean ifNotExists, List<ColumnDefinitio
             QualifiedName name,
             boolean ifNotExists,
             QualifiedName source,
-            boolean includesComments, boolean includesIndexes,
+            boolean includesComments,
+            boolean includesIndexes,
             List<String> partitionColumns,
             List<String> sortColumns)
             implements Statement {}

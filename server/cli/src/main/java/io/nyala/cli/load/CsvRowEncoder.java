@@ -55,7 +55,7 @@ final class CsvRowEncoder {
                     directoryTexts.containsKey(column),
                     (String) directoryTexts.get(column)));
         }
-        table.recordInputColumns( column -> indexes.containsKey(column) || directoryTexts.containsKey(column));
+        table.recordInputColumns(column -> indexes.containsKey(column) || directoryTexts.containsKey(column));
         hasTypedField = sources.stream().anyMatch(source -> source.fieldIndex >= 0 && !source.isText);
     }
 

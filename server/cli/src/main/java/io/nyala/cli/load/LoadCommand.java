@@ -69,11 +69,15 @@ public final class LoadCommand implements Callable<Integer> {
             description = "With --create, the partition key. The default is the columns of column=value directories.")
     private List<String> partitionKey = List.of();
 
-@Option(names = "--primary-key", split = ",", paramLabel = "COLUMN", description = "With --create, the primary key. It must include the partition key.")
-private List<String> primaryKey = List.of();
+    @Option(
+            names = "--primary-key",
+            split = ",",
+            paramLabel = "COLUMN",
+            description = "With --create, the primary key. It must include the partition key.")
+    private List<String> primaryKey = List.of();
 
-@Option(names = "--upsert", description = "Updates the rows whose primary key exists, and inserts the others.")
-private boolean isUpsert;
+    @Option(names = "--upsert", description = "Updates the rows whose primary key exists, and inserts the others.")
+    private boolean isUpsert;
 
     @Option(
             names = "--exclude-column",
@@ -138,7 +142,8 @@ private boolean isUpsert;
                     shouldCreate && !hasTable(statement, sqlName) ? inferTable(files, sqlName, coverage) : null;
             // One snapshot for DESCRIBE and every COPY, so that a concurrent ALTER cannot give a name another meaning.
             // An upsert copies into a table of its own, and must see the rows that others commit meanwhile.
-statement.execute("BEGIN ISOLATION LEVEL %s; SET LOCAL TIME ZONE 'UTC'".formatted(isUpsert ? "READ COMMITTED" : "REPEATABLE READ"));
+            statement.execute("BEGIN ISOLATION LEVEL %s; SET LOCAL TIME ZONE 'UTC'"
+                    .formatted(isUpsert ? "READ COMMITTED" : "REPEATABLE READ"));
             if (!label.isEmpty()) {
                 statement.execute("SET LOCAL load_label = " + SqlQuoting.quoteLiteral(label));
             }
@@ -146,13 +151,19 @@ statement.execute("BEGIN ISOLATION LEVEL %s; SET LOCAL TIME ZONE 'UTC'".formatte
                 statement.execute(definition);
             }
             StagedUpsert upsert = isUpsert ? StagedUpsert.prepareStaging(statement, sqlName) : null;
-TargetTable table = new TargetTable(isUpsert ? StagedUpsert.STAGING_NAME : sqlName, TargetTable.describeColumns(connection, sqlName), coverage, allowsRounding);
+            TargetTable table = new TargetTable(
+                    isUpsert ? StagedUpsert.STAGING_NAME : sqlName,
+                    TargetTable.describeColumns(connection, sqlName),
+                    coverage,
+                    allowsRounding);
             long rowCount = sendFiles(connection, table, files, errorOutput);
             for (SQLWarning notice = connection.getWarnings(); notice != null; notice = notice.getNextWarning()) {
                 warnings.printWarning(String.valueOf(notice.getMessage()));
             }
-            if (upsert != null) { statement.execute(upsert.formatStatement(table)); }
-statement.execute("COMMIT");
+            if (upsert != null) {
+                statement.execute(upsert.formatStatement(table));
+            }
+            statement.execute("COMMIT");
             if (statement.getWarnings() != null) {
                 output.println("Nothing loaded: " + statement.getWarnings().getMessage());
                 return;
@@ -220,8 +231,12 @@ statement.execute("COMMIT");
                         : partitionKey.stream().map(Names::normalizeName))
                 .map(SqlQuoting::quoteIdentifier)
                 .collect(Collectors.joining(", "));
-        return "CREATE TABLE " + sqlName + " (" + columns + (primaryKey.isEmpty() ? "" : ", PRIMARY KEY (" + StagedUpsert.joinNames(primaryKey.stream().map(Names::normalizeName)) + ")") + ")"
-                + (key.isEmpty() ? "" : " PARTITIONED BY (" + key + ")");
+        return "CREATE TABLE " + sqlName + " (" + columns
+                + (primaryKey.isEmpty()
+                        ? ""
+                        : ", PRIMARY KEY ("
+                                + StagedUpsert.joinNames(primaryKey.stream().map(Names::normalizeName)) + ")")
+                + ")" + (key.isEmpty() ? "" : " PARTITIONED BY (" + key + ")");
     }
 
     private long sendFiles(Connection connection, TargetTable table, List<InputFile> files, PrintWriter progressOutput)
@@ -250,8 +265,7 @@ statement.execute("COMMIT");
             Set<Column> fileColumns = ColumnMatcher.matchColumns(
                             Objects.requireNonNull(file.parquetSchema()), table.columns(), table.coverage())
                     .keySet();
-            table.recordInputColumns(
-                            column -> fileColumns.contains(column) || directoryTexts.containsKey(column));
+            table.recordInputColumns(column -> fileColumns.contains(column) || directoryTexts.containsKey(column));
             List<PartitionPath.Assignment> assignments = directoryTexts.entrySet().stream()
                     .map(entry -> new PartitionPath.Assignment(entry.getKey().name(), (String) entry.getValue()))
                     .toList();

@@ -1,16 +1,17 @@
 package io.nyala.cli.load;
 
 import io.nyala.common.NyalaException;
-import java.util.ArrayList;
 import io.nyala.common.SqlState;
-import java.sql.SQLException;
-import java.util.List;
-import java.sql.ResultSet;
-import java.util.stream.Collectors;
 import io.nyala.function.text.SqlQuoting;
-import java.util.stream.Stream;
 import io.nyala.metadata.column.Column;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** nyala load --upsert: the files go to a temporary table, from which one INSERT ... ON CONFLICT takes them. */
 record StagedUpsert(String sqlName, List<String> keyNames) {
     static final String STAGING_NAME = "pg_temp.nyala_load_staging";
@@ -19,14 +20,18 @@ record StagedUpsert(String sqlName, List<String> keyNames) {
     static StagedUpsert prepareStaging(Statement statement, String sqlName) throws SQLException {
         List<String> keyNames = new ArrayList<>();
         try (ResultSet rows = statement.executeQuery(
-                "SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) WHERE conrelid = %s::regclass".formatted(SqlQuoting.quoteLiteral(sqlName)))) {
+                "SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) WHERE conrelid = %s::regclass"
+                        .formatted(SqlQuoting.quoteLiteral(sqlName)))) {
             while (rows.next()) {
                 keyNames.add(rows.getString(1));
             }
         }
         if (keyNames.isEmpty()) {
-            throw new NyalaException(SqlState.INVALID_COLUMN_REFERENCE, "--upsert needs a primary key, but table " + sqlName + " has none")
-                    .withHint("Add one with ALTER TABLE ... ADD PRIMARY KEY, or to a new table with --create --primary-key.");
+            throw new NyalaException(
+                            SqlState.INVALID_COLUMN_REFERENCE,
+                            "--upsert needs a primary key, but table " + sqlName + " has none")
+                    .withHint(
+                            "Add one with ALTER TABLE ... ADD PRIMARY KEY, or to a new table with --create --primary-key.");
         }
         statement.execute("CREATE TABLE %s (LIKE %s)".formatted(STAGING_NAME, sqlName));
         return new StagedUpsert(sqlName, keyNames);
@@ -38,13 +43,19 @@ record StagedUpsert(String sqlName, List<String> keyNames) {
             throw new NyalaException(SqlState.DATA_EXCEPTION, "--upsert needs files that all have the same columns")
                     .withHint("Load the files with other columns separately.");
         }
-        String assignments = staging.inputColumnLists().stream().flatMap(List::stream).map(Column::name)
+        String assignments = staging.inputColumnLists().stream()
+                .flatMap(List::stream)
+                .map(Column::name)
                 .filter(name -> !keyNames.contains(name))
                 .map(name -> "%s = excluded.%1$s".formatted(SqlQuoting.quoteIdentifier(name)))
                 .collect(Collectors.joining(", "));
-        return "INSERT INTO %s AS target (%s) SELECT * FROM %s ON CONFLICT (%s) DO %s".formatted(
-                sqlName, joinNames(staging.columns().stream().map(Column::name)), STAGING_NAME, joinNames(keyNames.stream()),
-                assignments.isEmpty() ? "NOTHING" : "UPDATE SET " + assignments);
+        return "INSERT INTO %s AS target (%s) SELECT * FROM %s ON CONFLICT (%s) DO %s"
+                .formatted(
+                        sqlName,
+                        joinNames(staging.columns().stream().map(Column::name)),
+                        STAGING_NAME,
+                        joinNames(keyNames.stream()),
+                        assignments.isEmpty() ? "NOTHING" : "UPDATE SET " + assignments);
     }
 
     static String joinNames(Stream<String> names) {

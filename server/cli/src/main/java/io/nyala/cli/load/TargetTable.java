@@ -1,8 +1,5 @@
 package io.nyala.cli.load;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import io.nyala.analyzer.Analyzer;
 import io.nyala.metadata.column.Column;
 import io.nyala.parser.SqlParser;
@@ -15,6 +12,9 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * The table being loaded, as the server describes it.
@@ -22,16 +22,23 @@ import java.util.Map;
  * @param columns their ids are their indexes, and NOT NULL is left to the server
  * @param inputColumnLists receives the columns that each file supplies. Thread-safe
  */
-record TargetTable(String sqlName, List<Column> columns, ColumnCoverage coverage, boolean allowsRounding, Set<List<Column>> inputColumnLists) {
-TargetTable(String sqlName, List<Column> columns, ColumnCoverage coverage, boolean allowsRounding) {
-this(sqlName, columns, coverage, allowsRounding, ConcurrentHashMap.newKeySet());
-}
+record TargetTable(
+        String sqlName,
+        List<Column> columns,
+        ColumnCoverage coverage,
+        boolean allowsRounding,
+        Set<List<Column>> inputColumnLists) {
+    TargetTable(String sqlName, List<Column> columns, ColumnCoverage coverage, boolean allowsRounding) {
+        this(sqlName, columns, coverage, allowsRounding, ConcurrentHashMap.newKeySet());
+    }
 
-/** Warns of each column that a file does not supply. */
-void recordInputColumns(Predicate<Column> hasInput) {
-coverage.reportMissingColumns(columns, hasInput);
-inputColumnLists.add(columns.stream().filter(hasInput).toList());
-}
+    /** Warns of each column that a file does not supply, except in an upsert, whose files may well lack some. */
+    void recordInputColumns(Predicate<Column> hasInput) {
+        if (!sqlName.equals(StagedUpsert.STAGING_NAME)) {
+            coverage.reportMissingColumns(columns, hasInput);
+        }
+        inputColumnLists.add(columns.stream().filter(hasInput).toList());
+    }
 
     static List<Column> describeColumns(Connection connection, String sqlName) throws SQLException {
         List<Column> columns = new ArrayList<>();

@@ -1,51 +1,59 @@
 package io.nyala.testing.client;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nyala.testing.harness.CommandRun;
 import java.io.OutputStream;
-import org.postgresql.PGConnection;
-import java.nio.file.Path;
-import org.postgresql.copy.CopyManager;
-import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
 import java.io.StringReader;
-import java.util.concurrent.Executors;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.IntStream;
-import io.nyala.testing.harness.CommandRun;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.sql.PreparedStatement;
-import java.sql.Connection;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+
 /** PRIMARY KEY and INSERT ... ON CONFLICT. KeyedTransactionRun compares random transactions with PostgreSQL. */
 class PrimaryKeyTest extends ClientTestBase {
     private static final String INCREMENT = " ON CONFLICT (day, id) DO UPDATE SET n = t.n + excluded.n";
 
     @BeforeEach
     void createTable() throws SQLException {
-        execute("CREATE TABLE t (id bigint, day integer, n integer, PRIMARY KEY (id, day)) PARTITIONED BY (day)",
+        execute(
+                "CREATE TABLE t (id bigint, day integer, n integer, PRIMARY KEY (id, day)) PARTITIONED BY (day)",
                 "INSERT INTO t VALUES (1, 1, 10), (2, 1, 20), (1, 2, 30)");
     }
 
     @Test
     void noPathAddsADuplicate() throws Exception {
-        assertFails("INSERT INTO t VALUES (1, 1, 0)", "23505").hasMessageContaining("\"t_pkey\": key (id, day)=(1, 1) already exists");
+        assertFails("INSERT INTO t VALUES (1, 1, 0)", "23505")
+                .hasMessageContaining("\"t_pkey\": key (id, day)=(1, 1) already exists");
         assertFails("INSERT INTO t VALUES (7, 7, 0), (7, 7, 1)", "23505");
         assertFails("INSERT INTO t SELECT i, 1, 0 FROM generate_series(2, 5000) AS i", "23505");
         assertFails("INSERT OVERWRITE t VALUES (5, 1, 0), (5, 1, 1)", "23505");
         assertFails("UPDATE t SET day = 1", "23505");
-        assertFails("MERGE INTO t USING (VALUES (2)) AS s (id) ON false WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1, 0)", "23505");
+        assertFails(
+                "MERGE INTO t USING (VALUES (2)) AS s (id) ON false WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1, 0)",
+                "23505");
         assertFails("INSERT INTO t VALUES (1, 1, 0) ON CONFLICT (id, day) DO UPDATE SET id = 2", "23505");
         assertFails("INSERT INTO t VALUES (NULL, 1, 0)", "23502");
         CopyManager copier = connection.unwrap(PGConnection.class).getCopyAPI();
-        assertThatThrownBy(() -> copier.copyIn("COPY t FROM STDIN", new StringReader("2\t1\t0\n"))).hasFieldOrPropertyWithValue("SQLState", "23505");
-        Path directory = Files.createDirectories(cluster.getImportDirectory("worker-1").resolve(schemaName + "/day=2"));
+        assertThatThrownBy(() -> copier.copyIn("COPY t FROM STDIN", new StringReader("2\t1\t0\n")))
+                .hasFieldOrPropertyWithValue("SQLState", "23505");
+        Path directory =
+                Files.createDirectories(cluster.getImportDirectory("worker-1").resolve(schemaName + "/day=2"));
         try (OutputStream output = Files.newOutputStream(directory.resolve("rows.parquet"))) {
             copier.copyOut("COPY (SELECT 1::bigint AS id, 0 AS n) TO STDOUT (FORMAT parquet)", output);
         }
@@ -74,16 +82,23 @@ class PrimaryKeyTest extends ClientTestBase {
                 execute("COMMIT", "BEGIN ISOLATION LEVEL " + level, "INSERT INTO t SELECT 5, 1, 0");
                 query(other, "INSERT INTO t VALUES (5, 1, 1)");
                 assertFails("COMMIT", "23505");
-                assertThat(query("DELETE FROM t WHERE id > 2 RETURNING id, n")).containsExactlyInAnyOrder("3|0", "4|1", "5|1");
+                assertThat(query("DELETE FROM t WHERE id > 2 RETURNING id, n"))
+                        .containsExactlyInAnyOrder("3|0", "4|1", "5|1");
             }
         }
     }
 
     @Test
     void upsertsFollowPostgres() throws SQLException {
-        assertThat(query("INSERT INTO t VALUES (1, 1, 1), (3, 1, 3), (2, 1, 2)" + INCREMENT + " WHERE t.id <> 2 RETURNING *")).containsExactlyInAnyOrder("1|1|11", "3|1|3");
-        assertThat(query("INSERT INTO t VALUES (1, 1, 0), (4, 1, 4), (4, 1, 5) ON CONFLICT DO NOTHING RETURNING n")).containsExactly("4");
-        assertThat(query("INSERT INTO t SELECT 5, 1, i FROM generate_series(1, 99999) AS i ORDER BY i DESC ON CONFLICT ON CONSTRAINT t_pkey DO NOTHING RETURNING n")).containsExactly("99999");
+        assertThat(query("INSERT INTO t VALUES (1, 1, 1), (3, 1, 3), (2, 1, 2)" + INCREMENT
+                        + " WHERE t.id <> 2 RETURNING *"))
+                .containsExactlyInAnyOrder("1|1|11", "3|1|3");
+        assertThat(query("INSERT INTO t VALUES (1, 1, 0), (4, 1, 4), (4, 1, 5) ON CONFLICT DO NOTHING RETURNING n"))
+                .containsExactly("4");
+        assertThat(
+                        query(
+                                "INSERT INTO t SELECT 5, 1, i FROM generate_series(1, 99999) AS i ORDER BY i DESC ON CONFLICT ON CONSTRAINT t_pkey DO NOTHING RETURNING n"))
+                .containsExactly("99999");
         assertFails("INSERT INTO t VALUES (1, 1, 1), (1, 1, 2)" + INCREMENT, "21000");
         assertFails("INSERT INTO t VALUES (9, 1, 1), (9, 1, 2)" + INCREMENT, "21000");
         assertFails("INSERT INTO t VALUES (9, 1, 1) ON CONFLICT (id) DO NOTHING", "42P10");
@@ -101,27 +116,30 @@ class PrimaryKeyTest extends ClientTestBase {
     @Test
     void concurrentWritersLoseNoIncrementAndAddNoDuplicate() throws Exception {
         AtomicInteger insertedCount = new AtomicInteger();
-        List<Callable<Void>> clients = IntStream.range(0, 6).<Callable<Void>>mapToObj(index -> () -> {
-            try (Connection client = openConnection(index % 3, Map.of())) {
-                for (int id = 0; id < 5; id++) {
-                    query(client, "INSERT INTO t VALUES (%d, 5, 1), (%1$d, 6, 1)".formatted(id) + INCREMENT);
-                    try {
-                        query(client, "INSERT INTO t VALUES (%d, 7, 6)".formatted(id));
-                        insertedCount.incrementAndGet();
-                    } catch (SQLException e) {
-                        assertThat(e.getSQLState()).isEqualTo("23505");
+        List<Callable<Void>> clients = IntStream.range(0, 6)
+                .<Callable<Void>>mapToObj(index -> () -> {
+                    try (Connection client = openConnection(index % 3, Map.of())) {
+                        for (int id = 0; id < 5; id++) {
+                            query(client, "INSERT INTO t VALUES (%d, 5, 1), (%1$d, 6, 1)".formatted(id) + INCREMENT);
+                            try {
+                                query(client, "INSERT INTO t VALUES (%d, 7, 6)".formatted(id));
+                                insertedCount.incrementAndGet();
+                            } catch (SQLException e) {
+                                assertThat(e.getSQLState()).isEqualTo("23505");
+                            }
+                        }
                     }
-                }
-            }
-            return null;
-        }).toList();
+                    return null;
+                })
+                .toList();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             for (Future<Void> result : executor.invokeAll(clients)) {
                 result.get();
             }
         }
         assertThat(insertedCount).hasValue(5);
-        assertThat(query("SELECT count(*), min(n), max(n) FROM t WHERE day >= 5")).containsExactly("15|6|6");
+        assertThat(query("SELECT count(*), min(n), max(n) FROM t WHERE day >= 5"))
+                .containsExactly("15|6|6");
     }
 
     @Test
@@ -143,7 +161,9 @@ class PrimaryKeyTest extends ClientTestBase {
             assertFails(other, "COMMIT", "40001");
         }
         execute("CREATE TABLE copied (LIKE t INCLUDING ALL)");
-        assertThat(query("SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = current_schema()::regnamespace ORDER BY 1"))
+        assertThat(
+                        query(
+                                "SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = current_schema()::regnamespace ORDER BY 1"))
                 .containsExactly("copied_pkey|PRIMARY KEY (day, id)", "k|PRIMARY KEY (day, id)");
         assertThat(query("SHOW CREATE TABLE t").getFirst()).contains("CONSTRAINT k PRIMARY KEY (day, id)");
         execute("ALTER TABLE t DROP id", "INSERT INTO t VALUES (1, 10)");
@@ -152,15 +172,20 @@ class PrimaryKeyTest extends ClientTestBase {
     @Test
     void aRepeatedLoadIsSkipped() throws SQLException {
         execute("SET load_label = 'first'", "INSERT INTO t VALUES (3, 1, 0)", "INSERT INTO t VALUES (3, 1, 0)");
-        execute("SET load_label = 'second'", "INSERT INTO t VALUES (3, 1, 1)" + INCREMENT, "INSERT INTO t VALUES (3, 1, 1)" + INCREMENT);
+        execute(
+                "SET load_label = 'second'",
+                "INSERT INTO t VALUES (3, 1, 1)" + INCREMENT,
+                "INSERT INTO t VALUES (3, 1, 1)" + INCREMENT);
         assertThat(query("SELECT n FROM t WHERE id = 3")).containsExactly("1");
     }
 
     @Test
     void anUpsertNeitherChangesNorShowsAHiddenRow() throws SQLException {
         String role = schemaName + "_writer";
-        execute("CREATE ROLE %s; GRANT USAGE ON SCHEMA %s TO %1$s; GRANT ALL ON t TO %1$s".formatted(role, schemaName),
-                "ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY small ON t USING (n < 20)", "SET ROLE " + role);
+        execute(
+                "CREATE ROLE %s; GRANT USAGE ON SCHEMA %s TO %1$s; GRANT ALL ON t TO %1$s".formatted(role, schemaName),
+                "ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY small ON t USING (n < 20)",
+                "SET ROLE " + role);
         execute("INSERT INTO t VALUES (1, 1, 1)" + INCREMENT, "INSERT INTO t VALUES (2, 1, 1) ON CONFLICT DO NOTHING");
         assertFails("INSERT INTO t VALUES (2, 1, 1)" + INCREMENT + " WHERE 1 / (t.n - 20) = 1", "42501");
         assertFails("INSERT INTO t VALUES (1, 1, 15)" + INCREMENT, "42501");
@@ -173,8 +198,10 @@ class PrimaryKeyTest extends ClientTestBase {
     void loadUpsertsTheColumnsOfItsFiles(@TempDir Path directory) throws Exception {
         execute("ALTER TABLE t ADD note text");
         Path file = Files.writeString(directory.resolve("notes.csv"), "id,day,note\n1,1,old\n3,1,new\n");
-        CommandRun.executeCommand("load", "--url", cluster.getSqlUrl(0), "--table", schemaName + ".t", "--upsert", file).checkSuccess();
-        assertThat(query("SELECT id, n, note FROM t WHERE day = 1 ORDER BY id")).containsExactly("1|10|old", "2|20|null", "3|null|new");
+        CommandRun.executeCommand("load", "--url", cluster.getSqlUrl(0), "--table", schemaName + ".t", "--upsert", file)
+                .checkSuccess();
+        assertThat(query("SELECT id, n, note FROM t WHERE day = 1 ORDER BY id"))
+                .containsExactly("1|10|old", "2|20|null", "3|null|new");
     }
 
     private List<String> listRows() throws SQLException {

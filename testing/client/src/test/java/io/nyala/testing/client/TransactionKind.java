@@ -11,10 +11,12 @@ enum TransactionKind {
     UPDATE("UPDATE @a.t SET w = w + 1", Change.Deletion.class),
     DELETE("DELETE FROM @a.t WHERE id = 1", Change.Deletion.class),
     MARK_DELETED("SET LOCAL deletion_vectors = always; DELETE FROM @a.k WHERE id = 1", Change.Deletion.class),
-INSERT_KEY("INSERT INTO @a.k VALUES (3, 1)", Change.AddFiles.class),
-UPSERT("SET LOCAL deletion_vectors = always; INSERT INTO @a.k VALUES (1, 5), (3, 5) ON CONFLICT (id) DO UPDATE SET w = k.w + 5", Change.Deletion.class),
-ADD_PRIMARY_KEY("ALTER TABLE @a.t ADD PRIMARY KEY (w, day)", Change.SetPrimaryKey.class),
-TRUNCATE(Sql.AS_OWNER + "TRUNCATE @a.t", Change.DropPartitions.class),
+    INSERT_KEY("INSERT INTO @a.k VALUES (3, 1)", Change.AddFiles.class),
+    UPSERT(
+            "SET LOCAL deletion_vectors = always; INSERT INTO @a.k VALUES (1, 5), (3, 5) ON CONFLICT (id) DO UPDATE SET w = k.w + 5",
+            Change.Deletion.class),
+    ADD_PRIMARY_KEY("ALTER TABLE @a.t ADD PRIMARY KEY (w, day)", Change.SetPrimaryKey.class),
+    TRUNCATE(Sql.AS_OWNER + "TRUNCATE @a.t", Change.DropPartitions.class),
     DROP_ABSENT_PARTITION("ALTER TABLE @a.t DROP PARTITION (day = 2)", Change.DropPartitions.class),
     RELOAD_PARTITION(
             "ALTER TABLE @a.t DROP PARTITION (day = 2); INSERT INTO @a.t (id, w, day) VALUES (4, 40, 2)",

@@ -1,11 +1,11 @@
 package io.nyala.testing.sql;
 
-import io.nyala.testing.sql.random.KeyedTransactionRun;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.testing.sql.logic.SqliteSuiteRunner;
 import io.nyala.testing.sql.random.DifferentialRun;
+import io.nyala.testing.sql.random.KeyedTransactionRun;
 import io.nyala.testing.sql.random.ModificationRun;
 import io.nyala.testing.sql.random.PostgresDefectRun;
 import java.io.IOException;
@@ -111,17 +111,21 @@ class PostgresOracleTest {
     }
 
     @Test
-void matchesOnInterleavedKeyedTransactions() throws Exception {
-try (Connection firstNyala = cluster.openConnection(0); Connection secondNyala = cluster.openConnection(1);
-Connection firstPostgres = postgres.openConnection(); Connection secondPostgres = postgres.openConnection()) {
-KeyedTransactionRun.Report report = new KeyedTransactionRun(List.of(firstNyala, secondNyala), List.of(firstPostgres, secondPostgres), FIRST_SEED).compareStatements(QUERIES_PER_SCHEMA);
-System.out.println("Compared " + report.comparedCount() + " statements of interleaved transactions");
-assertThat(report.failures()).isEmpty();
-assertThat(report.comparedCount()).isGreaterThan(QUERIES_PER_SCHEMA / 2);
-}
-}
+    void matchesOnInterleavedKeyedTransactions() throws Exception {
+        try (Connection firstNyala = cluster.openConnection(0);
+                Connection secondNyala = cluster.openConnection(1);
+                Connection firstPostgres = postgres.openConnection();
+                Connection secondPostgres = postgres.openConnection()) {
+            KeyedTransactionRun.Report report = new KeyedTransactionRun(
+                            List.of(firstNyala, secondNyala), List.of(firstPostgres, secondPostgres), FIRST_SEED)
+                    .compareStatements(QUERIES_PER_SCHEMA);
+            System.out.println("Compared " + report.comparedCount() + " statements of interleaved transactions");
+            assertThat(report.failures()).isEmpty();
+            assertThat(report.comparedCount()).isGreaterThan(QUERIES_PER_SCHEMA / 2);
+        }
+    }
 
-@Test
+    @Test
     void matchesOnRandomModifications() throws Exception {
         List<Comparison> comparisons = new ArrayList<>();
         int statementCount = QUERIES_PER_SCHEMA / 5;

@@ -1,32 +1,32 @@
 package io.nyala.coordinator.statement.definition;
 
-import io.nyala.metadata.format.Extension;
-import java.util.concurrent.TimeUnit;
-import io.nyala.vector.type.DataType;
-import io.nyala.coordinator.copy.ExactText;
-import org.jspecify.annotations.Nullable;
-import io.nyala.function.text.TextFormat;
-import io.nyala.vector.type.Interval;
 import com.google.protobuf.ByteString;
-import io.nyala.metadata.table.Retention;
 import io.nyala.analyzer.Analyzer;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.copy.ExactText;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
+import io.nyala.function.text.TextFormat;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.authorization.RowSecurity;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.Retention;
 import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Interval;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** ALTER TABLE and ALTER VIEW. Each action sees the effect of the earlier ones. */
 public record AlterRelationCommand(Statement.Alter alter) implements Command {
@@ -46,13 +46,17 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
         }
         catalog.checkOwner(relation);
         applyActions(context, relation.getId(), alter.actions());
-return CommandResult.ofTag(tag); }
+        return CommandResult.ofTag(tag);
+    }
 
-static void applyActions(StatementContext context, int relationId, List<AlterAction> actions) {
-for (AlterAction action : actions) {
-applyAction(context, context.getScope().getSnapshot().findRelation(relationId).orElseThrow(), action);
-}
-}
+    static void applyActions(StatementContext context, int relationId, List<AlterAction> actions) {
+        for (AlterAction action : actions) {
+            applyAction(
+                    context,
+                    context.getScope().getSnapshot().findRelation(relationId).orElseThrow(),
+                    action);
+        }
+    }
 
     private static void applyAction(StatementContext context, Relation relation, AlterAction action) {
         CatalogView catalog = context.getScope().catalog();
@@ -110,10 +114,13 @@ applyAction(context, context.getScope().getSnapshot().findRelation(relationId).o
                 context.addChange(new Change.DropNotNull(id, getColumnId(relation, set.name())));
             case AlterAction.DropPartition drop ->
                 PartitionDrops.dropMatchingPartitions(context, CatalogView.toTable(relation), drop);
-            case AlterAction.AddPrimaryKey add -> PrimaryKeys.addPrimaryKey(context, CatalogView.toTable(relation), add);
-case AlterAction.DropConstraint drop -> PrimaryKeys.dropConstraint(context, CatalogView.toTable(relation), drop);
-case AlterAction.SetRetention set -> setRetention(context, CatalogView.toTable(relation), set.intervalText());
-case AlterAction.SortBy sort ->
+            case AlterAction.AddPrimaryKey add ->
+                PrimaryKeys.addPrimaryKey(context, CatalogView.toTable(relation), add);
+            case AlterAction.DropConstraint drop ->
+                PrimaryKeys.dropConstraint(context, CatalogView.toTable(relation), drop);
+            case AlterAction.SetRetention set ->
+                setRetention(context, CatalogView.toTable(relation), set.intervalText());
+            case AlterAction.SortBy sort ->
                 Definitions.setSortOrder(context, CatalogView.toTable(relation), sort.columnNames());
             case AlterAction.ImportFiles files ->
                 new FileImport(context, files).importFiles(CatalogView.toTable(relation));
@@ -126,24 +133,36 @@ case AlterAction.SortBy sort ->
     }
 
     private static void setRetention(StatementContext context, TableMetadata table, @Nullable String intervalText) {
-context.getScope().getSnapshot().checkFeature(Feature.STREAMING_APPENDS, "the option retention");
-ByteString value = ByteString.EMPTY;
-if (intervalText != null) {
-Interval interval = (Interval) ExactText.parseValue(DataType.INTERVAL, intervalText);
-if (table.isTemporary() || table.isExternal() || Retention.listTimeColumns(table).size() != 1) {
-throw new NyalaException(SqlState.INVALID_TABLE_DEFINITION, "retention needs a permanent table whose partition key has exactly one date or timestamp column");
-} else if (interval.months() < 0 || interval.days() < 0 || interval.micros() < 0
-|| (interval.months() == 0 && interval.days() == 0 && interval.micros() < TimeUnit.HOURS.toMicros(1)) || intervalText.strip().matches("[0-9.+]+")) {
-// A number without a unit would be read as seconds.
-throw new NyalaException(SqlState.INVALID_PARAMETER_VALUE, "retention must be an interval of at least one hour, with its unit, such as '400 days'");
-}
-String text = TextFormat.formatValue(DataType.INTERVAL, interval, context.getScope().evaluationContext());
-value = new Retention(text, interval.months(), interval.days(), interval.micros()).encode();
-}
-context.addChange(new Change.SetExtension(table.getId(), Extension.TABLE_RETENTION, value));
-}
+        context.getScope().getSnapshot().checkFeature(Feature.STREAMING_APPENDS, "the option retention");
+        ByteString value = ByteString.EMPTY;
+        if (intervalText != null) {
+            Interval interval = (Interval) ExactText.parseValue(DataType.INTERVAL, intervalText);
+            if (table.isTemporary()
+                    || table.isExternal()
+                    || Retention.listTimeColumns(table).size() != 1) {
+                throw new NyalaException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "retention needs a permanent table whose partition key has exactly one date or timestamp column");
+            } else if (interval.months() < 0
+                    || interval.days() < 0
+                    || interval.micros() < 0
+                    || (interval.months() == 0
+                            && interval.days() == 0
+                            && interval.micros() < TimeUnit.HOURS.toMicros(1))
+                    || intervalText.strip().matches("[0-9.+]+")) {
+                // A number without a unit would be read as seconds.
+                throw new NyalaException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "retention must be an interval of at least one hour, with its unit, such as '400 days'");
+            }
+            String text = TextFormat.formatValue(
+                    DataType.INTERVAL, interval, context.getScope().evaluationContext());
+            value = new Retention(text, interval.months(), interval.days(), interval.micros()).encode();
+        }
+        context.addChange(new Change.SetExtension(table.getId(), Extension.TABLE_RETENTION, value));
+    }
 
-private static int getColumnId(Relation relation, String columnName) {
+    private static int getColumnId(Relation relation, String columnName) {
         return Definitions.getColumn(CatalogView.toTable(relation), columnName).id();
     }
 

@@ -1,10 +1,10 @@
 package io.nyala.coordinator.statement.definition;
 
-import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parser.ast.Statement;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,8 +19,9 @@ public record CreateTableCommand(Statement.CreateTable create) implements Comman
                     .mapToObj(index ->
                             Definitions.createColumn(index + 1, create.columns().get(index)))
                     .toList();
-            TableMetadata table = Definitions.createTable(context, create.name(), columns, create.partitionColumns(), create.sortColumns());
-AlterRelationCommand.applyActions(context, table.getId(), create.actions());
+            TableMetadata table = Definitions.createTable(
+                    context, create.name(), columns, create.partitionColumns(), create.sortColumns());
+            AlterRelationCommand.applyActions(context, table.getId(), create.actions());
         }
         return CommandResult.ofTag("CREATE TABLE");
     }

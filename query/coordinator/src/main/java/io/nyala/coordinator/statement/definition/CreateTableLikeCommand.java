@@ -1,7 +1,5 @@
 package io.nyala.coordinator.statement.definition;
 
-import io.nyala.parser.ast.AlterAction;
-import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
@@ -11,6 +9,8 @@ import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.PrimaryKey;
+import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,11 +35,13 @@ public record CreateTableLikeCommand(Statement.CreateTableLike create) implement
             }
             TableMetadata table = Definitions.createTable(
                     context, create.name(), columns, create.partitionColumns(), create.sortColumns());
-            List<String> keyNames = PrimaryKey.of(source).listColumns(source).stream().map(Column::name).toList();
-if (create.includesIndexes() && !keyNames.isEmpty()) {
-PrimaryKeys.addPrimaryKey(context, table, new AlterAction.AddPrimaryKey(null, keyNames));
-}
-for (int index = 0; create.includesComments() && index < columns.size(); index++) {
+            List<String> keyNames = PrimaryKey.of(source).listColumns(source).stream()
+                    .map(Column::name)
+                    .toList();
+            if (create.includesIndexes() && !keyNames.isEmpty()) {
+                PrimaryKeys.addPrimaryKey(context, table, new AlterAction.AddPrimaryKey(null, keyNames));
+            }
+            for (int index = 0; create.includesComments() && index < columns.size(); index++) {
                 String text = Comments.findRelationComment(
                         catalog.getSnapshot(),
                         source.getId(),

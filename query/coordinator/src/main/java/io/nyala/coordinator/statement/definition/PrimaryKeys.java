@@ -1,20 +1,21 @@
 package io.nyala.coordinator.statement.definition;
 
 import io.nyala.common.NyalaException;
-import io.nyala.metadata.table.PrimaryKey;
-import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.KeyChecker;
-import java.util.List;
-import io.nyala.parser.ast.AlterAction;
-import io.nyala.metadata.format.Feature;
-import java.util.ArrayList;
+import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
-import java.nio.charset.StandardCharsets;
-import io.nyala.vector.type.TypeKind;
-import io.nyala.coordinator.session.StatementContext;
-import io.nyala.common.SqlState;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Feature;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.PrimaryKey;
+import io.nyala.parser.ast.AlterAction;
+import io.nyala.vector.type.TypeKind;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Adds and drops primary keys. */
 final class PrimaryKeys {
     private static final String NAME_SUFFIX = "_pkey";
@@ -25,25 +26,33 @@ final class PrimaryKeys {
     static void addPrimaryKey(StatementContext context, TableMetadata table, AlterAction.AddPrimaryKey action) {
         context.getScope().getSnapshot().checkFeature(Feature.PRIMARY_KEYS, "PRIMARY KEY");
         if (table.isExternal()) {
-            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "external table \"" + table.getName() + "\" cannot have a primary key");
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "external table \"" + table.getName() + "\" cannot have a primary key");
         }
         List<Integer> columnIds = new ArrayList<>();
         for (String name : action.columnNames()) {
             Column column = Definitions.getColumn(table, name);
             if (columnIds.contains(column.id())) {
-                throw new NyalaException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" appears twice in primary key constraint");
+                throw new NyalaException(
+                        SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" appears twice in primary key constraint");
             } else if (column.type().isNested() || column.type().containsKind(TypeKind::isJson)) {
-                throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "column \"%s\" has type %s, which cannot be in a primary key".formatted(name, column.type()));
+                throw new NyalaException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "column \"%s\" has type %s, which cannot be in a primary key".formatted(name, column.type()));
             }
             columnIds.add(column.id());
         }
         for (Column column : table.getPartitionKey()) {
             if (!columnIds.contains(column.id())) {
-                throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED,
-                    "the primary key of table \"%s\" must include its partition key column \"%s\"".formatted(table.getName(), column.name()));
+                throw new NyalaException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "the primary key of table \"%s\" must include its partition key column \"%s\""
+                                .formatted(table.getName(), column.name()));
             }
         }
-        PrimaryKey key = new PrimaryKey(action.name() == null ? chooseName(table.getName()) : action.name(), List.copyOf(columnIds));
+        PrimaryKey key = new PrimaryKey(
+                action.name() == null ? chooseName(table.getName()) : action.name(), List.copyOf(columnIds));
         if (!PrimaryKey.of(table).isDefined()) {
             new KeyChecker(context).checkExistingRows(table, key);
         }
@@ -55,13 +64,21 @@ final class PrimaryKeys {
             context.addChange(new Change.SetPrimaryKey(table.getId(), action.name(), List.of()));
             return;
         }
-        Definitions.skipOrThrow(context, action.ifExists(),
-                new NyalaException(SqlState.UNDEFINED_OBJECT, "constraint \"%s\" of relation \"%s\" does not exist".formatted(action.name(), table.getName())),
-                List.of(DefinitionKey.ofRelationName(table.getSchemaId(), table.getName())), table.isTemporary());
+        Definitions.skipOrThrow(
+                context,
+                action.ifExists(),
+                new NyalaException(
+                        SqlState.UNDEFINED_OBJECT,
+                        "constraint \"%s\" of relation \"%s\" does not exist"
+                                .formatted(action.name(), table.getName())),
+                List.of(DefinitionKey.ofRelationName(table.getSchemaId(), table.getName())),
+                table.isTemporary());
     }
 
     private static String chooseName(String tableName) {
         String name = tableName + NAME_SUFFIX;
-        return name.getBytes(StandardCharsets.UTF_8).length <= MAX_NAME_BYTES ? name : chooseName(tableName.substring(0, tableName.offsetByCodePoints(tableName.length(), -1)));
+        return name.getBytes(StandardCharsets.UTF_8).length <= MAX_NAME_BYTES
+                ? name
+                : chooseName(tableName.substring(0, tableName.offsetByCodePoints(tableName.length(), -1)));
     }
 }

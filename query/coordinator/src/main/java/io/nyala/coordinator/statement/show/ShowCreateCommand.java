@@ -1,7 +1,5 @@
 package io.nyala.coordinator.statement.show;
 
-import io.nyala.metadata.table.Retention;
-import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
@@ -15,6 +13,8 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.metadata.table.PrimaryKey;
+import io.nyala.metadata.table.Retention;
 import io.nyala.parser.ast.Statement;
 import io.nyala.storage.layout.SortOrder;
 import java.util.List;
@@ -44,7 +44,11 @@ public record ShowCreateCommand(Statement.ShowCreate show) implements Command {
             case TableMetadata table ->
                 "CREATE TABLE " + name + formatColumns(table)
                         + formatClause(" PARTITIONED BY ", table.getPartitionKey())
-                        + formatClause(" SORT BY ", SortOrder.of(table).findColumns(table.getColumns())) + Retention.findFor(table).map(retention -> " WITH (retention = " + SqlQuoting.quoteLiteral(retention.text()) + ")").orElse("");
+                        + formatClause(" SORT BY ", SortOrder.of(table).findColumns(table.getColumns()))
+                        + Retention.findFor(table)
+                                .map(retention ->
+                                        " WITH (retention = " + SqlQuoting.quoteLiteral(retention.text()) + ")")
+                                .orElse("");
         };
         return CommandResult.ofRows("SHOW", COLUMNS, List.of(List.of(statement)));
     }
@@ -78,8 +82,11 @@ public record ShowCreateCommand(Statement.ShowCreate show) implements Command {
                 .collect(Collectors.joining(", ", "(", ")"));
     }
 
-private static String formatPrimaryKey(TableMetadata table) {
-PrimaryKey key = PrimaryKey.of(table);
-return key.isDefined() ? ",\n    CONSTRAINT " + SqlQuoting.quoteIdentifier(key.name()) + " PRIMARY KEY " + formatNames(key.listColumns(table)) : "";
-}
+    private static String formatPrimaryKey(TableMetadata table) {
+        PrimaryKey key = PrimaryKey.of(table);
+        return key.isDefined()
+                ? ",\n    CONSTRAINT " + SqlQuoting.quoteIdentifier(key.name()) + " PRIMARY KEY "
+                        + formatNames(key.listColumns(table))
+                : "";
+    }
 }

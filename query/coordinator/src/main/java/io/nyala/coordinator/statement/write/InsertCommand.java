@@ -1,9 +1,9 @@
 package io.nyala.coordinator.statement.write;
 
-import io.nyala.analyzer.query.NotNullChecks;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
+import io.nyala.analyzer.query.NotNullChecks;
 import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;

@@ -1,10 +1,10 @@
 package io.nyala.coordinator.statement.write;
 
-import io.nyala.coordinator.session.KeyChecker;
 import io.nyala.analyzer.query.TableScans;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.FileLocker;
+import io.nyala.coordinator.session.KeyChecker;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.coordinator.system.CatalogView;
@@ -74,11 +74,15 @@ public record MaintenanceCommand(Statement.Maintenance maintenance) implements C
         WriteResult result = writer.writeExactRowCount(
                 context.getRunner().createPlan(scope, write, write.getOutputColumns()),
                 files.stream().mapToLong(DataFile::getLiveRowCount).sum());
-        context.addChanges(List.of(
-                new Change.DeleteFiles(tableId, fileIds),
-                new Change.AddFiles(
-                        tableId,
-                        result.files().stream().map(TableWrites::removeFileKey).toList(),
-                        result.statistics())), KeyChecker.KeySource.MOVED);
+        context.addChanges(
+                List.of(
+                        new Change.DeleteFiles(tableId, fileIds),
+                        new Change.AddFiles(
+                                tableId,
+                                result.files().stream()
+                                        .map(TableWrites::removeFileKey)
+                                        .toList(),
+                                result.statistics())),
+                KeyChecker.KeySource.MOVED);
     }
 }

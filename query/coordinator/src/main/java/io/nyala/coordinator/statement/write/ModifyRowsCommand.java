@@ -1,6 +1,5 @@
 package io.nyala.coordinator.statement.write;
 
-import io.nyala.coordinator.session.KeyChecker;
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
@@ -9,6 +8,7 @@ import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.modification.Modification;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.FileLocker;
+import io.nyala.coordinator.session.KeyChecker;
 import io.nyala.coordinator.session.RowSource;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.query.Explainable;
@@ -54,10 +54,9 @@ public final class ModifyRowsCommand implements Explainable {
     @Override
     public CommandResult execute(StatementContext context) {
         Modification applied = applyChanges(context, false);
-String commandTag = statement.upsert() == null ? statement.command() : "INSERT 0";
+        String commandTag = statement.upsert() == null ? statement.command() : "INSERT 0";
         if (!statement.returning().isEmpty()) {
-            return new CommandResult(
-                    commandTag, true, new RowSource(applied::readReturnedRows, applied::close));
+            return new CommandResult(commandTag, true, new RowSource(applied::readReturnedRows, applied::close));
         }
         applied.close();
         return CommandResult.ofTag(commandTag + " " + applied.getReportedRowCount());
@@ -77,7 +76,7 @@ String commandTag = statement.upsert() == null ? statement.command() : "INSERT 0
     /** The caller closes the result. */
     private Modification applyChanges(StatementContext context, boolean isProfiled) {
         context.checkWritable(statement.command());
-lockUpsertedPartitions(context);
+        lockUpsertedPartitions(context);
         Modification modification = getFirstModification(context);
         try {
             for (int restartCount = 0; !modification.tryApply(isProfiled); restartCount++) {
@@ -96,28 +95,34 @@ lockUpsertedPartitions(context);
     }
 
     /** Makes concurrent upserts of one partition run in turn, each on the result of the previous one. */
-private void lockUpsertedPartitions(StatementContext context) {
-Statement.Upsert upsert = statement.upsert();
-if (upsert == null) { return; }
-SnapshotScope scope = context.getScope();
-TableMetadata table = scope.catalog().getTable(statement.target().name());
-// The analysis checks the INSERT privilege, without which nothing may be locked.
-AnalyzedQuery source = scope.analyzer().analyzeInsertSource(table, upsert.insert());
-if (!new KeyChecker(context).lockPartitions(scope, table, source) && context.getTransaction().getPinnedSnapshot() == null) {
-context.getScopes().discardScope();
-planned = planned == null ? null : planAgain(context);
-}
-}
+    private void lockUpsertedPartitions(StatementContext context) {
+        Statement.Upsert upsert = statement.upsert();
+        if (upsert == null) {
+            return;
+        }
+        SnapshotScope scope = context.getScope();
+        TableMetadata table = scope.catalog().getTable(statement.target().name());
+        // The analysis checks the INSERT privilege, without which nothing may be locked.
+        AnalyzedQuery source = scope.analyzer().analyzeInsertSource(table, upsert.insert());
+        if (!new KeyChecker(context).lockPartitions(scope, table, source)
+                && context.getTransaction().getPinnedSnapshot() == null) {
+            context.getScopes().discardScope();
+            planned = planned == null ? null : planAgain(context);
+        }
+    }
 
-private Planned planAgain(StatementContext context) {
-Planned replanned = context.planFenced(scope -> planStatement(context, scope));
-if (!ResultColumn.getTypes(replanned.columns()).equals(ResultColumn.getTypes(getPlanned(context).columns()))) {
-throw new NyalaException(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to a concurrent change of the columns of RETURNING");
-}
-return replanned;
-}
+    private Planned planAgain(StatementContext context) {
+        Planned replanned = context.planFenced(scope -> planStatement(context, scope));
+        if (!ResultColumn.getTypes(replanned.columns())
+                .equals(ResultColumn.getTypes(getPlanned(context).columns()))) {
+            throw new NyalaException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access due to a concurrent change of the columns of RETURNING");
+        }
+        return replanned;
+    }
 
-private Modification getFirstModification(StatementContext context) {
+    private Modification getFirstModification(StatementContext context) {
         return Objects.requireNonNull(getPlanned(context).modification());
     }
 

@@ -164,7 +164,7 @@ final class Client implements AutoCloseable {
         String error = null;
         try {
             executeSql("SET sync_mode = " + (isSync ? "on" : "off"));
-executeSql("SET deletion_vectors = " + (writeId % 3 == 0 ? "never" : "always"));
+            executeSql("SET deletion_vectors = " + (writeId % 3 == 0 ? "never" : "always"));
             executeSql("SET load_label = '%s'".formatted(kind == WriteKind.LOAD ? "load-" + writeId : ""));
             for (String sql : statements.subList(0, statements.size() - 1)) {
                 if (sql.equals(WriteKind.PAUSE)) {

@@ -34,7 +34,7 @@ enum Probe {
     PARCEL_SCAN(WriteKind.UPSERT, 2, 1, """
             SELECT write_id, count(*) + (SELECT count(*) - count(DISTINCT 2 * write_id + part) FROM parcels), sum(amount)
             FROM parcels WHERE write_id > 0 GROUP BY write_id"""),
-LIST_SCAN(WriteKind.UPDATE_LIST, 2, 1, """
+    LIST_SCAN(WriteKind.UPDATE_LIST, 2, 1, """
             SELECT write_id::bigint, count(*), sum(part)
             FROM lists, unnest(string_to_array(write_ids, ',')) AS ids (write_id) WHERE write_id <> '' GROUP BY 1"""),
     COLUMN_LIST(WriteKind.ALTER, 1, 0, """
@@ -56,7 +56,7 @@ LIST_SCAN(WriteKind.UPDATE_LIST, 2, 1, """
             "CREATE TABLE lists (write_ids text, part bigint) PARTITIONED BY (part)",
             "INSERT INTO lists VALUES ('', 0), ('', 1)",
             "CREATE TABLE parcels (write_id bigint, part bigint, amount bigint, PRIMARY KEY (write_id, part)) PARTITIONED BY (part)",
-"CREATE TABLE markers (id bigint)");
+            "CREATE TABLE markers (id bigint)");
 
     /** The set of write ids that this probe observes, or null for the constant table. */
     final @Nullable String setName;

@@ -92,8 +92,8 @@ final class Workload {
         for (int index = 0; index < 3; index++) {
             startWriter(WriteKind.TEMPORARY_APPEND, 1000);
             startWriter(WriteKind.UNDROP, 1000);
-startWriter(WriteKind.KEYED_APPEND, 1000);
-startWriter(WriteKind.UPSERT, 3000);
+            startWriter(WriteKind.KEYED_APPEND, 1000);
+            startWriter(WriteKind.UPSERT, 3000);
         }
         startClient(DEFAULT_ATTEMPT_COUNT, 600, Workload::runPreparedReads);
     }

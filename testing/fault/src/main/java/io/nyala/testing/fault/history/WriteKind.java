@@ -32,10 +32,10 @@ enum WriteKind {
     /** Appends its id to a text in two rows, so a lost or repeated update shows. */
     UPDATE_LIST,
     /** A VALUES list into a table with a primary key, which may share its commit with other sessions. */
-KEYED_APPEND,
-/** One ON CONFLICT that inserts its own rows, updates those of recent writes, and proposes keys that concurrent ones do too. */
-UPSERT,
-/** One transaction that adds a column to markers, and replaces a column of the table that LOAD writes. */
+    KEYED_APPEND,
+    /** One ON CONFLICT that inserts its own rows, updates those of recent writes, and proposes keys that concurrent ones do too. */
+    UPSERT,
+    /** One transaction that adds a column to markers, and replaces a column of the table that LOAD writes. */
     ALTER;
 
     /** In a list of statements: the client waits there, so that faults meet the state that it has prepared. */
@@ -122,12 +122,12 @@ UPSERT,
                     WHEN MATCHED AND state = 'obsolete' THEN DELETE
                     WHEN NOT MATCHED AND recent.id = %1$d THEN INSERT VALUES (recent.id, 'active', recent.part, recent.part)""".formatted(writeId));
             case KEYED_APPEND -> List.of("INSERT INTO parcels VALUES (%1$d, 0, 0), (%1$d, 1, 1)".formatted(writeId));
-case UPSERT -> List.of("""
+            case UPSERT -> List.of("""
                     INSERT INTO parcels
                     SELECT * FROM parcels WHERE write_id BETWEEN greatest(1, %1$d - 40) AND %1$d - 1
                     UNION ALL SELECT id, part, part FROM unnest(ARRAY[%1$d, -%1$d / 40]) AS id, generate_series(0, 1) AS part
                     ON CONFLICT (write_id, part) DO UPDATE SET amount = parcels.amount + 1 - 2 * excluded.part""".formatted(writeId));
-case UPDATE_LIST -> List.of("UPDATE lists SET write_ids = write_ids || ',%d'".formatted(writeId));
+            case UPDATE_LIST -> List.of("UPDATE lists SET write_ids = write_ids || ',%d'".formatted(writeId));
             case ALTER ->
                 List.of(
                         "BEGIN",
@@ -165,7 +165,17 @@ case UPDATE_LIST -> List.of("UPDATE lists SET write_ids = write_ids || ',%d'".fo
             case OVERWRITE, READ_OVERWRITE, READ_TRUNCATE, READ_DROP_PARTITION, READ_DROP_TABLE -> hasSameSet;
             case UPDATE_ROWS -> hasSameSet && isRepeatableRead(writeId);
             case LEDGER_APPEND -> otherKind == READ_DROP_TABLE;
-            case LOAD, APPEND, COPY, TEMPORARY_APPEND, UNDROP, DELETE_ROWS, MERGE_ROWS, UPDATE_LIST, KEYED_APPEND, UPSERT, ALTER -> false;
+            case LOAD,
+                    APPEND,
+                    COPY,
+                    TEMPORARY_APPEND,
+                    UNDROP,
+                    DELETE_ROWS,
+                    MERGE_ROWS,
+                    UPDATE_LIST,
+                    KEYED_APPEND,
+                    UPSERT,
+                    ALTER -> false;
         };
     }
 
@@ -182,7 +192,7 @@ case UPDATE_LIST -> List.of("UPDATE lists SET write_ids = write_ids || ',%d'".fo
             case UPDATE_ROWS, DELETE_ROWS, MERGE_ROWS -> "balances";
             case UPDATE_LIST -> "lists";
             case KEYED_APPEND, UPSERT -> "parcels";
-case ALTER -> "columns";
+            case ALTER -> "columns";
         };
     }
 }

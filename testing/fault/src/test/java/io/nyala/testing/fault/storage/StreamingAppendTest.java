@@ -1,26 +1,28 @@
 package io.nyala.testing.fault.storage;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static io.nyala.testing.harness.Await.waitUntil;
+import static io.nyala.testing.harness.LocalCluster.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.nio.file.Path;
-import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.io.TempDir;
+import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Timeout;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import java.util.Map;
-import static io.nyala.testing.harness.LocalCluster.executeSql;
-import static io.nyala.testing.harness.Await.waitUntil;
-import java.util.concurrent.CyclicBarrier;
-import java.util.concurrent.Future;
-import java.sql.Connection;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Appends that share commits, producers, and the option retention. */
 @Timeout(180)
 class StreamingAppendTest {
@@ -50,10 +52,14 @@ class StreamingAppendTest {
             for (int id = 10 * index; id < 10 * index + 10; id++) {
                 executeSql(connection, "INSERT INTO shared VALUES (" + id + ")");
             }
-            assertThat(cluster.query(1, "SELECT count(*) FROM shared WHERE id / 10 = " + index)).containsExactly("10");
+            assertThat(cluster.query(1, "SELECT count(*) FROM shared WHERE id / 10 = " + index))
+                    .containsExactly("10");
         });
-        assertThat(cluster.query("SELECT count(*), count(DISTINCT id) FROM shared")).containsExactly("240|240");
-        assertThat(readVersion() - firstVersion).as("an insert that commits alone takes two versions").isLessThan(2 * 240);
+        assertThat(cluster.query("SELECT count(*), count(DISTINCT id) FROM shared"))
+                .containsExactly("240|240");
+        assertThat(readVersion() - firstVersion)
+                .as("an insert that commits alone takes two versions")
+                .isLessThan(2 * 240);
     }
 
     @Test
@@ -67,7 +73,8 @@ class StreamingAppendTest {
                 executeSql(connection, insert);
             }
         });
-        assertThat(cluster.query("SELECT count(*), count(*) FILTER (WHERE id IN (105, 117)) FROM keyed")).containsExactly("46|0");
+        assertThat(cluster.query("SELECT count(*), count(*) FILTER (WHERE id IN (105, 117)) FROM keyed"))
+                .containsExactly("46|0");
     }
 
     @Test
@@ -98,7 +105,10 @@ class StreamingAppendTest {
         runClients((connection, index) -> {
             executeSql(connection, "SET producer_id = 'p" + index + "'");
             for (int sequence : List.of(0, 1, index % 2, 2)) {
-                executeSql(connection, "SET producer_sequence = %d; INSERT INTO produced VALUES (%d, %1$d)".formatted(sequence, index));
+                executeSql(
+                        connection,
+                        "SET producer_sequence = %d; INSERT INTO produced VALUES (%d, %1$d)"
+                                .formatted(sequence, index));
             }
         });
         cluster.nodes().killAllNodes();
@@ -110,25 +120,35 @@ class StreamingAppendTest {
             assertFails(connection, "SET producer_sequence = 4; DELETE FROM produced", "55000");
             executeSql(connection, "SET producer_sequence = 3; DELETE FROM produced WHERE false");
         }
-        assertThat(cluster.query("SELECT count(*), sum(sequence), producer_sequence('p3'), producer_sequence('p') FROM produced")).containsExactly("72|72|3|null");
+        assertThat(
+                        cluster.query(
+                                "SELECT count(*), sum(sequence), producer_sequence('p3'), producer_sequence('p') FROM produced"))
+                .containsExactly("72|72|3|null");
     }
 
     @Test
     void retentionDropsOnlyExpiredPartitions() throws SQLException {
         for (String type : List.of("date", "timestamptz")) {
-            cluster.query("DROP TABLE IF EXISTS aged; CREATE TABLE aged (age integer, day %s) PARTITIONED BY (day) WITH (retention = '9 years')".formatted(type));
-            cluster.query("INSERT INTO aged SELECT age, now() - age * interval '1 day' FROM unnest(ARRAY[0, 398, 402, 900, NULL]) AS age");
-            assertThatThrownBy(() -> cluster.query("ALTER TABLE aged SET (retention = '4000')")).hasFieldOrPropertyWithValue("SQLState", "22023");
+            cluster.query(
+                    "DROP TABLE IF EXISTS aged; CREATE TABLE aged (age integer, day %s) PARTITIONED BY (day) WITH (retention = '9 years')"
+                            .formatted(type));
+            cluster.query(
+                    "INSERT INTO aged SELECT age, now() - age * interval '1 day' FROM unnest(ARRAY[0, 398, 402, 900, NULL]) AS age");
+            assertThatThrownBy(() -> cluster.query("ALTER TABLE aged SET (retention = '4000')"))
+                    .hasFieldOrPropertyWithValue("SQLState", "22023");
             long version = readVersion();
             cluster.query("ALTER TABLE aged SET (retention = '400 days')");
-            waitUntil("partitions are dropped", () -> cluster.query("TABLE aged").size() < 5);
+            waitUntil(
+                    "partitions are dropped", () -> cluster.query("TABLE aged").size() < 5);
             assertThat(cluster.query("SELECT age FROM aged ORDER BY 1")).containsExactly("0", "398", "null");
-            assertThat(cluster.query("SELECT count(*) FROM aged FOR SYSTEM_VERSION AS OF " + version)).containsExactly("5");
+            assertThat(cluster.query("SELECT count(*) FROM aged FOR SYSTEM_VERSION AS OF " + version))
+                    .containsExactly("5");
             assertThat(cluster.query("SHOW CREATE TABLE aged").getFirst()).endsWith("WITH (retention = '400 days')");
         }
         cluster.query("ALTER TABLE aged RESET (retention)");
         assertThat(cluster.query("SHOW CREATE TABLE aged").getFirst()).doesNotContain("retention");
-        assertThatThrownBy(() -> cluster.query("CREATE TABLE flat (day date) WITH (retention = '1 day')")).hasFieldOrPropertyWithValue("SQLState", "42P16");
+        assertThatThrownBy(() -> cluster.query("CREATE TABLE flat (day date) WITH (retention = '1 day')"))
+                .hasFieldOrPropertyWithValue("SQLState", "42P16");
     }
 
     private static void assertFails(Connection connection, String sql, String expectedSqlState) {
@@ -142,13 +162,15 @@ class StreamingAppendTest {
     /** Starts all clients at once, on the first worker. */
     private static void runClients(Client client) throws Exception {
         CyclicBarrier barrier = new CyclicBarrier(CLIENT_COUNT);
-        List<Callable<Void>> tasks = IntStream.range(0, CLIENT_COUNT).<Callable<Void>>mapToObj(index -> () -> {
-            try (Connection connection = cluster.nodes().openConnection(0)) {
-                barrier.await();
-                client.runClient(connection, index);
-            }
-            return null;
-        }).toList();
+        List<Callable<Void>> tasks = IntStream.range(0, CLIENT_COUNT)
+                .<Callable<Void>>mapToObj(index -> () -> {
+                    try (Connection connection = cluster.nodes().openConnection(0)) {
+                        barrier.await();
+                        client.runClient(connection, index);
+                    }
+                    return null;
+                })
+                .toList();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             for (Future<Void> result : executor.invokeAll(tasks)) {
                 result.get();
