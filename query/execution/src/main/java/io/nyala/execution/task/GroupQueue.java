@@ -15,10 +15,12 @@ final class GroupQueue<T> {
     private record Slice<T>(T query, @Nullable FairQueue<T> roleQueue) {}
 
     private final FairQueue<Slice<T>> slices;
+    private final ShareCorrection correction;
     private final Map<Integer, FairQueue<T>> roleQueuesByGroupId = new HashMap<>();
 
-    GroupQueue(long nowNanos) {
+    GroupQueue(int threadCount, long nowNanos) {
         slices = new FairQueue<>(nowNanos);
+        correction = new ShareCorrection(threadCount);
     }
 
     /** @param priority has the roleId of owner */
@@ -39,6 +41,7 @@ final class GroupQueue<T> {
         Slice<T> slice = slices.pollQuery(nowNanos);
         if (slice == null) {
             roleQueuesByGroupId.clear();
+            correction.clearLags();
             return null;
         }
         return slice.roleQueue() == null ? slice.query() : slice.roleQueue().pollQuery(nowNanos);
@@ -49,7 +52,10 @@ final class GroupQueue<T> {
     }
 
     void recordSlice(ShareOwner owner, long sliceNanos) {
-        slices.recordSlice(owner.groupId(), owner.weight(), sliceNanos);
+        slices.recordSlice(
+                owner.groupId(),
+                owner.weight(),
+                roleQueuesByGroupId.isEmpty() ? sliceNanos : correction.recordSlice(owner, sliceNanos));
         FairQueue<T> roleQueue = owner.hasGroup() ? roleQueuesByGroupId.get(owner.groupId()) : null;
         if (roleQueue != null) {
             roleQueue.recordSlice(owner.roleId(), 1, sliceNanos);
