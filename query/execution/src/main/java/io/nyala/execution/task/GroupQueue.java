@@ -15,12 +15,10 @@ final class GroupQueue<T> {
     private record Slice<T>(T query, @Nullable FairQueue<T> roleQueue) {}
 
     private final FairQueue<Slice<T>> slices;
-    private final ShareCorrection correction;
     private final Map<Integer, FairQueue<T>> roleQueuesByGroupId = new HashMap<>();
 
-    GroupQueue(int threadCount, long nowNanos) {
+    GroupQueue(long nowNanos) {
         slices = new FairQueue<>(nowNanos);
-        correction = new ShareCorrection(threadCount);
     }
 
     /** @param priority has the roleId of owner */
@@ -41,7 +39,6 @@ final class GroupQueue<T> {
         Slice<T> slice = slices.pollQuery(nowNanos);
         if (slice == null) {
             roleQueuesByGroupId.clear();
-            correction.clearLags();
             return null;
         }
         return slice.roleQueue() == null ? slice.query() : slice.roleQueue().pollQuery(nowNanos);
@@ -52,10 +49,7 @@ final class GroupQueue<T> {
     }
 
     void recordSlice(ShareOwner owner, long sliceNanos) {
-        slices.recordSlice(
-                owner.groupId(),
-                owner.weight(),
-                roleQueuesByGroupId.isEmpty() ? sliceNanos : correction.recordSlice(owner, sliceNanos));
+        slices.recordSlice(owner.groupId(), owner.weight(), sliceNanos);
         FairQueue<T> roleQueue = owner.hasGroup() ? roleQueuesByGroupId.get(owner.groupId()) : null;
         if (roleQueue != null) {
             roleQueue.recordSlice(owner.roleId(), 1, sliceNanos);

@@ -27,7 +27,7 @@ public final class TaskScheduler implements AutoCloseable {
     private final ReentrantLock lock = new ReentrantLock();
 
     @GuardedBy("lock")
-    private final GroupQueue<QueryQueue> runnableQueries;
+    private final GroupQueue<QueryQueue> runnableQueries = new GroupQueue<>(System.nanoTime());
 
     /** A stack, so that the thread with the warmest cache is woken first. */
     @GuardedBy("lock")
@@ -150,7 +150,6 @@ public final class TaskScheduler implements AutoCloseable {
 
     public TaskScheduler(int threadCount) {
         this.threadCount = threadCount;
-        runnableQueries = new GroupQueue<>(threadCount, System.nanoTime());
     }
 
     /** The parameters are those of QueryShare. */

@@ -17,7 +17,7 @@ class GroupQueueTest {
 
     private record Query(ShareOwner owner, boolean isLong) {}
 
-    private final GroupQueue<Query> queue = new GroupQueue<>(1, 0);
+    private final GroupQueue<Query> queue = new GroupQueue<>(0);
     private long nowNanos;
 
     @ParameterizedTest
@@ -44,28 +44,6 @@ class GroupQueueTest {
         addQueries(1, light);
 
         assertThat(runSlices(20)).containsOnly(light);
-    }
-
-    @Test
-    void aGroupThatIsAbsentForAFifthOfTheTimeStillGetsItsWeight() {
-        Query first = new Query(new ShareOwner(1, 100, 1), false);
-        Query second = new Query(new ShareOwner(2, 200, 3), false);
-        addQueries(20, first);
-        int secondCount = 0;
-        int sliceCount = 0;
-        for (int round = 0; round < 20; round++) {
-            addQueries(1, second);
-            secondCount += Collections.frequency(runSlices(800), second);
-            for (Query query = queue.pollQuery(nowNanos); query.equals(first); query = queue.pollQuery(nowNanos)) {
-                queue.recordSlice(first.owner(), SLICE_NANOS);
-                addQueries(1, first);
-                sliceCount++;
-            }
-            runSlices(200);
-            sliceCount += 1000;
-        }
-
-        assertThat((double) secondCount / (sliceCount - secondCount)).isCloseTo(3, withinPercentage(15));
     }
 
     @Test
