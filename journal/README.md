@@ -117,6 +117,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [The cost of a query during a backlog](backlog-cost.md)
 - [Admission without a central queue](admission.md)
 - [Equal shares for roles](fair-shares.md)
+- [Resource groups](resource-groups.md)
 - [The path of a small query on a mostly idle coordinator](small-query-path.md)
 - [Scheduling heavy queries at scale 10](heavy-queries.md)
 - [Which reads an overloaded cluster refuses](shedding-by-cost.md)

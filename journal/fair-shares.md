@@ -32,5 +32,39 @@ alternating runs of about 15 s. The second commit has many other changes, and th
 Two of three runs miss the target of 250 ms, and the cause of those slowest queries is not known. In one run on a busy machine, the p99 was 86 ms beside 200 distinct counts,
 161 ms beside sorts, 102 ms beside writes and 83 ms beside groupings.
 
-**Not built.** Memory and permits have no shares beyond the former reserve, and the encoding of loads is not charged. Shedding looks at a query's cost and not at its role.
-Weights would divide the slice in `FairQueue.recordSlice`.
+## The slowest queries
+
+Logging long slices and waits, and the processor time of each thread, showed three causes.
+
+1. **The start of a flood.** The slowest light queries all began in its first second. A new role may lead by 100 ms of processor time, and meanwhile each task of a light query waited behind 200 others. The lead is now divided by
+   a quarter of the role's waiting queries.
+2. **Repayment by elapsed time.** Beside 200 inserts the query threads got about a twentieth of a core each, which is what elapsed time repaid. Repayment is now bounded by the processor time used.
+3. **Work outside the scheduler.** Query threads had 5 of 77 processor seconds; sessions, replication, commits and compilers had the rest, at a higher priority. A query leaves admission's count after 100 ms, so all 200 ran at once.
+   `WriteThrottle` now gives a role one short write per processor once another role's read has waited 10 ms for a thread, and doubles that each second without such a wait. A fixed bound would slow loads on an idle cluster.
+
+Light p99 in ms, in single runs on four cores of a busy machine. The first column had no AOT cache.
+
+| Flood | Before | With 1 and 2 | And 3 |
+|---|--:|--:|--:|
+| Scans | 1,101 | 168 | |
+| Inserts of 10,000 rows | 4,502 | 1,566 | 677 |
+| Inserts of one row | 3,218 | 1,713 | 249 |
+
+On an otherwise idle machine, with five such clusters on six cores each, in three alternating runs. The second commit has many other changes. The light p99 alone was 8 to 10 ms, and no light query failed.
+
+| Flood | p99, `c0823c96` | p99, `2f3700d8` | The flood's completed statements, medians |
+|---|---|---|---|
+| 60 scans of 2 million rows, on a cold cluster (15 runs) | 455 to 1,161 | 108 to 281 | 1,652 and 1,626 |
+| 200 scans of 8 million rows | 143, 181, 155; in a second cluster 172, 335, 162 | 117, 102, 100 | 469 and 481 |
+| 200 scans of 200,000 rows | 63, 72, 59 | 74, 66, 45 | Unequal durations |
+| 16 writes of 5 million rows | 80, 91, 85 | 110, 139, 101 | 49 and 47 |
+| 200 inserts of one row | 429, 312, 275 | 187, 185, 166 | 4,747 and 2,940 |
+| 200 inserts of 10,000 rows | 1,554, 968, 1,340 | **319**, 244, **316** | 1,211 and 920 |
+| 100 `COPY` of 200,000 rows | 326, 275, 215 | **288**, 222, 227 | 227 and 245 |
+
+Two kinds of write still miss 250 ms, and nothing is near 1.5 times the p99 alone. In the runs on four cores, compilers took a quarter to a third of the processor time during such floods; the launcher, unlike a daemon on its own machine,
+does not lower C2's priority. The throttle costs a flood of small writes 24 to 38% of its rate while it delays readers. It sees only the reads of its own coordinator.
+
+**Charging.** Retries and backup scans carry their query's `ResourceRequest`, so they use its share. `cpu_ms` now includes what discarded attempts had reported. [Resource groups](resource-groups.md) added weights, and shares of memory.
+
+**Not built.** The decoding and encoding of loads are not charged, and queries that wait for a memory grant are served in arrival order.
