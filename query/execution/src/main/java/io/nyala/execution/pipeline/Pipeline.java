@@ -2,6 +2,7 @@ package io.nyala.execution.pipeline;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.memory.QueryMemory;
+import io.nyala.execution.task.Task;
 import io.nyala.execution.task.TaskGroup;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,6 +121,13 @@ public final class Pipeline {
             firstIndex = startedInstanceCount;
             startedInstanceCount = Math.max(firstIndex, targetCount);
             runningInstanceCount += startedInstanceCount - firstIndex;
+        }
+        if (targetCount > group.getThreadCount()) {
+            // Otherwise the first instances could read all input while this thread is preempted.
+            group.submitTasks(IntStream.range(firstIndex, targetCount)
+                    .<Task>mapToObj(_ -> new PipelineTask(this, sink, sinkStatistics))
+                    .toList());
+            return;
         }
         for (int index = firstIndex; index < targetCount; index++) {
             group.submitTask(new PipelineTask(this, sink, sinkStatistics));

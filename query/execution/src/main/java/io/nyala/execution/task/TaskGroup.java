@@ -99,6 +99,11 @@ public final class TaskGroup {
         }
     }
 
+    /** Like submitTask, but no task gets a second time slice before each has started its first. */
+    public void submitTasks(List<Task> tasks) {
+        queue.submitTasks(tasks.stream().filter(_ -> tryAcquireReference()).toList());
+    }
+
     /** Runs action as a task once future has completed normally. A failure of either fails the query. */
     public void submitAction(CompletableFuture<?> future, Runnable action) {
         Task task = new Task(this) {

@@ -7,6 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -111,6 +112,16 @@ public final class TaskScheduler implements AutoCloseable {
                 lock.unlock();
             }
             LockSupport.unpark(idleThread);
+        }
+
+        /** Queues all of newTasks before any of them runs. */
+        void submitTasks(List<Task> newTasks) {
+            lock.lock();
+            try {
+                newTasks.forEach(this::submitTask);
+            } finally {
+                lock.unlock();
+            }
         }
 
         /** Overlapping slices count as one interval, and the processor time of all of them is subtracted from it. */
