@@ -29,6 +29,8 @@ public enum HeapBudget {
      * encoded size, and an entry that exhausts the heap would do so at every replay.
      */
     PENDING_COMMITS(32),
+    /** The files of one rollup that is built on demand. */
+    REQUESTED_ROLLUP_FILES(200),
     PREPARED_PLAN_CACHE(200),
     /** The result rows that have been encoded ahead for all clients. */
     ENCODED_RESULTS(128),

@@ -16,6 +16,13 @@ public interface DerivedData {
         return null;
     }
 
+    default boolean acceptsProposals() {
+        return false;
+    }
+
+    /** Receives an automatic rollup that would have made an aggregate much cheaper. */
+    default void proposeRollup(Rollup rollup) {}
+
     /** Receives the reason for which an aggregate over the table of rollup cannot use it. */
     default void recordMismatch(Rollup rollup, Supplier<String> reason) {}
 }

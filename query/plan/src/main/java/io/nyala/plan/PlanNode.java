@@ -84,6 +84,11 @@ public sealed interface PlanNode {
 
         /** Returns the estimated number of rows that the scan reads for each row of its files. */
         public double getReadRowShare() {
+            return rollup == null || rollup.isBuiltOnDemand() ? 1 : getGroupShare();
+        }
+
+        /** Returns the estimated number of rows that the scan emits for each row that satisfies filter. */
+        public double getGroupShare() {
             return rollup == null ? 1 : Math.scalb(1.0, -rollup.reductionLog2());
         }
 

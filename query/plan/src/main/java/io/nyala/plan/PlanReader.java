@@ -98,7 +98,11 @@ final class PlanReader extends ExpressionReader {
                 input.readBool(),
                 hasRollup
                         ? new RollupReference(
-                                input.readString(), input.readBytes(), readList(input::readUInt32), input.readUInt32())
+                                input.readString(),
+                                input.readBytes(),
+                                readList(input::readUInt32),
+                                input.readUInt32(),
+                                input.readBool())
                         : null);
     }
 

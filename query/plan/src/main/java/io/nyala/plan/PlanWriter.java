@@ -50,6 +50,7 @@ final class PlanWriter extends ExpressionWriter {
                     output.writeBytesNoTag(rollup.definition());
                     writeList(rollup.tableColumnIds(), output::writeUInt32NoTag);
                     output.writeUInt32NoTag(rollup.reductionLog2());
+                    output.writeBoolNoTag(rollup.isBuiltOnDemand());
                 }
             }
             case PlanNode.Values values -> {

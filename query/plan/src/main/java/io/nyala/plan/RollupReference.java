@@ -10,5 +10,7 @@ import java.util.List;
  * @param definition an encoded RollupDefinition
  * @param tableColumnIds the columns that definition reads
  * @param reductionLog2 the binary logarithm of the estimated number of table rows per group
+ * @param isBuiltOnDemand whether only files that have been read before are covered
  */
-public record RollupReference(String name, ByteString definition, List<Integer> tableColumnIds, int reductionLog2) {}
+public record RollupReference(
+        String name, ByteString definition, List<Integer> tableColumnIds, int reductionLog2, boolean isBuiltOnDemand) {}

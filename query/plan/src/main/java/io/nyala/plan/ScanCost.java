@@ -16,7 +16,7 @@ public final class ScanCost {
     }
 
     public static double estimateFileNanos(PlanNode.TableScan scan, long rowCount) {
-        return (scan.rollup() == null ? FILE_NANOS : ROLLUP_ENTRY_NANOS)
+        return (scan.rollup() == null || scan.rollup().isBuiltOnDemand() ? FILE_NANOS : ROLLUP_ENTRY_NANOS)
                 + scan.getReadRowShare()
                         * estimateNanos(0, rowCount, scan.columns().size());
     }

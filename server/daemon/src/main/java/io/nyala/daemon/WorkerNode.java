@@ -149,7 +149,13 @@ final class WorkerNode implements Node {
                         .orElse(DiskLimit.ofFreeSpace(dataDirectory, 4)),
                 externalTables.getFiles());
         externalTables.startRefreshes(context, coordinator.getServices());
-        context.addResource(coordinator.getServices().derivedData().startBuilding(derivedStore));
+        context.addResource(coordinator
+                .getServices()
+                .derivedData()
+                .startBuilding(
+                        derivedStore,
+                        settings.findValue(DaemonSetting.AUTOMATIC_ROLLUP_SPACE)
+                                .orElse(Math.max(1, disks.getUsableBytes() / 20))));
         storage.startWatchdog(engine.getSpillWatchdog());
         if (spillsToStorageDirectories(settings)) {
             // A blocked disk fails only its own spill files while another one works.

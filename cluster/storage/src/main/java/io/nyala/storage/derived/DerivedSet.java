@@ -3,6 +3,8 @@ package io.nyala.storage.derived;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nyala.common.Futures;
+import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.storage.local.Disk;
 import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.LocalRanges;
@@ -29,8 +31,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This worker's entries of one definition. Any of them may vanish at any time. findEntry, readEntry and getLossCount are thread-safe
- * and do not block. The other methods block, and only one thread at a time may call them.
+ * This worker's entries of one definition. Any of them may vanish at any time. Thread-safe, except for addEntry, flushEntries and
+ * retainEntries, which block and which only one thread at a time may call.
  */
 public final class DerivedSet {
     private static final Logger LOG = LoggerFactory.getLogger(DerivedSet.class);
@@ -48,6 +50,13 @@ public final class DerivedSet {
     private final List<PendingEntry> pendingEntries = new ArrayList<>();
     private long pendingBytes;
 
+    private volatile RequestListener requestListener = (_, _, _) -> {};
+
+    /** Learns which files queries read. It must not block. */
+    public interface RequestListener {
+        void recordRequest(ByteString sourceKey, ScanFile file, ColumnMapping mapping);
+    }
+
     private record PendingEntry(
             ByteString sourceKey, long rowCount, @Nullable ByteString content) {}
 
@@ -58,6 +67,14 @@ public final class DerivedSet {
 
     public @Nullable DerivedEntry findEntry(ByteString sourceKey) {
         return entriesBySourceKey.get(sourceKey);
+    }
+
+    public RequestListener getRequestListener() {
+        return requestListener;
+    }
+
+    public void setRequestListener(RequestListener listener) {
+        requestListener = listener;
     }
 
     public List<ByteString> listSourceKeys() {

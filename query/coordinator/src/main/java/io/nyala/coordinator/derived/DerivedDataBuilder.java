@@ -14,6 +14,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.Rollup;
 import io.nyala.runtime.proto.DerivedStatus;
 import io.nyala.runtime.proto.DerivedStatusResponse;
@@ -36,12 +37,15 @@ import org.slf4j.LoggerFactory;
 final class DerivedDataBuilder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DerivedDataBuilder.class);
     private static final Duration PASS_INTERVAL = Duration.ofSeconds(1);
+    private static final double AUTOMATIC_PROCESSOR_SHARE = 0.1;
 
     private final DerivedDataService.Environment environment;
     private final RollupCatalog rollups;
     private final IndexCatalog indexes;
     private final LocalShards shards;
     private final DerivedStore store;
+    private final BuildBudget declaredBudget;
+    private final BuildBudget automaticBudget;
     private final Thread thread = Thread.ofVirtual().name("derived-data").unstarted(this::runPasses);
     private final Semaphore wakeups = new Semaphore(0);
     private final Map<ByteString, SetMaintainer> maintainersByDigest = new HashMap<>();
@@ -55,7 +59,12 @@ final class DerivedDataBuilder implements AutoCloseable {
             DerivedDataService.Environment environment,
             RollupCatalog rollups,
             IndexServer indexes,
-            DerivedStore store) {
+            DerivedStore store,
+            long automaticLimitBytes) {
+        int threadCount = environment.engine().getThreadCount();
+        declaredBudget = new BuildBudget(threadCount, Long.MAX_VALUE, System::nanoTime);
+        automaticBudget =
+                new BuildBudget(AUTOMATIC_PROCESSOR_SHARE * threadCount, automaticLimitBytes, System::nanoTime);
         this.indexes = indexes.getCatalog();
         shards = new LocalShards(indexes, store);
         this.environment = environment;
@@ -128,9 +137,11 @@ final class DerivedDataBuilder implements AutoCloseable {
             store.retainSets(digests);
         }
         statuses = response.build();
-        return shards.takeBacklog()
-                || maintainersByDigest.values().stream()
-                        .anyMatch(maintainer -> maintainer.getStatus().getPendingFileCount() > 0);
+        automaticBudget.setUsedBytes(maintainersByDigest.values().stream()
+                .filter(maintainer -> maintainer.usesBudget(automaticBudget))
+                .mapToLong(maintainer -> maintainer.getStatus().getSizeBytes())
+                .sum());
+        return shards.takeBacklog() || maintainersByDigest.values().stream().anyMatch(SetMaintainer::hasBacklog);
     }
 
     /** Returns null if object has no derived data. Otherwise adds its digest to digests. */
@@ -167,22 +178,42 @@ final class DerivedDataBuilder implements AutoCloseable {
             MetadataSnapshot snapshot, CatalogObject object, EntryBuilder builder, Set<ByteString> digests)
             throws IOException {
         digests.add(builder.getDigest());
+        TableMetadata table = snapshot.findTable(object.parentId()).orElseThrow();
         SetMaintainer maintainer = maintainersByDigest.get(builder.getDigest());
         if (maintainer == null) {
-            maintainer = new SetMaintainer(
-                    builder, store.openSet(builder.getDigest()), environment.engine(), this::isReadable);
+            maintainer = createMaintainer(builder, table);
             maintainersByDigest.put(builder.getDigest(), maintainer);
         }
-        maintainer.updateEntries(snapshot.findTable(object.parentId()).orElseThrow(), listLocalSetIds(snapshot));
+        maintainer.updateEntries(table, listLocalSetIds(snapshot));
         return maintainer.getStatus();
+    }
+
+    /** No worker holds the files of an external table, so those that read a file cover it. */
+    private SetMaintainer createMaintainer(EntryBuilder builder, TableMetadata table) throws IOException {
+        DerivedSet set = store.openSet(builder.getDigest());
+        boolean isAutomatic = builder instanceof RollupBuilder(RollupLayout layout)
+                && layout.definition().isAutomatic();
+        SourceList sources = isAutomatic || table.isExternal() ? new RequestedSources(set) : new LocalSources(builder);
+        if (sources instanceof RequestedSources requests) {
+            set.setRequestListener(requests);
+        }
+        return new SetMaintainer(
+                builder,
+                set,
+                sources,
+                isAutomatic ? automaticBudget : declaredBudget,
+                environment.engine(),
+                this::isReadable);
     }
 
     /** An attempt to open a replica that is still being restored would report it as lost. */
     private boolean isReadable(ScanSplit split) {
+        DataFile file = (DataFile) split.file();
         return !isClosed
-                && environment
-                        .replicas()
-                        .isReplicaConfirmed(environment.membership().getLocalWorker(), (DataFile) split.file());
+                && (file.isExternal()
+                        || environment
+                                .replicas()
+                                .isReplicaConfirmed(environment.membership().getLocalWorker(), file));
     }
 
     private BitSet listLocalSetIds(MetadataSnapshot snapshot) {

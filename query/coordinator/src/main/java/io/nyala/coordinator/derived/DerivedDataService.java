@@ -39,6 +39,7 @@ public final class DerivedDataService {
     private final Map<Integer, DerivedStatus> usesByObjectId = new ConcurrentHashMap<>();
     private final IndexServer indexes;
     private volatile @Nullable DerivedDataBuilder builder;
+    private volatile @Nullable AdvisorService advisor;
 
     public record Environment(
             RpcTransport transport,
@@ -57,12 +58,29 @@ public final class DerivedDataService {
         environment.transport.registerHandler(STATUS_MESSAGE, message -> message.respond(getLocalStatuses()));
     }
 
-    /** Closing the result stops the building. */
-    public AutoCloseable startBuilding(DerivedStore store) {
-        DerivedDataBuilder newBuilder = new DerivedDataBuilder(environment, rollups, indexes, store);
+    /**
+     * Closing the result stops the building.
+     *
+     * @param automaticLimitBytes the disk space of automatic rollups; 0 disables them
+     */
+    public AutoCloseable startBuilding(DerivedStore store, long automaticLimitBytes) {
+        DerivedDataBuilder newBuilder =
+                new DerivedDataBuilder(environment, rollups, indexes, store, automaticLimitBytes);
+        AdvisorService newAdvisor = new AdvisorService(environment, this::collectStatuses, automaticLimitBytes > 0);
+        advisor = newAdvisor;
         builder = newBuilder;
         newBuilder.startThread();
-        return newBuilder;
+        return () -> {
+            newAdvisor.close();
+            newBuilder.close();
+        };
+    }
+
+    /** Returns null unless automatic rollups are enabled. */
+    @Nullable
+    AdvisorService findAdvisor() {
+        AdvisorService current = advisor;
+        return current != null && current.isEnabled() ? current : null;
     }
 
     RollupCatalog getRollups() {

@@ -15,7 +15,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one table that this worker holds, by their source keys. It decodes only the manifests that a change affects. */
-final class LocalSources {
+final class LocalSources implements SourceList {
     private final EntryBuilder builder;
     private Map<Object, ManifestSources> sourcesByManifest = Map.of();
     private BitSet localSetIds = new BitSet();
@@ -28,16 +28,13 @@ final class LocalSources {
         this.builder = builder;
     }
 
-    Map<ByteString, ScanSplit> getSplitsBySourceKey() {
+    @Override
+    public Map<ByteString, ScanSplit> getSplitsBySourceKey() {
         return splitsBySourceKey;
     }
 
-    /**
-     * Returns whether the files may have changed.
-     *
-     * @param newSetIds the replica sets that contain this worker
-     */
-    boolean updateSources(TableMetadata newTable, BitSet newSetIds) {
+    @Override
+    public boolean updateSources(TableMetadata newTable, BitSet newSetIds) {
         BitSet changedSetIds = (BitSet) newSetIds.clone();
         changedSetIds.xor(localSetIds);
         if (newTable == table && changedSetIds.isEmpty()) {

@@ -9,6 +9,7 @@ import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.Rollup;
+import io.nyala.plan.rollup.RollupDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,12 @@ public final class RollupCatalog {
     Derivation deriveRollup(MetadataSnapshot snapshot, CatalogObject object) {
         TableMetadata table = snapshot.findTable(object.parentId()).orElseThrow();
         return derivations.get(new Key(object, table.getColumns()), _ -> {
+            if (AutomaticRollups.isAutomatic(object)) {
+                RollupDefinition definition = AutomaticRollups.findDefinition(object.definition(), table);
+                return definition == null
+                        ? new Derivation(null, "a column or the release has changed")
+                        : new Derivation(new Rollup(object.name(), definition), "");
+            }
             try {
                 return new Derivation(
                         new Rollup(

@@ -26,7 +26,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the entries of one DerivedSet equal to the local files of its table. Confined to the thread of the DerivedDataBuilder. */
+/** Keeps the entries of one DerivedSet equal to a SourceList. Confined to the thread of the DerivedDataBuilder. */
 final class SetMaintainer {
     /** A large build yields to other definitions and to newer files after this time. */
     private static final Duration TIME_SLICE = Duration.ofSeconds(1);
@@ -38,7 +38,8 @@ final class SetMaintainer {
     private final DerivedSet set;
     private final ExecutionEngine engine;
     private final Predicate<ScanSplit> isReadable;
-    private final LocalSources sources;
+    private final SourceList sources;
+    private final BuildBudget budget;
     /** The newest files come first, since they are read most. */
     private final Deque<Map.Entry<ByteString, ScanSplit>> pendingSources = new ArrayDeque<>();
 
@@ -55,16 +56,35 @@ final class SetMaintainer {
             EntryBuilder.@Nullable Content content,
             @Nullable String error) {}
 
-    SetMaintainer(EntryBuilder builder, DerivedSet set, ExecutionEngine engine, Predicate<ScanSplit> isReadable) {
+    SetMaintainer(
+            EntryBuilder builder,
+            DerivedSet set,
+            SourceList sources,
+            BuildBudget budget,
+            ExecutionEngine engine,
+            Predicate<ScanSplit> isReadable) {
         this.builder = builder;
         this.set = set;
         this.engine = engine;
         this.isReadable = isReadable;
-        sources = new LocalSources(builder);
+        this.sources = sources;
+        this.budget = budget;
     }
 
     DerivedStatus getStatus() {
-        return status;
+        return budget.hasSpace()
+                ? status
+                : status.toBuilder()
+                        .setError("automatic-rollup-space is used up")
+                        .build();
+    }
+
+    boolean hasBacklog() {
+        return !pendingSources.isEmpty() && budget.allowsBuild();
+    }
+
+    boolean usesBudget(BuildBudget other) {
+        return budget == other;
     }
 
     /** Works for about TIME_SLICE at most. */
@@ -80,11 +100,11 @@ final class SetMaintainer {
         }
         if (hasChanged) {
             listPendingSources();
-        } else if (pendingSources.isEmpty()) {
+        } else if (!hasBacklog()) {
             return;
         }
         try {
-            set.retainEntries(sources.getSplitsBySourceKey().keySet());
+            set.retainEntries(sources.getRetainedKeys());
             buildPendingEntries();
         } catch (IOException | NyalaException e) {
             error = "cannot write: " + e.getMessage();
@@ -108,13 +128,20 @@ final class SetMaintainer {
     private void buildPendingEntries() throws IOException {
         int concurrency = Math.ceilDiv(engine.getThreadCount(), 2);
         for (long startNanos = System.nanoTime();
-                !pendingSources.isEmpty() && System.nanoTime() - startNanos < TIME_SLICE.toNanos(); ) {
+                hasBacklog() && System.nanoTime() - startNanos < TIME_SLICE.toNanos(); ) {
+            long buildStartNanos = System.nanoTime();
             List<Outcome> outcomes = Stream.generate(pendingSources::remove)
                     .limit(Math.min(concurrency, pendingSources.size()))
                     .gather(Gatherers.mapConcurrent(
                             concurrency, source -> buildEntry(source.getKey(), source.getValue())))
                     .toList();
+            long buildNanos = System.nanoTime() - buildStartNanos;
             for (Outcome outcome : outcomes) {
+                budget.recordBuild(
+                        buildNanos,
+                        outcome.content == null || outcome.content.bytes() == null
+                                ? 0
+                                : outcome.content.bytes().size());
                 error = Objects.requireNonNullElse(outcome.error, error);
                 if (outcome.content == null) {
                     failedKeys.add(outcome.sourceKey);

@@ -3,6 +3,7 @@ package io.nyala.coordinator.derived;
 import io.nyala.coordinator.index.IndexClient;
 import io.nyala.execution.index.IndexLayout;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.optimizer.DerivedData;
 import io.nyala.optimizer.Rollup;
@@ -11,27 +12,43 @@ import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
 import io.nyala.vector.type.DataType;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The rollups and indexes that one statement may use. Confined to the statement's thread. */
-public record StatementDerivedData(
-        DerivedDataService service,
-        MetadataSnapshot snapshot,
-        SessionSettings settings,
-        Map<String, Supplier<String>> notesByPrefix)
+record StatementDerivedData(
+        DerivedDataService service, MetadataSnapshot snapshot, SessionSettings settings, DerivedDataUsage usage)
         implements DerivedData {
     @Override
     public List<Rollup> listRollups(int tableId) {
-        return settings.isEnabled(Setting.USE_ROLLUPS)
+        List<Rollup> rollups = settings.isEnabled(Setting.USE_ROLLUPS)
                 ? service.getRollups().listRollups(snapshot, tableId)
                 : List.of();
+        return rollups.isEmpty() || settings.isEnabled(Setting.QUERY_CACHE)
+                ? rollups
+                : rollups.stream()
+                        .filter(rollup -> !rollup.definition().isAutomatic())
+                        .toList();
     }
 
     @Override
     public void recordMismatch(Rollup rollup, Supplier<String> reason) {
-        notesByPrefix.putIfAbsent("Rollup " + rollup.name() + " does not match: ", reason);
+        if (!rollup.definition().isAutomatic()) {
+            usage.notesByPrefix.putIfAbsent("Rollup " + rollup.name() + " does not match: ", reason);
+        }
+    }
+
+    @Override
+    public boolean acceptsProposals() {
+        return service.findAdvisor() != null
+                && settings.isEnabled(Setting.QUERY_CACHE)
+                && settings.isEnabled(Setting.USE_ROLLUPS)
+                && snapshot.hasFeature(Feature.ROLLUPS);
+    }
+
+    @Override
+    public void proposeRollup(Rollup rollup) {
+        usage.proposals.add(rollup);
     }
 
     @Override
@@ -50,7 +67,7 @@ public record StatementDerivedData(
 
     private List<TableIndex.Candidates> recordLookup(CatalogObject index, List<TableIndex.Candidates> candidates) {
         service.recordUse(index);
-        notesByPrefix.put(
+        usage.notesByPrefix.put(
                 "Index " + index.name() + ": ",
                 () -> "files with a key: %d, files not covered: %d"
                         .formatted(

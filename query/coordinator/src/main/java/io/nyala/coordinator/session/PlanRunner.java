@@ -4,7 +4,7 @@ import io.nyala.analyzer.query.ViewBarriers;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.conflict.ReadSet;
-import io.nyala.coordinator.derived.StatementDerivedData;
+import io.nyala.coordinator.derived.DerivedDataUsage;
 import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.security.PolicyGuard;
 import io.nyala.coordinator.session.StatementContext.Plan;
@@ -13,7 +13,6 @@ import io.nyala.execution.pipeline.RowLimitException;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.relation.TableHistory;
-import io.nyala.optimizer.DerivedData;
 import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlanChecks;
 import io.nyala.optimizer.PlannedQuery;
@@ -40,11 +39,8 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,12 +54,13 @@ public final class PlanRunner implements SourceQuery.Runner {
     private final Session session;
     private final @Nullable PreparedStatement prepared;
     private final Set<Integer> readTableIds = new HashSet<>();
-    private final Map<String, Supplier<String>> derivedDataNotes = new TreeMap<>();
+    private final DerivedDataUsage derivedData;
 
     PlanRunner(StatementContext statement, Session session, @Nullable PreparedStatement prepared) {
         this.statement = statement;
         this.session = session;
         this.prepared = prepared;
+        derivedData = new DerivedDataUsage(session.getServices().derivedData());
     }
 
     @Override
@@ -103,20 +100,11 @@ public final class PlanRunner implements SourceQuery.Runner {
                         1, services.membership().getView().getAvailableWorkers().size()),
                 services.queryMemoryBytes(),
                 session.getSettings().getDisabledRules(),
-                planScope.getSnapshot().getObjects().getObjectsById().isEmpty()
-                        ? DerivedData.NONE
-                        : new StatementDerivedData(
-                                services.derivedData(),
-                                planScope.getSnapshot(),
-                                session.getSettings(),
-                                derivedDataNotes));
+                derivedData.openSnapshot(planScope.getSnapshot(), session.getSettings()));
     }
 
-    /** Returns the lines of EXPLAIN about the statement's index lookups and unused rollups. */
-    public List<String> listDerivedDataNotes() {
-        return derivedDataNotes.entrySet().stream()
-                .map(entry -> entry.getKey() + entry.getValue().get())
-                .toList();
+    public DerivedDataUsage getDerivedData() {
+        return derivedData;
     }
 
     public RunOptions getRunOptions(boolean isRetryable, boolean isProfiled) {
@@ -143,7 +131,9 @@ public final class PlanRunner implements SourceQuery.Runner {
                 record.setPlanFingerprint(fingerprint);
             }
         });
-        return runAdaptively(barrierCount == 0 ? plan : permitPruning(plan), options);
+        QueryResult result = runAdaptively(barrierCount == 0 ? plan : permitPruning(plan), options);
+        derivedData.sendProposals(() -> statement.getTrackedQuery().getInfo().getCpuNanos());
+        return result;
     }
 
     /** Plans again if the scalar subqueries that keep a security barrier from pruning cannot fail on this snapshot. */

@@ -83,7 +83,7 @@ final class ExplainCommand implements Command {
             if (!revisions.isEmpty()) {
                 lines.add("Plan Revisions: " + revisions.size());
             }
-            lines.addAll(context.getRunner().listDerivedDataNotes());
+            lines.addAll(context.getRunner().getDerivedData().listNotes());
             if (isAnalyze) {
                 lines.addAll(formatPhases(context.getTrackedQuery().getInfo()));
             }

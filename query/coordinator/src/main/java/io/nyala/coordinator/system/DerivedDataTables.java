@@ -1,6 +1,7 @@
 package io.nyala.coordinator.system;
 
 import io.nyala.common.Futures;
+import io.nyala.coordinator.derived.AutomaticRollups;
 import io.nyala.coordinator.derived.RollupQuery;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
@@ -15,7 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /** system.rollups and system.indexes. They list those of the tables of which the role may read every row. */
 final class DerivedDataTables {
-    private record Row(CatalogObject object, TableMetadata table, DerivedStatus status) {}
+    private record Row(CatalogObject object, TableMetadata table, DerivedStatus status) {
+        boolean isAutomatic() {
+            return AutomaticRollups.isAutomatic(object);
+        }
+
+        /** An automatic rollup can have constants from the queries of other roles. */
+        boolean isPublicTo(CatalogView catalog) {
+            return !isAutomatic() || catalog.getRole().superuser();
+        }
+    }
 
     private DerivedDataTables() {}
 
@@ -25,15 +35,15 @@ final class DerivedDataTables {
                         .addColumns(
                                 "rows_per_group float8",
                                 row -> divideCounts(row.status.getSourceRowCount(), row.status.getStoredRowCount()))
-                        .addColumns(
-                                "definition text",
-                                row -> RollupQuery.decodeQuery(row.object.definition())
-                                        .text())
+                        .addLookups("definition text", DerivedDataTables::formatDefinition)
                         .addColumns(
                                 "time_zone text",
-                                row -> RollupQuery.decodeQuery(row.object.definition())
-                                        .zone()
-                                        .getId()),
+                                row -> row.isAutomatic()
+                                        ? null
+                                        : RollupQuery.decodeQuery(row.object.definition())
+                                                .zone()
+                                                .getId())
+                        .addColumns("is_automatic bool", Row::isAutomatic),
                 defineTable("indexes", "index_name", ObjectKind.INDEX)
                         .addColumns(
                                 "column_name text",
@@ -61,7 +71,11 @@ final class DerivedDataTables {
                 .addColumns(
                         "last_use_time timestamptz",
                         row -> row.status.getUseCount() == 0 ? null : row.status.getLastUseMicros())
-                .addColumns("error text", row -> row.status.getError().isEmpty() ? null : row.status.getError());
+                .addLookups(
+                        "error text",
+                        (catalog, row) -> row.status.getError().isEmpty() || !row.isPublicTo(catalog)
+                                ? null
+                                : row.status.getError());
     }
 
     private static Stream<Row> streamRows(CatalogView catalog, ObjectKind kind) {
@@ -80,5 +94,14 @@ final class DerivedDataTables {
 
     private static @Nullable Double divideCounts(long dividend, long divisor) {
         return divisor == 0 ? null : (double) dividend / divisor;
+    }
+
+    private static @Nullable String formatDefinition(CatalogView catalog, Row row) {
+        if (!row.isPublicTo(catalog)) {
+            return null;
+        }
+        return row.isAutomatic()
+                ? AutomaticRollups.formatDefinition(row.object, row.table)
+                : RollupQuery.decodeQuery(row.object.definition()).text();
     }
 }

@@ -25,6 +25,10 @@ public record RollupBuilder(RollupLayout layout) implements EntryBuilder {
     private static final int MAX_ENTRY_BYTES = 32 << 20;
     /** With more groups than this and than half of its rows, a file is scanned about as fast as its entry would be. */
     private static final int MIN_GROUP_LIMIT = 10_000;
+    /** Larger entries of an automatic rollup save too little for their space. */
+    private static final int MIN_AUTOMATIC_SIZE_RATIO = 10;
+
+    private static final int MIN_AUTOMATIC_LIMIT_BYTES = 4096;
 
     @Override
     public ByteString getDigest() {
@@ -40,7 +44,13 @@ public record RollupBuilder(RollupLayout layout) implements EntryBuilder {
     public EntryBuilder.Content buildEntry(ByteString sourceKey, ScanSplit split, EntryBuilder.FileQuery query) {
         GroupEncoder encoder = new GroupEncoder(
                 layout.definition().keys().stream().map(Expression::type).toList(),
-                Math.max(MIN_GROUP_LIMIT, split.file().getPhysicalRowCount() / 2));
+                Math.max(MIN_GROUP_LIMIT, split.file().getPhysicalRowCount() / 2),
+                layout.definition().isAutomatic()
+                        ? Math.clamp(
+                                split.file().sizeBytes() / MIN_AUTOMATIC_SIZE_RATIO,
+                                MIN_AUTOMATIC_LIMIT_BYTES,
+                                MAX_ENTRY_BYTES)
+                        : MAX_ENTRY_BYTES);
         query.runPlan(createPlan(), split, layout.definition().zone(), encoder::addGroups);
         return encoder.isWithinLimits()
                 ? new EntryBuilder.Content(encoder.groupCount, encoder.content)
@@ -77,10 +87,12 @@ public record RollupBuilder(RollupLayout layout) implements EntryBuilder {
     private static final class GroupEncoder {
         private final List<DataType> keyTypes;
         private final long maxGroupCount;
+        private final int maxBytes;
         private ByteString content = ByteString.EMPTY;
         private long groupCount;
 
-        GroupEncoder(List<DataType> keyTypes, long maxGroupCount) {
+        GroupEncoder(List<DataType> keyTypes, long maxGroupCount, int maxBytes) {
+            this.maxBytes = maxBytes;
             this.keyTypes = keyTypes;
             this.maxGroupCount = maxGroupCount;
         }
@@ -99,7 +111,7 @@ public record RollupBuilder(RollupLayout layout) implements EntryBuilder {
         }
 
         boolean isWithinLimits() {
-            return groupCount <= maxGroupCount && content.size() <= MAX_ENTRY_BYTES;
+            return groupCount <= maxGroupCount && content.size() <= maxBytes;
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.execution.rollup;
 
+import com.google.protobuf.ByteString;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.filter.ColumnFilter;
 import io.nyala.execution.memory.MemoryReservation;
@@ -81,7 +82,7 @@ public final class RollupScan implements SourceFactory {
         List<ScanSplit> uncoveredSplits = new ArrayList<>();
         long rowCount = 0;
         for (ScanSplit split : splits) {
-            DerivedEntry entry = set == null ? null : set.findEntry(layout.computeSourceKey(split));
+            DerivedEntry entry = set == null ? null : requestEntry(set, split);
             if (set != null && entry != null && entry.hasContent()) {
                 coveredFiles.add(new CoveredFile(split, set, entry));
                 rowCount += entry.rowCount();
@@ -116,6 +117,14 @@ public final class RollupScan implements SourceFactory {
         if (uncoveredGroups != null) {
             uncoveredGroups.close();
         }
+    }
+
+    private @Nullable DerivedEntry requestEntry(DerivedSet set, ScanSplit split) {
+        ByteString sourceKey = layout.computeSourceKey(split);
+        if (split.remoteWorkerNames().isEmpty()) {
+            set.getRequestListener().recordRequest(sourceKey, split.file(), split.mapping());
+        }
+        return set.findEntry(sourceKey);
     }
 
     /** Fills sourceValues, and returns outputs. */

@@ -208,7 +208,7 @@ public final class CardinalityEstimator {
                 Math.min(fileRowCount, (double) pruned.getRowCount() * selectivity) * corrections.getFactor(scan);
         source.filteredRowCount =
                 Math.max(1, files.getRowConjuncts(scan).isEmpty() ? fileRowCount : Math.min(fileRowCount, rowCount));
-        source.filteredRowCount = Math.max(1, source.filteredRowCount * scan.getReadRowShare());
+        source.filteredRowCount = Math.max(1, source.filteredRowCount * scan.getGroupShare());
         return source.filteredRowCount;
     }
 

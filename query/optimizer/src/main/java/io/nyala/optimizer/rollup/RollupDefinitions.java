@@ -69,6 +69,7 @@ public final class RollupDefinitions {
                 path.listScanConjuncts(),
                 Plans.mapList(aggregate.keys(), path::inlineExpression),
                 measures,
+                false,
                 context);
     }
 
@@ -78,6 +79,7 @@ public final class RollupDefinitions {
             List<Expression> conjuncts,
             Collection<Expression> declaredKeys,
             Collection<Measure> declaredMeasures,
+            boolean isAutomatic,
             PlanningContext context) {
         TableMetadata table = ScanTableIds.getTable(context.snapshot(), scan.tableId());
         List<ScanColumn> tableColumns = Plans.mapList(
@@ -115,6 +117,7 @@ public final class RollupDefinitions {
                 List.copyOf(measures),
                 expressions.stream().anyMatch(RollupDefinition::dependsOnZone)
                         ? context.evaluationContext().zone()
-                        : ZoneOffset.UTC);
+                        : ZoneOffset.UTC,
+                isAutomatic);
     }
 }

@@ -277,7 +277,10 @@ final class RollupMatch {
                         rollup.name(),
                         rollup.encodedDefinition(),
                         definition.source().listTableColumnIds(),
-                        reductionLog2));
+                        reductionLog2,
+                        definition.isAutomatic()
+                                || ScanTableIds.getTable(context.snapshot(), scan.tableId())
+                                        .isExternal()));
     }
 
     /** Each rewritten operator passes on all of its input, and omits the outputs that the keys do not determine. */

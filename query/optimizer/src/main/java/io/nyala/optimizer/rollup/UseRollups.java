@@ -1,9 +1,13 @@
 package io.nyala.optimizer.rollup;
 
+import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
+import io.nyala.metadata.ScanTableIds;
 import io.nyala.optimizer.DerivedData;
 import io.nyala.optimizer.Rollup;
+import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.rule.AggregateRollup;
 import io.nyala.optimizer.state.PlanningState;
@@ -25,6 +29,11 @@ import java.util.Set;
 
 /** Computes aggregates from the rollups of the scanned tables. See docs/rollups.md. */
 public final class UseRollups implements OptimizerRule {
+    /** A proposal takes about 1% of the time of scanning this many rows. */
+    private static final long MIN_PROPOSED_ROW_COUNT = 1_000_000;
+
+    private static final double MIN_PROPOSED_REDUCTION = 6;
+
     private final PlanningState state;
     private final DerivedData derivedData;
 
@@ -44,16 +53,14 @@ public final class UseRollups implements OptimizerRule {
     }
 
     private PlanNode rewriteAggregate(Aggregate aggregate) {
-        if (!PlanTraversal.containsNode(
-                aggregate,
-                node -> node instanceof TableScan scan && !listRollups(scan).isEmpty())) {
+        if (!PlanTraversal.containsNode(aggregate, node -> node instanceof TableScan scan && isCandidate(scan))) {
             return aggregate;
         }
         Project results = AggregateRollup.splitAverages(aggregate, state.context());
         Grouping grouping = Grouping.ofAggregate((Aggregate) results.input());
         List<Candidate> candidates = new ArrayList<>();
-        for (FactPath path : FactPath.findPaths(
-                grouping.sets().input(), scan -> !listRollups(scan).isEmpty())) {
+        List<FactPath> paths = FactPath.findPaths(grouping.sets().input(), this::isCandidate);
+        for (FactPath path : paths) {
             PrunedScan files = state.pruner().pruneScan(path.scan);
             for (Rollup rollup : listRollups(path.scan)) {
                 double reduction = estimateReduction(rollup.definition(), path.scan, files);
@@ -73,7 +80,34 @@ public final class UseRollups implements OptimizerRule {
                 derivedData.recordMismatch(candidate.rollup, e.reason);
             }
         }
+        Plans.filterList(paths, path -> mayPropose(path.scan)).forEach(path -> proposeRollup(path, grouping));
         return aggregate;
+    }
+
+    private void proposeRollup(FactPath path, Grouping grouping) {
+        RollupDefinition definition = new RollupProposal(path, state.context()).createDefinition(grouping);
+        if (estimateReduction(definition, path.scan, state.pruner().pruneScan(path.scan)) >= MIN_PROPOSED_REDUCTION) {
+            Rollup rollup = new Rollup("", definition);
+            try {
+                new RollupMatch(rollup, path, state.context()).rewriteAggregate(grouping, 0);
+                derivedData.proposeRollup(rollup);
+            } catch (MismatchException _) {
+                // For example, a range of times does not consist of whole days.
+            }
+        }
+    }
+
+    private boolean isCandidate(TableScan scan) {
+        return !listRollups(scan).isEmpty() || mayPropose(scan);
+    }
+
+    private boolean mayPropose(TableScan scan) {
+        if (!derivedData.acceptsProposals() || ScanTableIds.isHistorical(scan.tableId())) {
+            return false;
+        }
+        PrunedScan files = state.pruner().pruneScan(scan);
+        return files.getRowCount() >= MIN_PROPOSED_ROW_COUNT
+                && !files.getTable().isTemporary();
     }
 
     private List<Rollup> listRollups(TableScan scan) {
@@ -83,14 +117,20 @@ public final class UseRollups implements OptimizerRule {
     /** Estimates the rows per group of an average one of files. */
     private double estimateReduction(RollupDefinition definition, TableScan scan, PrunedScan files) {
         List<ScanColumn> columns = Plans.filterList(definition.source().columns(), SystemColumns::isStored);
-        TableScan source = scan.withColumns(columns, Literal.TRUE, Plans.mapList(columns, ScanColumn::column));
-        Set<Column> storedColumns = Plans.getOutputSet(source);
+        List<Column> outputs = Plans.mapList(columns, ScanColumn::column);
+        Set<Column> storedColumns = Set.copyOf(outputs);
+        List<Expression> conjuncts = Plans.filterList(
+                Expressions.splitConjuncts(definition.source().filter()),
+                conjunct -> Predicates.usesOnly(conjunct, storedColumns));
+        Estimate source = state.estimator()
+                .estimateNode(Plans.addFilter(scan.withColumns(columns, Literal.TRUE, outputs), conjuncts));
+        double selectivity = source.rowCount()
+                / (double) Math.max(1, files.getTable().getStatistics().rowCount());
         double rowCount = Math.max(1, (double) files.getRowCount() / Math.max(1, files.getFileCount()));
-        double groupCount = state.estimator()
-                .estimateNode(source)
-                .columns()
+        double groupCount = source.columns()
                 .estimateGroupCount(
-                        Plans.filterList(definition.keys(), key -> Predicates.usesAny(key, storedColumns)), rowCount);
+                        Plans.filterList(definition.keys(), key -> Predicates.usesAny(key, storedColumns)),
+                        rowCount * selectivity);
         return Math.max(1, rowCount / Math.max(1, groupCount));
     }
 }

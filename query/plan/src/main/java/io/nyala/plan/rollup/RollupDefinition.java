@@ -25,8 +25,10 @@ import java.util.stream.IntStream;
  *
  * @param source a scan whose columns are results of createSourceColumn
  * @param zone the time zone of all expressions; UTC if none depends on it
+ * @param isAutomatic whether the cluster has chosen it. It then covers only files that queries read repeatedly
  */
-public record RollupDefinition(TableScan source, List<Expression> keys, List<Measure> measures, ZoneId zone) {
+public record RollupDefinition(
+        TableScan source, List<Expression> keys, List<Measure> measures, ZoneId zone, boolean isAutomatic) {
     /** No query allocates ids from here on. */
     private static final int FIRST_SOURCE_ID = 1 << 30;
 
@@ -88,7 +90,8 @@ public record RollupDefinition(TableScan source, List<Expression> keys, List<Mea
     public static RollupDefinition decodeDefinition(ByteString bytes) {
         PlanNode.Project project =
                 (PlanNode.Project) PlanCodec.decodeFragment(bytes).root();
-        List<Call> calls = project.expressions().stream().map(Call.class::cast).toList();
+        List<Call> calls =
+                project.expressions().stream().skip(1).map(Call.class::cast).toList();
         return new RollupDefinition(
                 (TableScan) project.input(),
                 calls.getFirst().arguments(),
@@ -96,12 +99,14 @@ public record RollupDefinition(TableScan source, List<Expression> keys, List<Mea
                         .skip(1)
                         .map(call -> Measure.fromExpressions(call.name(), call.arguments()))
                         .toList(),
-                ZoneId.of(calls.getFirst().name()));
+                ZoneId.of(calls.getFirst().name()),
+                project.expressions().getFirst().equals(Literal.TRUE));
     }
 
     /** Uses the codec of plans: the first call holds the zone and the keys, and each other one a measure. */
     public ByteString encodeDefinition() {
-        List<Expression> calls = new ArrayList<>(List.of(new Call(zone.getId(), keys, DataType.BOOLEAN)));
+        List<Expression> calls = new ArrayList<>(
+                List.of(new Literal(isAutomatic, DataType.BOOLEAN), new Call(zone.getId(), keys, DataType.BOOLEAN)));
         measures.forEach(measure -> calls.add(new Call(measure.name(), measure.listExpressions(), DataType.BOOLEAN)));
         List<Column> outputs = IntStream.range(0, calls.size())
                 .mapToObj(id -> new Column(id, "", DataType.BOOLEAN))
@@ -114,6 +119,13 @@ public record RollupDefinition(TableScan source, List<Expression> keys, List<Mea
                 List.of(),
                 0,
                 0));
+    }
+
+    public List<Expression> listExpressions() {
+        List<Expression> expressions = new ArrayList<>(keys);
+        expressions.add(source.filter());
+        measures.forEach(measure -> expressions.addAll(measure.listExpressions()));
+        return expressions;
     }
 
     public List<Column> listStoredColumns() {

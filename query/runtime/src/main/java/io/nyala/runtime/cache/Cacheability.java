@@ -29,7 +29,7 @@ public final class Cacheability {
         });
     }
 
-    private static boolean hasHiddenInput(Expression expression) {
+    public static boolean hasHiddenInput(Expression expression) {
         return !(expression instanceof Expression.Column)
                 && (FunctionRegistry.isVolatile(expression)
                         || FunctionRegistry.requiresCoordinator(expression)

@@ -277,6 +277,13 @@ public record DaemonSetting<T>(
             null,
             EnumSet.of(WORKER),
             "Where queries write the operator state that does not fit query-memory. Default: spill in each storage directory.");
+    public static final DaemonSetting<Long> AUTOMATIC_ROLLUP_SPACE = define(
+            "automatic-rollup-space",
+            "SIZE",
+            ValueParsers::parseSize,
+            null,
+            EnumSet.of(WORKER),
+            "The disk space of automatic rollups on this worker. Default: 5% of the free space at startup. 0 on all workers disables and drops them.");
     public static final DaemonSetting<Long> SPILL_LIMIT = define(
             "spill-limit",
             "SIZE",

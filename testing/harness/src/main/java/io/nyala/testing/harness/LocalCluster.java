@@ -92,6 +92,7 @@ public final class LocalCluster implements AutoCloseable {
         allSettings.putIfAbsent(DaemonSetting.WARM_UP_ROUNDS.key(), "0");
         // Tests count files and versions, to which the loads of the history would add.
         allSettings.putIfAbsent(DaemonSetting.QUERY_HISTORY_DAYS.key(), "0");
+        allSettings.putIfAbsent(DaemonSetting.AUTOMATIC_ROLLUP_SPACE.key(), "0");
         allSettings.putIfAbsent(DaemonSetting.AUDIT_LOG_DAYS.key(), System.getProperty("nyala.auditLogDays", "0"));
         return new LocalCluster(
                 root,

@@ -38,7 +38,11 @@ abstract class DerivedDataTestBase {
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
         cluster = LocalCluster.start(
-                        directory, 3, 1, HEAP_BYTES, Map.of("compaction-delay", "2s", "query-threads", "3"))
+                        directory,
+                        3,
+                        1,
+                        HEAP_BYTES,
+                        Map.of("compaction-delay", "2s", "query-threads", "3", "automatic-rollup-space", "100m"))
                 .awaitFeatureLevel();
     }
 

@@ -7,6 +7,9 @@ import java.io.File;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class RollupTest extends DerivedDataTestBase {
@@ -134,6 +137,33 @@ class RollupTest extends DerivedDataTestBase {
         execute("RESET ROLE; DROP ROLLUP totals");
         execute(CREATE_TOTALS);
         assertUsesRollup(TOTALS);
+    }
+
+    @Test
+    void repeatedShapeGetsAnAutomaticRollupForTheFilesThatItReads() throws Exception {
+        execute(
+                "CREATE TABLE large PARTITIONED BY (part) AS SELECT i % 5 AS kind, i % 50 AS level, i * 7::bigint % 9973 AS cost, i / 400000 AS part FROM generate_series(1, 1599999) i");
+        AtomicInteger queryCount = new AtomicInteger();
+        Supplier<String> queries = () ->
+                "SELECT name, sum(cost), min(cost::text) FROM large JOIN kinds USING (kind) WHERE part > 0 AND level > %d AND factor < %d GROUP BY 1"
+                        .formatted(queryCount.incrementAndGet() % 40, queryCount.get() + 3);
+        Await.waitUntil("an automatic rollup covers the query", () -> {
+            execute("SET query_cache = on;" + queries.get());
+            String plan = execute("EXPLAIN ANALYZE " + queries.get());
+            return Pattern.compile("using rollup automatic_\\w+ [^\\]]*\\] [^\\]]*bytes=\\d+ rollup files=\\d+ cpu")
+                    .matcher(plan)
+                    .find();
+        });
+        checkResult(queries.get());
+        assertThat(readCounter("SELECT sum(cost) FROM large WHERE part = 0", "rollup files"))
+                .isZero();
+        assertThat(execute("SELECT is_automatic, definition FROM system.rollups"))
+                .startsWith("[[t, [count(), min(")
+                .endsWith("sum(cost)] by [kind, level, part]]]");
+        execute("SET query_cache = off");
+        assertThat(execute("EXPLAIN " + queries.get())).doesNotContainIgnoringCase("rollup");
+        execute("SET query_cache = on; ALTER TABLE large DROP level");
+        assertThat(execute("EXPLAIN SELECT sum(cost) FROM large")).doesNotContainIgnoringCase("rollup");
     }
 
     @Test

@@ -1,0 +1,46 @@
+package io.nyala.coordinator.derived;
+
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.optimizer.DerivedData;
+import io.nyala.optimizer.Rollup;
+import io.nyala.runtime.setting.SessionSettings;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** What the planning of one statement has learned about rollups and indexes. Confined to the statement's thread. */
+public final class DerivedDataUsage {
+    final Map<String, Supplier<String>> notesByPrefix = new TreeMap<>();
+    final Set<Rollup> proposals = new HashSet<>();
+
+    private final DerivedDataService service;
+
+    public DerivedDataUsage(DerivedDataService service) {
+        this.service = service;
+    }
+
+    public DerivedData openSnapshot(MetadataSnapshot snapshot, SessionSettings settings) {
+        DerivedData data = new StatementDerivedData(service, snapshot, settings, this);
+        return snapshot.getObjects().getObjectsById().isEmpty() && !data.acceptsProposals() ? DerivedData.NONE : data;
+    }
+
+    /** Returns the lines of EXPLAIN about index lookups and unused rollups. */
+    public List<String> listNotes() {
+        return notesByPrefix.entrySet().stream()
+                .map(entry -> entry.getKey() + entry.getValue().get())
+                .toList();
+    }
+
+    /** Call it after a plan has run. cpuNanos gives the statement's processor time, which a cached result does not add to. */
+    public void sendProposals(LongSupplier cpuNanos) {
+        AdvisorService advisor = proposals.isEmpty() ? null : service.findAdvisor();
+        if (advisor != null && cpuNanos.getAsLong() > 0) {
+            proposals.forEach(rollup -> advisor.sendProposal(rollup, cpuNanos.getAsLong() / proposals.size()));
+        }
+        proposals.clear();
+    }
+}

@@ -1,0 +1,71 @@
+package io.nyala.optimizer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.analyzer.context.AnalyzedQuery;
+import io.nyala.optimizer.planner.QueryPlanner;
+import io.nyala.plan.ColumnAllocator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RollupProposalTest {
+    @Test
+    void constantsAndTheOrderOfClausesDoNotChangeAProposal() {
+        List<Rollup> proposals = listProposals(
+                "SELECT region_id, avg(weight), max(id + 0) FROM shipments JOIN depots d (depot_id) USING (depot_id) WHERE status = 1 GROUP BY 1");
+        assertThat(proposals)
+                .hasSize(1)
+                .isEqualTo(
+                        listProposals(
+                                "SELECT max(id + 0), avg(weight) FROM shipments WHERE depot_id IN (4, 5) AND day > '2026-02-01' GROUP BY status"));
+    }
+
+    @Test
+    void proposesNothingThatWouldSaveLittle() {
+        assertThat(listProposals("SELECT count(*) FROM shipments GROUP BY customer_id"))
+                .isEmpty();
+        assertThat(listProposals("SELECT count(*) FROM shipments WHERE weight > 5 GROUP BY depot_id"))
+                .isEmpty();
+        assertThat(listProposals("SELECT array_agg(status) FROM shipments GROUP BY depot_id"))
+                .isEmpty();
+        assertThat(listProposals("SELECT count(*) FROM depots GROUP BY region_id"))
+                .isEmpty();
+    }
+
+    private static List<Rollup> listProposals(String sql) {
+        List<Rollup> proposals = new ArrayList<>();
+        DerivedData derivedData = new DerivedData() {
+            @Override
+            public List<Rollup> listRollups(int tableId) {
+                return List.of();
+            }
+
+            @Override
+            public boolean acceptsProposals() {
+                return true;
+            }
+
+            @Override
+            public void proposeRollup(Rollup rollup) {
+                proposals.add(rollup);
+            }
+        };
+        ColumnAllocator allocator = new ColumnAllocator();
+        AnalyzedQuery query = PlannerFixture.analyzeQuery(sql, allocator);
+        PlanningContext base = PlannerFixture.createContext(allocator, 4, Set.of());
+        QueryPlanner.planQuery(
+                query.root(),
+                query.getResultColumns(),
+                new PlanningContext(
+                        base.snapshot(),
+                        base.evaluationContext(),
+                        allocator,
+                        4,
+                        base.nodeMemoryBytes(),
+                        Set.of(),
+                        derivedData));
+        return proposals;
+    }
+}
