@@ -78,7 +78,10 @@ final class TargetAccess {
         for (int index = 0; index < actionTests.size(); index++) {
             Privilege command = getPrivilege(statement.actions().get(index));
             Expression isApplied = actionTests.get(index);
-            privileges.checkPrivilege(command, assignments.get(index).keySet());
+            // ON CONFLICT inserts whole rows, of which InsertAnalyzer has checked the supplied columns.
+            if (statement.upsert() == null || command != Privilege.INSERT) {
+                privileges.checkPrivilege(command, assignments.get(index).keySet());
+            }
             if (statement.isMerge() && (command == Privilege.UPDATE || command == Privilege.DELETE)) {
                 result = policies.checkRows(result, oldRow, isApplied, command, RowCheck.TARGET_ROW);
             }
