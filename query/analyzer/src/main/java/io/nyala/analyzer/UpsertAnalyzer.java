@@ -1,7 +1,6 @@
 package io.nyala.analyzer;
 
 import io.nyala.analyzer.expression.AssignmentBinder;
-import io.nyala.analyzer.query.NotNullChecks;
 import io.nyala.analyzer.query.RelationPrivileges;
 import io.nyala.analyzer.scope.FromItem;
 import io.nyala.analyzer.scope.Namespace;
@@ -47,8 +46,7 @@ final class UpsertAnalyzer {
         table.getColumns()
                 .forEach(column -> fields.add(
                         new Field(column.name(), proposedRows.getColumns().get(fields.size()), null)));
-        // As in PostgreSQL, a proposed row must be valid even if it is not inserted.
-        PlanNode rows = NotNullChecks.addChecks(table, proposedRows.root(), proposedRows.getColumns());
+        PlanNode rows = proposedRows.root();
         source = new FromItem(
                 updatesRows || !key.isDefined() ? rows : keepFirstRows(scope, rows),
                 Namespace.ofItem("excluded", null, fields));

@@ -22,4 +22,23 @@ public final class LiveRows {
         }
         return selectedCount;
     }
+
+    /** Removes the deleted ones from the first rowCount of rows, which are ascending offsets from firstRow. Returns the new count. */
+    public static int retainRows(RoaringBitmap deletedRows, int firstRow, int[] rows, int rowCount) {
+        int lastRow = rows[rowCount - 1];
+        long[] deletedBits = new long[lastRow / Long.SIZE + 1];
+        PeekableIntIterator iterator = deletedRows.getIntIterator();
+        iterator.advanceIfNeeded(firstRow + rows[0]);
+        while (iterator.hasNext() && iterator.peekNext() - firstRow <= lastRow) {
+            int row = iterator.next() - firstRow;
+            deletedBits[row >>> 6] |= 1L << row;
+        }
+        int liveCount = 0;
+        for (int index = 0; index < rowCount; index++) {
+            int row = rows[index];
+            rows[liveCount] = row;
+            liveCount += (int) (~deletedBits[row >>> 6] >>> row) & 1;
+        }
+        return liveCount;
+    }
 }

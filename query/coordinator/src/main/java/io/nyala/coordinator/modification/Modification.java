@@ -1,6 +1,7 @@
 package io.nyala.coordinator.modification;
 
 import io.nyala.analyzer.context.ChangedRows;
+import io.nyala.analyzer.query.TableScans;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.label.SourceQuery;
@@ -175,12 +176,28 @@ public final class Modification implements AutoCloseable {
         }
     }
 
+    /** Whether each evaluation of root on one snapshot gives the same rows. */
+    static boolean isRepeatable(PlanNode root) {
+        return PlanProperties.isDeterministic(root)
+                && !PlanTraversal.containsNode(root, PlanNode.VirtualScan.class::isInstance);
+    }
+
+    /** Returns rows as if its target had only the files fileIds. */
+    static ChangedRows restrictTarget(ChangedRows rows, List<Long> fileIds) {
+        return rows.withRoot(PlanTraversal.rewriteBottomUp(rows.root(), node -> {
+            if (!(node instanceof PlanNode.TableScan scan) || !scan.outputs().contains(rows.fileId())) {
+                return node;
+            }
+            return fileIds.isEmpty()
+                    ? new PlanNode.Filter(scan, Expression.Literal.FALSE)
+                    : TableScans.selectFiles(scan, rows.fileId(), fileIds);
+        }));
+    }
+
     private static Spooling chooseSpooling(StatementContext context, Statement.ModifyRows statement, ChangedRows rows) {
         if (RewritePlanner.isRowByRow(rows) && statement.returning().isEmpty()) {
             return Spooling.NEVER;
-        } else if (!statement.returning().isEmpty()
-                || !PlanProperties.isDeterministic(rows.root())
-                || PlanTraversal.containsNode(rows.root(), PlanNode.VirtualScan.class::isInstance)) {
+        } else if (!statement.returning().isEmpty() || !isRepeatable(rows.root())) {
             return Spooling.ALWAYS;
         }
         return context.getSession().getSettings().getDisabledRules().contains(OptionalRule.CHECK_BENEFITS)
@@ -265,14 +282,10 @@ public final class Modification implements AutoCloseable {
 
     /** Writes the rows that the statement would insert if its table were empty. Returns nothing if it would fail. */
     private Optional<Change> writeEmptyTableInsertion() {
-        PlanNode root = PlanTraversal.rewriteBottomUp(
-                analyzedRows.root(),
-                node -> node instanceof PlanNode.TableScan scan
-                                && scan.outputs().contains(analyzedRows.fileId())
-                        ? new PlanNode.Filter(scan, Expression.Literal.FALSE)
-                        : node);
+
         try {
-            Plan plan = createPlan(new RewritePlanner(scope, writer, analyzedRows.withRoot(root)).createInsertion());
+            Plan plan = createPlan(
+                    new RewritePlanner(scope, writer, restrictTarget(analyzedRows, List.of())).createInsertion());
             WriteResult result = writer.runWrite(plan, context.getRunner().getRunOptions(true, false))
                     .files();
             return Optional.of(new Change.AddFiles(table.getId(), result.files(), result.statistics()));

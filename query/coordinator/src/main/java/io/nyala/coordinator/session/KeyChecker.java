@@ -1,13 +1,11 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.transaction.InsertBuffer;
 import io.nyala.coordinator.transaction.KeyAddition;
 import io.nyala.coordinator.transaction.PendingChanges;
-import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.conflict.Conflicts;
@@ -18,14 +16,11 @@ import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.optimizer.tree.Plans;
-import io.nyala.runtime.attempt.QueryResult;
-import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Enforces primary keys. Each statement checks its new keys on its own snapshot. The commit locks their partitions, and checks
@@ -39,23 +34,6 @@ public record KeyChecker(StatementContext context) {
         /** ON CONFLICT has found or removed each of them, so they can only repeat among themselves. */
         UPSERTED,
         UNKNOWN
-    }
-
-    /** Locks the partitions of the rows that an upsert proposes. Returns false if they have changed since the snapshot of scope. */
-    public boolean lockPartitions(SnapshotScope scope, TableMetadata table, AnalyzedQuery source) {
-        TableMetadata committed =
-                scope.committedSnapshot().findTable(table.getId()).orElse(null);
-        if (committed == null || !PrimaryKey.of(table).isDefined()) {
-            return true;
-        }
-        List<List<Object>> partitions =
-                table.getPartitionKey().isEmpty() ? List.of(List.of()) : queryPartitions(scope, table, source);
-        PartitionSelection selection = new PartitionSelection.Listed(partitions);
-        return new FileLocker(context)
-                .lockKeys(table.getId(), partitions)
-                .findTable(table.getId())
-                .filter(latest -> latest.findPartitionFiles(selection).equals(committed.findPartitionFiles(selection)))
-                .isPresent();
     }
 
     /** Throws unless key can become the primary key of table. */
@@ -201,24 +179,6 @@ public record KeyChecker(StatementContext context) {
                                         : createDuplicateError(queries, values);
                             });
                 });
-    }
-
-    private List<List<Object>> queryPartitions(SnapshotScope scope, TableMetadata table, AnalyzedQuery source) {
-        List<Expression.Column> columns = Plans.mapList(
-                table.getPartitionKey(),
-                column -> source.getResultColumns().get(table.getColumns().indexOf(column)));
-        List<DataType> types = Plans.mapList(columns, Expression.Column::type);
-        PlanRunner runner = context.getRunner();
-        List<List<Object>> partitions = new ArrayList<>();
-        try (QueryResult result = runner.runPlan(
-                runner.createPlan(scope, Plans.createDistinct(source.root(), columns), columns),
-                runner.getRunOptions(true, false))) {
-            result.rows()
-                    .readBatches()
-                    .forEachRemaining(batch -> IntStream.range(0, batch.rowCount())
-                            .forEach(row -> partitions.add(batch.getRow(types, row))));
-        }
-        return partitions;
     }
 
     private static NyalaException createDuplicateError(KeyQueries queries, List<Object> values) {

@@ -329,11 +329,19 @@ final class RowGroupScanner {
 
     /** Leaves the passing rows in selectedRows, and returns their count. */
     private int filterRows(Vector[] vectors, int firstRow, int rowCount) {
-        // Deleted rows go first, since a predicate could raise an error for one of them.
-        int selectedCount = selectLiveRows(firstRow, rowCount);
+        // Deleted rows go before any predicate that could raise an error for one of them.
+        RoaringBitmap deferredRows = isSelective
+                        && !activeSteps.isEmpty()
+                        && activeSteps.getFirst().predicate.isReorderable()
+                ? deletedRows
+                : null;
+        int selectedCount = deferredRows == null ? selectLiveRows(firstRow, rowCount) : rowCount;
         int[] rows = selectedCount == rowCount ? RowRanges.getSequence(rowCount) : survivingRows;
         for (int stepIndex = 0; stepIndex < activeSteps.size() && selectedCount > 0; stepIndex++) {
             int passedCount = applyStep(activeSteps.get(stepIndex), vectors, firstRow, rows, selectedCount);
+            if (stepIndex == 0 && deferredRows != null && passedCount > 0) {
+                passedCount = LiveRows.retainRows(deferredRows, getRowIndex(firstRow), passedIndexes, passedCount);
+            }
             if (passedCount < selectedCount && passedCount > 0) {
                 rows = compactRows(vectors, rows, passedCount, stepIndex);
             }
@@ -350,8 +358,12 @@ final class RowGroupScanner {
             return rowCount;
         }
         reserveSelections(rowCount);
-        int firstRowIndex = Math.toIntExact(Objects.requireNonNull(openPart).firstRowIndex + firstRow);
-        return LiveRows.selectRows(deletedRows, firstRowIndex, rowCount, survivingRows);
+        return LiveRows.selectRows(deletedRows, getRowIndex(firstRow), rowCount, survivingRows);
+    }
+
+    /** Returns the index in the file of a row of the open row group. */
+    private int getRowIndex(int row) {
+        return Math.toIntExact(Objects.requireNonNull(openPart).firstRowIndex + row);
     }
 
     private void reserveSelections(int rowCount) {

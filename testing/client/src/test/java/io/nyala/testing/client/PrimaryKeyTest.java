@@ -102,6 +102,8 @@ class PrimaryKeyTest extends ClientTestBase {
         assertFails("INSERT INTO t VALUES (1, 1, 1), (1, 1, 2)" + INCREMENT, "21000");
         assertFails("INSERT INTO t VALUES (9, 1, 1), (9, 1, 2)" + INCREMENT, "21000");
         assertFails("INSERT INTO t VALUES (9, 1, 1) ON CONFLICT (id) DO NOTHING", "42P10");
+        assertThat(query("INSERT INTO t SELECT 1, 1 + (random() < 0.5)::integer, 0 ON CONFLICT DO NOTHING RETURNING n"))
+                .isEmpty();
         assertFails("INSERT INTO t VALUES (9, 1, 1) ON CONFLICT (id, day) DO UPDATE SET n = n", "42702");
         try (PreparedStatement upsert = connection.prepareStatement("INSERT INTO t VALUES (?, 2, ?)" + INCREMENT)) {
             for (int count = 0; count < 8; count++) {
@@ -144,6 +146,7 @@ class PrimaryKeyTest extends ClientTestBase {
 
     @Test
     void aKeyIsAddedOnlyToRowsThatSatisfyIt() throws SQLException {
+        assertFails("CREATE TABLE padded (code bpchar PRIMARY KEY)", "0A000");
         assertFails("ALTER TABLE t ALTER id DROP NOT NULL", "42P16");
         assertFails("ALTER TABLE t ADD PRIMARY KEY (n, day)", "42P16");
         execute("ALTER TABLE t DROP CONSTRAINT t_pkey", "INSERT INTO t VALUES (1, 1, NULL)");

@@ -36,7 +36,9 @@ final class PrimaryKeys {
             if (columnIds.contains(column.id())) {
                 throw new NyalaException(
                         SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" appears twice in primary key constraint");
-            } else if (column.type().isNested() || column.type().containsKind(TypeKind::isJson)) {
+            } else if (column.type().isNested()
+                    || (column.type().kind() == TypeKind.CHAR && column.type().precision() == 0)
+                    || column.type().containsKind(TypeKind::isJson)) {
                 throw new NyalaException(
                         SqlState.FEATURE_NOT_SUPPORTED,
                         "column \"%s\" has type %s, which cannot be in a primary key".formatted(name, column.type()));

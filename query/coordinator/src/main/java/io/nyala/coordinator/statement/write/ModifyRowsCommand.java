@@ -1,14 +1,13 @@
 package io.nyala.coordinator.statement.write;
 
-import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.modification.Modification;
+import io.nyala.coordinator.modification.UpsertPartitions;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.FileLocker;
-import io.nyala.coordinator.session.KeyChecker;
 import io.nyala.coordinator.session.RowSource;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.query.Explainable;
@@ -34,6 +33,8 @@ public final class ModifyRowsCommand implements Explainable {
 
     private final Statement.ModifyRows statement;
     private @Nullable Planned planned;
+    /** Valid only for the statement's current snapshot. */
+    private UpsertPartitions upsertPartitions = UpsertPartitions.UNKNOWN;
 
     public ModifyRowsCommand(Statement.ModifyRows statement) {
         this.statement = statement;
@@ -76,7 +77,11 @@ public final class ModifyRowsCommand implements Explainable {
     /** The caller closes the result. */
     private Modification applyChanges(StatementContext context, boolean isProfiled) {
         context.checkWritable(statement.command());
-        lockUpsertedPartitions(context);
+        if (statement.upsert() != null) {
+            upsertPartitions =
+                    UpsertPartitions.lockPartitions(context, statement.upsert().insert());
+            planned = planned == null ? null : planAgain(context);
+        }
         Modification modification = getFirstModification(context);
         try {
             for (int restartCount = 0; !modification.tryApply(isProfiled); restartCount++) {
@@ -85,29 +90,16 @@ public final class ModifyRowsCommand implements Explainable {
                 if (restartCount == MAX_UNLOCKED_RESTART_COUNT) {
                     new FileLocker(context).lockTable(modification.getTableId());
                 }
+                if (statement.upsert() != null) {
+                    upsertPartitions = UpsertPartitions.lockPartitions(
+                            context, statement.upsert().insert());
+                }
                 modification = Objects.requireNonNull(planAgain(context).modification());
             }
             return modification;
         } catch (RuntimeException | Error e) {
             modification.close();
             throw e;
-        }
-    }
-
-    /** Makes concurrent upserts of one partition run in turn, each on the result of the previous one. */
-    private void lockUpsertedPartitions(StatementContext context) {
-        Statement.Upsert upsert = statement.upsert();
-        if (upsert == null) {
-            return;
-        }
-        SnapshotScope scope = context.getScope();
-        TableMetadata table = scope.catalog().getTable(statement.target().name());
-        // The analysis checks the INSERT privilege, without which nothing may be locked.
-        AnalyzedQuery source = scope.analyzer().analyzeInsertSource(table, upsert.insert());
-        if (!new KeyChecker(context).lockPartitions(scope, table, source)
-                && context.getTransaction().getPinnedSnapshot() == null) {
-            context.getScopes().discardScope();
-            planned = planned == null ? null : planAgain(context);
         }
     }
 
@@ -144,6 +136,8 @@ public final class ModifyRowsCommand implements Explainable {
         ChangedRows rows = scope.analyzer().analyzeModification(table, statement);
         return new Planned(
                 SelectCommand.describeResult(rows.returnedColumns()),
-                context.isDescribing() ? null : new Modification(context, scope, statement, rows));
+                context.isDescribing()
+                        ? null
+                        : new Modification(context, scope, statement, upsertPartitions.restrictTarget(rows)));
     }
 }

@@ -54,6 +54,8 @@ class DeletionVectorTest {
                 .containsExactly("299998", "299997");
         assertThat(cluster.query("SELECT count(*) FROM reads WHERE 1 / (id - 200000) = 0"))
                 .containsExactly("299993");
+        assertThat(cluster.query("SELECT id FROM reads WHERE id IN (2, 150000, 199999, 200000, 299999)"))
+                .containsExactlyInAnyOrder("150000", "199999");
         assertThat(cluster.query("SELECT row_count FROM system.partitions WHERE table_name = 'reads'"))
                 .containsExactly("299995");
         assertThat(cluster.query(SUMMARY + "reads FOR SYSTEM_TIME AS OF '" + time + "'"))
