@@ -280,7 +280,7 @@ public record DaemonSetting<T>(
     public static final DaemonSetting<Long> AUTOMATIC_ROLLUP_SPACE = define(
             "automatic-rollup-space",
             "SIZE",
-            ValueParsers::parseSize,
+            text -> text.equals("0") ? 0 : ValueParsers.parseSize(text),
             null,
             EnumSet.of(WORKER),
             "The disk space of automatic rollups on this worker. Default: 5% of the free space at startup. 0 on all workers disables and drops them.");
