@@ -16,9 +16,9 @@ import java.util.TimeZone;
  * Rebases values from the hybrid calendar of java.util to the proleptic Gregorian one, so that each keeps the year,
  * month, day and local time that its writer saw.
  */
-final class HybridCalendar {
+public final class HybridCalendar {
     /** From here on both calendars agree in every zone. Before 1900, java.util also lacks the offsets of local mean time. */
-    static final long FIRST_COMMON_MICROS = LocalDate.of(1900, 1, 2).toEpochDay() * Interval.MICROS_PER_DAY;
+    public static final long FIRST_COMMON_MICROS = LocalDate.of(1900, 1, 2).toEpochDay() * Interval.MICROS_PER_DAY;
 
     private static final long FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
     private static final long MILLIS_PER_DAY = Interval.MICROS_PER_DAY / 1000;
@@ -29,11 +29,15 @@ final class HybridCalendar {
     static void rebaseDates(LongVector vector, boolean requiresExactValues) {
         long[] days = vector.values();
         for (int row = 0; row < vector.size(); row++) {
-            if (days[row] < FIRST_GREGORIAN_DAY) {
-                Calendar calendar = createCalendar(days[row] * MILLIS_PER_DAY, ZoneOffset.UTC);
-                days[row] = getDate(calendar, requiresExactValues).toEpochDay();
-            }
+            days[row] = rebaseDate(days[row], requiresExactValues);
         }
+    }
+
+    public static long rebaseDate(long day, boolean requiresExactValues) {
+        return day >= FIRST_GREGORIAN_DAY
+                ? day
+                : getDate(createCalendar(day * MILLIS_PER_DAY, ZoneOffset.UTC), requiresExactValues)
+                        .toEpochDay();
     }
 
     static void rebaseTimestamps(LongVector vector, ZoneId zone, boolean requiresExactValues) {

@@ -3,6 +3,7 @@ package io.nyala.coordinator.inference;
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.copy.ExactText;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -27,6 +28,7 @@ public final class TextTypeInference {
     private final DecimalSpellings spellings = new DecimalSpellings();
     private final Set<String> directoryTexts = new HashSet<>();
     private boolean hasValue;
+    private boolean hasDocument;
     private int sampledTextCount;
     private String previousField = "";
 
@@ -84,6 +86,26 @@ public final class TextTypeInference {
         addValue(text);
     }
 
+    /** Adds a string of a JSON record, which may be a date or time, but never is a number or a boolean. */
+    public void addJsonString(String text) {
+        boolean wasTyped = !candidates.isEmpty();
+        candidates.removeAll(NUMBERS);
+        candidates.remove(ValueSyntax.BOOLEAN);
+        if (wasTyped) {
+            candidates.retainAll(new ValueShapes().addValue(text));
+            if (!candidates.isEmpty() && !isValid(candidates.iterator().next().type, text)) {
+                candidates.clear();
+            }
+        }
+        hasValue = true;
+    }
+
+    /** Adds an object or array of a JSON record, which makes the type jsonb. */
+    public void addJsonDocument() {
+        hasValue = true;
+        hasDocument = true;
+    }
+
     /** @param isSameFile whether other has seen a part of the same file */
     public void mergeInference(TextTypeInference other, boolean isSameFile) {
         if (!candidates.isEmpty() && other.hasValue) {
@@ -92,6 +114,7 @@ public final class TextTypeInference {
         }
         candidates.retainAll(other.candidates);
         hasValue |= other.hasValue;
+        hasDocument |= other.hasDocument;
         shapes.mergeShapes(other.shapes);
         spellings.mergeSpellings(other.spellings, isSameFile);
     }
@@ -135,7 +158,9 @@ public final class TextTypeInference {
     }
 
     DataType getType() {
-        if (!hasValue || candidates.isEmpty()) {
+        if (hasDocument) {
+            return DataType.of(TypeKind.JSONB);
+        } else if (!hasValue || candidates.isEmpty()) {
             return DataType.TEXT;
         }
         ValueSyntax syntax = candidates.iterator().next();

@@ -16,8 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.regex.MatchResult;
 import java.util.stream.Stream;
 import org.postgresql.util.PSQLException;
 
@@ -26,7 +25,6 @@ import org.postgresql.util.PSQLException;
  * Chunks of the files are converted in parallel.
  */
 final class CsvUpload {
-    private static final Pattern SERVER_LINE = Pattern.compile("COPY .*?, line (\\d+)");
 
     private record OpenFile(InputFile file, CsvLayout layout, CsvRowEncoder encoder) {}
 
@@ -127,11 +125,10 @@ final class CsvUpload {
         }
     }
 
-    /** The position is the last match, since the message may quote a value before it. */
     private NyalaException translateError(NyalaException error) {
         String message = error.getMessage();
-        Matcher position = SERVER_LINE.matcher(message);
-        if (!position.find(Math.max(0, message.lastIndexOf("(COPY ")))) {
+        MatchResult position = CopyStream.findLine(error);
+        if (position == null) {
             return error;
         }
         long copyLine = Long.parseLong(position.group(1));

@@ -34,19 +34,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the path as the user would write it, with slashes; its column=value directories apply
  * @param pathInTree the part of name below the directory that the user named
- * @param parquetSchema null for a CSV file
+ * @param parquetSchema that of a Parquet file, or of the conversion of an ORC file
  */
 record InputFile(
         Path path,
         String name,
         String pathInTree,
         long sizeBytes,
+        Format format,
         @Nullable FileSchema parquetSchema) {
-    private static final String PARQUET_MAGIC = "PAR1";
-    private static final Pattern OTHER_FORMAT = Pattern.compile(
-            "(?i)(\\.(7z|arrow|avro|bz2|feather|jsonl?|ndjson|ods|orc|tar|tgz|xls[bmx]?|xz|zip))(\\.gz|\\.zst)?$");
+    enum Format {
+        PARQUET,
+        ORC,
+        CSV,
+        JSON
+    }
 
-    static List<InputFile> listFiles(Path path, boolean skipsHiddenFiles, boolean areAllFilesCurrent, Warnings warnings)
+    private static final String PARQUET_MAGIC = "PAR1";
+    private static final int MAGIC_BYTES = 64;
+    private static final Pattern JSON_NAME = Pattern.compile("(?i)\\.(jsonl?|ndjson)(\\.gz|\\.zst)?$");
+    private static final Pattern OTHER_FORMAT =
+            Pattern.compile("(?i)(\\.(7z|arrow|avro|bz2|feather|ods|tar|tgz|xls[bmx]?|xz|zip))(\\.gz|\\.zst)?$");
+
+    /** @param isTextJson whether a text file is JSON whatever its name is */
+    static List<InputFile> listFiles(
+            Path path, boolean skipsHiddenFiles, boolean areAllFilesCurrent, boolean isTextJson, Warnings warnings)
             throws IOException {
         if (!FileLookups.exists(path)) {
             throw new NyalaException(SqlState.UNDEFINED_FILE, "\"" + path + "\" does not exist");
@@ -58,13 +70,21 @@ record InputFile(
         for (SourceTree.SourceFile file : listing.files()) {
             String name = formatName(file.path());
             try {
+                Format format = detectFormat(file.path(), isTextJson);
                 files.add(new InputFile(
                         file.path(),
                         name,
                         root.relativize(file.path()).toString(),
                         file.attributes().size(),
-                        readParquetSchema(
-                                file.path(), !areAllFilesCurrent && !file.path().equals(root))));
+                        format,
+                        switch (format) {
+                            case PARQUET ->
+                                readParquetSchema(
+                                        file.path(),
+                                        !areAllFilesCurrent && !file.path().equals(root));
+                            case ORC -> OrcConverter.readSchema(file.path());
+                            case CSV, JSON -> null;
+                        }));
             } catch (IOException | NyalaException e) {
                 throw StorageErrors.addFileName(name, e);
             }
@@ -116,15 +136,24 @@ record InputFile(
         return List.copyOf(filesByRealPath.values());
     }
 
-    private static @Nullable FileSchema readParquetSchema(Path path, boolean refusesTableFormats) throws IOException {
+    private static Format detectFormat(Path path, boolean isTextJson) throws IOException {
+        String name = path.toString();
         try (InputStream input = Files.newInputStream(path)) {
-            String magic = new String(input.readNBytes(PARQUET_MAGIC.length()), StandardCharsets.ISO_8859_1);
-            boolean hasCsvName = path.toString().matches("(?is).*\\.(csv|tsv|txt)");
-            if (!path.toString().endsWith(".parquet") && (hasCsvName || !magic.equals(PARQUET_MAGIC))) {
-                checkTextFormat(path);
-                return null;
+            String start = name.matches("(?is).*\\.(csv|tsv|txt)")
+                    ? ""
+                    : new String(input.readNBytes(MAGIC_BYTES), StandardCharsets.ISO_8859_1);
+            if (name.endsWith(".parquet") || start.startsWith(PARQUET_MAGIC)) {
+                return Format.PARQUET;
+            } else if (name.endsWith(".orc")
+                    || TextContent.ORC_START.matcher(start).lookingAt()) {
+                return Format.ORC;
             }
         }
+        checkTextFormat(path);
+        return isTextJson || JSON_NAME.matcher(name).find() ? Format.JSON : Format.CSV;
+    }
+
+    private static FileSchema readParquetSchema(Path path, boolean refusesTableFormats) throws IOException {
         try (ChannelInput input = new ChannelInput(path)) {
             ParquetFooter footer = FooterParser.readFooter(input);
             if (refusesTableFormats) {

@@ -5,17 +5,12 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.inference.TableInference;
 import io.nyala.function.text.SqlQuoting;
-import io.nyala.metadata.column.Column;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.importing.ColumnCoverage;
-import io.nyala.storage.importing.ColumnMatcher;
 import io.nyala.storage.importing.PartitionPath;
-import io.nyala.storage.importing.UploadStream;
 import io.nyala.vector.type.Names;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -24,14 +19,11 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import picocli.CommandLine.Command;
@@ -42,7 +34,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** nyala load. Everything, CREATE TABLE included, happens in one transaction. */
-@Command(name = "load", description = "Loads a Parquet or CSV file, or a directory tree of them, as one atomic commit.")
+@Command(
+        name = "load",
+        description =
+                "Loads a Parquet, ORC, CSV or JSON lines file, or a directory tree of them, as one atomic commit.")
 public final class LoadCommand implements Callable<Integer> {
     private static final String IDENTIFIER = "([\\p{L}_][\\p{L}\\p{N}_$]*|\"([^\"]|\"\")+\")";
 
@@ -111,6 +106,11 @@ public final class LoadCommand implements Callable<Integer> {
             description = "Makes a repeated load of the same rows with this label a no-op.")
     private String label = "";
 
+    @Option(
+            names = "--json",
+            description = "Reads every text file as JSON lines, not only those named .json, .jsonl or .ndjson.")
+    private boolean isTextJson;
+
     @Mixin
     private CsvOptions csvOptions = new CsvOptions();
 
@@ -134,7 +134,9 @@ public final class LoadCommand implements Callable<Integer> {
         Warnings warnings = new Warnings(errorOutput);
         String sqlName = quoteTableName(tableName);
         List<InputFile> files = TextContent.selectDataFiles(
-                InputFile.listFiles(root, skipsHiddenFiles, areAllFilesCurrent, warnings), csvOptions, warnings);
+                InputFile.listFiles(root, skipsHiddenFiles, areAllFilesCurrent, isTextJson, warnings),
+                csvOptions,
+                warnings);
         ColumnCoverage coverage = new ColumnCoverage(excludedNames, warnings::printWarning);
         try (Connection connection = connectionOptions.openConnection("nyala load");
                 Statement statement = connection.createStatement()) {
@@ -210,7 +212,9 @@ public final class LoadCommand implements Callable<Integer> {
         for (InputFile file : files) {
             try {
                 FileSchema schema = file.parquetSchema();
-                if (schema == null) {
+                if (file.format() == InputFile.Format.JSON) {
+                    JsonRecords.inferColumns(file, inference);
+                } else if (schema == null) {
                     new CsvInference(csvOptions, coverage, inference, headers).addFile(file);
                 } else {
                     inference.addParquetSchema(schema);
@@ -243,65 +247,22 @@ public final class LoadCommand implements Callable<Integer> {
             throws IOException, SQLException {
         List<InputFile> parquetFiles =
                 files.stream().filter(file -> file.parquetSchema() != null).toList();
-        List<UploadStream.Entry> entries =
-                parquetFiles.stream().map(file -> createEntry(table, file)).toList();
+        ParquetUpload parquetUpload = new ParquetUpload(table, csvOptions, parquetFiles);
+        List<InputFile> csvFiles = files.stream()
+                .filter(file -> file.format() == InputFile.Format.CSV)
+                .toList();
+        List<InputFile> jsonFiles = files.stream()
+                .filter(file -> file.format() == InputFile.Format.JSON)
+                .toList();
         try (ProgressBar progress = new ProgressBar(
                 progressOutput, files.stream().mapToLong(InputFile::sizeBytes).sum())) {
-            long rowCount =
-                    parquetFiles.isEmpty() ? 0 : sendParquetFiles(connection, table, parquetFiles, entries, progress);
-            List<InputFile> csvFiles =
-                    files.stream().filter(file -> file.parquetSchema() == null).toList();
-            return rowCount
+            return (parquetFiles.isEmpty() ? 0 : parquetUpload.sendFiles(connection, progress))
                     + (csvFiles.isEmpty()
                             ? 0
-                            : new CsvUpload(table, csvOptions, progress).sendFiles(connection, csvFiles));
+                            : new CsvUpload(table, csvOptions, progress).sendFiles(connection, csvFiles))
+                    + (jsonFiles.isEmpty()
+                            ? 0
+                            : new JsonUpload(table, csvOptions, progress).sendFiles(connection, jsonFiles));
         }
-    }
-
-    /** Checks the columns of a Parquet file before anything is sent. */
-    private UploadStream.Entry createEntry(TargetTable table, InputFile file) {
-        try {
-            Map<Column, Object> directoryTexts = table.getDirectoryTexts(file, csvOptions);
-            Set<Column> fileColumns = ColumnMatcher.matchColumns(
-                            Objects.requireNonNull(file.parquetSchema()), table.columns(), table.coverage())
-                    .keySet();
-            table.recordInputColumns(column -> fileColumns.contains(column) || directoryTexts.containsKey(column));
-            List<PartitionPath.Assignment> assignments = directoryTexts.entrySet().stream()
-                    .map(entry -> new PartitionPath.Assignment(entry.getKey().name(), (String) entry.getValue()))
-                    .toList();
-            return new UploadStream.Entry(file.name(), file.sizeBytes(), assignments);
-        } catch (NyalaException e) {
-            throw StorageErrors.addFileName(file.name(), e);
-        }
-    }
-
-    private static long sendParquetFiles(
-            Connection connection,
-            TargetTable table,
-            List<InputFile> files,
-            List<UploadStream.Entry> entries,
-            ProgressBar progress)
-            throws IOException, SQLException {
-        String sql = "COPY %s FROM STDIN (FORMAT %s, EXCLUDE_COLUMNS %s, ALLOW_ROUNDING %b)"
-                .formatted(
-                        table.sqlName(),
-                        UploadStream.COPY_FORMAT,
-                        SqlQuoting.quoteLiteral(
-                                String.join(",", table.coverage().excludedNames())),
-                        table.allowsRounding());
-        return CopyStream.copyData(connection, sql, stream -> {
-            DataOutputStream output = new DataOutputStream(stream);
-            for (int index = 0; index < files.size(); index++) {
-                InputFile file = files.get(index);
-                UploadStream.writeEntry(output, entries.get(index));
-                try (InputStream content = progress.openFile(file.path())) {
-                    if (IOUtils.copyLarge(content, output) != file.sizeBytes()) {
-                        throw new NyalaException(
-                                SqlState.IO_ERROR, "file \"" + file.name() + "\" changed during the load");
-                    }
-                }
-            }
-            UploadStream.writeEnd(output);
-        });
     }
 }

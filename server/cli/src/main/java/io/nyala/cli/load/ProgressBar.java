@@ -33,12 +33,16 @@ final class ProgressBar implements AutoCloseable {
         return new ProxyInputStream(Files.newInputStream(path)) {
             @Override
             protected void afterRead(int byteCount) {
-                sentBytes += Math.max(0, byteCount);
-                if (System.nanoTime() - nextDrawNanos >= 0) {
-                    drawBar();
-                }
+                addBytes(Math.max(0, byteCount));
             }
         };
+    }
+
+    void addBytes(long byteCount) {
+        sentBytes += byteCount;
+        if (System.nanoTime() - nextDrawNanos >= 0) {
+            drawBar();
+        }
     }
 
     @Override

@@ -14,13 +14,15 @@ import org.apache.commons.io.IOUtils;
 
 /** Checks the start of a file that is not Parquet, because the parts that Hadoop jobs write often have no suffix. */
 final class TextContent {
-    static final String FORMAT_HINT = "Save it as Parquet or CSV. CSV may be compressed as .gz or .zst.";
+    static final String FORMAT_HINT =
+            "Save it as Parquet or CSV, or as ORC or JSON lines. Text may be compressed as .gz or .zst.";
+    static final Pattern ORC_START = Pattern.compile("ORC.{0,32}[\\x00\\x08\\x12]", Pattern.DOTALL);
 
     private static final int PREFIX_LENGTH = 4096;
 
     /** No pattern matches text: ORCID and SEQ are column names. */
     private static final List<Signature> SIGNATURES = List.of(
-            new Signature("ORC", "ORC.{0,32}[\\x00\\x08\\x12]", FORMAT_HINT),
+            new Signature("ORC", ORC_START, "Load it with the suffix .orc, and without outer compression."),
             new Signature("Avro", "Obj\\x01[\\x01-\\x1f]", FORMAT_HINT),
             new Signature("SequenceFile", "SEQ[\\x04-\\x06]", FORMAT_HINT),
             new Signature("RCFile", "RCF\\x01[\\x00\\x01]", FORMAT_HINT),
@@ -51,7 +53,7 @@ final class TextContent {
     /** Returns files without the empty text files of a tree. Throws if a text file has another format than CSV. */
     static List<InputFile> selectDataFiles(List<InputFile> files, CsvOptions options, Warnings warnings) {
         List<InputFile> dataFiles = files.stream()
-                .filter(file -> file.parquetSchema() != null
+                .filter(file -> file.format() != InputFile.Format.CSV
                         || checkContent(file, options)
                         || file.pathInTree().isEmpty())
                 .toList();
@@ -105,7 +107,8 @@ final class TextContent {
                 && !(options.hasNoHeader && JSON_FIRST_FIELD.matcher(prefix).lookingAt());
         if (isJson || MARKUP_START.matcher(prefix).lookingAt()) {
             throw createFormatError(isJson ? "JSON" : "XML or HTML")
-                    .withHint("Save it as Parquet or CSV. To load each line as one value, use --no-header, --no-quotes"
+                    .withHint((isJson ? "Use --json." : "Save it as Parquet or CSV.")
+                            + " To load each line as one value, use --no-header, --no-quotes"
                             + " and a --delimiter that the file does not contain.");
         }
     }

@@ -46,6 +46,8 @@ class ParquetTreeTest extends LakeTestBase {
             assertThat(queryRows(query)).isEqualTo(expected);
             assertThat(queryRows("WITH e AS (TABLE copied) " + query)).isEqualTo(expected);
         }
+        assertFails("ALTER TABLE e SET (retention = '1 day')", "42P16");
+        assertFails("ALTER TABLE e ADD PRIMARY KEY (id, day)", "0A000");
         FileTrees.deleteTree(directory.resolve("day=2026-01-01"));
         assertThat(queryRows("SELECT max(code) FROM e WHERE day > '2026-01-01'"))
                 .containsExactly("code 6");
@@ -75,16 +77,19 @@ class ParquetTreeTest extends LakeTestBase {
     }
 
     @Test
-    void rollupStaysExactAcrossARefresh() throws Exception {
+    void rollupAndIndexStayExactAcrossARefresh() throws Exception {
         Path first = writeParquet(directory.resolve("a.parquet"), SHIPMENTS);
         execute(formatCreate("e"));
         execute("CREATE ROLLUP by_code AS SELECT code, count(*), sum(id) FROM e GROUP BY code");
         String query = "SELECT count(*), sum(id) FROM e WHERE code = 'code 1'";
         assertThat(queryRows("EXPLAIN " + query).toString()).contains("by_code");
         assertThat(queryRows(query)).isEqualTo(queryDuckDb("WITH e AS (" + SHIPMENTS + ") " + query));
+        execute("CREATE INDEX by_id ON e (id); SET disabled_optimizer_rules = check_benefits");
+        assertThat(queryRows("SELECT code FROM e WHERE id = 5")).containsExactly("code 5");
         writeParquet(first, "SELECT 5 AS id, 'code 1' AS code");
         execute("REFRESH TABLE e");
         assertThat(queryRows(query)).containsExactly("1|5");
+        assertThat(queryRows("SELECT code FROM e WHERE id = 5")).containsExactly("code 1");
     }
 
     @Test
