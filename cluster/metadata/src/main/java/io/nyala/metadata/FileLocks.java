@@ -87,6 +87,10 @@ public record FileLocks(List<Change.LockFiles> locks, List<Change.AwaitLock> wai
                         : request.fileIds().stream().filter(heldIds::contains).toList());
     }
 
+    public long countEarlierConflicts(Change.LockFiles request) {
+        return streamEarlierConflicts(request).count();
+    }
+
     public boolean isAnyLocked(int tableId, List<Long> fileIds) {
         return findHolder(new Change.LockFiles(0, tableId, fileIds)).isPresent();
     }

@@ -169,8 +169,8 @@ public final class ColumnEditor {
 
     /** Takes effect with the next setColumns. */
     private void putPrimaryKey(PrimaryKey key) {
-        definition =
-                definition.withExtensions(definition.extensions().withValue(Extension.TABLE_PRIMARY_KEY, key.encode()));
+        definition = definition.withExtensions(
+                definition.extensions().withValue(Extension.TABLE_PRIMARY_KEY, key.encode(state.version)));
     }
 
     private void checkNameIsFree(String name) {

@@ -11,7 +11,6 @@ import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
-import io.nyala.metadata.table.PrimaryKey;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -27,10 +26,9 @@ public final class AppendVerifier {
 
     /** Returns the value of ReadKey.AppendTarget: the migration count, and in the upper half a hash of the primary key, or 0. */
     static long computeValue(TableMetadata table) {
-        PrimaryKey key = PrimaryKey.of(table);
-        long keyHash = key.isDefined()
-                ? BlobId.computeId(key.encode().asReadOnlyByteBuffer()).high() | 1
-                : 0;
+        ByteString key = table.getExtensions().getValue(Extension.TABLE_PRIMARY_KEY);
+        long keyHash =
+                key.isEmpty() ? 0 : BlobId.computeId(key.asReadOnlyByteBuffer()).high() | 1;
         return keyHash << Integer.SIZE | getMigrationCount(table);
     }
 

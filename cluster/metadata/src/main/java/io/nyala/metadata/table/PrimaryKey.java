@@ -27,8 +27,11 @@ public record PrimaryKey(String name, List<Integer> columnIds) {
         return new PrimaryKey(reader.readString(), reader.readInts());
     }
 
-    public ByteString encode() {
-        return isDefined() ? new BinaryWriter().writeFields(name, columnIds).toBytes() : ByteString.EMPTY;
+    /** @param version tells a key from an equal one that was dropped, so that a write which spans both fails */
+    public ByteString encode(long version) {
+        return isDefined()
+                ? new BinaryWriter().writeFields(name, columnIds, version).toBytes()
+                : ByteString.EMPTY;
     }
 
     public boolean isDefined() {

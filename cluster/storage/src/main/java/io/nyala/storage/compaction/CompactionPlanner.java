@@ -210,8 +210,13 @@ final class CompactionPlanner {
     }
 
     private List<Merge> planMerges(TableMetadata table, SortOrder order, Stream<List<Candidate>> partitions) {
-        int sizeFactor = order.equals(SortOrder.NONE) ? 1 : SORTED_GROUP_FACTOR;
-        List<List<DataFile>> groups = partitions
+        List<List<Candidate>> candidates = partitions.toList();
+        // Row changes wait for a merge with a deletion vector, so that must be short.
+        boolean takesLocks = candidates.stream()
+                .flatMap(List::stream)
+                .anyMatch(candidate -> candidate.file().deletionVector() != null);
+        int sizeFactor = order.equals(SortOrder.NONE) || takesLocks ? 1 : SORTED_GROUP_FACTOR;
+        List<List<DataFile>> groups = candidates.stream()
                 .flatMap(partition -> groupCandidates(partition, sizeFactor).stream())
                 .map(group -> group.stream().map(Candidate::file).toList())
                 .toList();

@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,9 @@ public final class Modification implements AutoCloseable {
 
     /** The classes of data exceptions, constraint violations and cardinality violations. */
     private static final String INVALID_ROW_STATES = "2[123]...";
+
+    /** After this many restarts the statement locks the whole table, so that a series of other commits cannot starve it. */
+    private static final int MAX_UNLOCKED_RESTART_COUNT = 2;
 
     private enum Spooling {
         NEVER,
@@ -115,8 +119,31 @@ public final class Modification implements AutoCloseable {
         return Objects.requireNonNull(searchResult).profile();
     }
 
-    /** Adds the changes to the transaction. Returns false, and adds none, if a file with a changed row has left the table. */
-    public boolean tryApply(boolean isProfiled) {
+    /**
+     * Adds the changes to the transaction, and returns the modification that has found them, which the caller closes.
+     *
+     * @param replanner plans the statement on a new snapshot, after another commit has replaced one of its files
+     */
+    public Modification applyWithRestarts(boolean isProfiled, Supplier<Modification> replanner) {
+        Modification modification = this;
+        try {
+            for (int restartCount = 0; !modification.tryApply(isProfiled); restartCount++) {
+                modification.close();
+                context.getScopes().discardScope();
+                if (restartCount == MAX_UNLOCKED_RESTART_COUNT) {
+                    new FileLocker(context).lockTable(modification.table.getId());
+                }
+                modification = replanner.get();
+            }
+            return modification;
+        } catch (RuntimeException | Error e) {
+            modification.close();
+            throw e;
+        }
+    }
+
+    /** Returns false, and adds no change, if a file with a changed row has left the table. */
+    private boolean tryApply(boolean isProfiled) {
         context.getTransaction().getPendingChanges().checkUsedColumns(scope.committedSnapshot(), rows);
         FileChanges changes = findChanges(isProfiled);
         List<Long> fileIds = changes.listFileIds();
@@ -136,8 +163,10 @@ public final class Modification implements AutoCloseable {
         WriteResult insertion = changes.insertedRowCount() > 0 && statement.upsert() == null
                 ? runWrite(planner.createInsertion(), changes.insertedRowCount())
                 : null;
-        context.getTransaction().labelWrite(table);
-        context.getTransaction().getLabels().recordSource(source);
+        if (!context.isFlushing()) {
+            context.getTransaction().labelWrite(table);
+            context.getTransaction().getLabels().recordSource(source);
+        }
         if (statement.upsert() == null
                 && statement.actions().stream().anyMatch(action -> action.kind() == RowAction.Kind.INSERT)) {
             context.getTransaction().getLabels().recordMerge(scope.committedSnapshot(), this::writeEmptyTableInsertion);
@@ -149,10 +178,6 @@ public final class Modification implements AutoCloseable {
         }
         rowCount = changes.changedRowCount() + changes.insertedRowCount();
         return true;
-    }
-
-    public int getTableId() {
-        return table.getId();
     }
 
     public long getReportedRowCount() {

@@ -10,6 +10,7 @@ import io.nyala.coordinator.client.InternalChannel;
 import io.nyala.coordinator.transaction.InsertBuffer;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
+import io.nyala.runtime.setting.Setting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -28,7 +29,11 @@ final class AppendBatch {
         CANCELLED
     }
 
+    /** After this wait the members commit by themselves, so that one locked partition does not block the others. */
+    private static final String LOCK_TIMEOUT = "5s";
+
     private final SessionServices services;
+    private final long creationNanos = System.nanoTime();
     private final InsertBuffer rows;
     private final List<ClientChannel> channels = new ArrayList<>();
     private final List<Change.RecordSequence> sequenceRecords = new ArrayList<>();
@@ -42,7 +47,7 @@ final class AppendBatch {
     /** @param template supplies the table, and none of its rows */
     AppendBatch(SessionServices services, InsertBuffer template) {
         this.services = services;
-        rows = new InsertBuffer(template.getTable(), template.getCommittedSnapshot());
+        rows = new InsertBuffer(template.getTable(), template.getCommittedSnapshot(), template.getConflictAction());
     }
 
     /** Returns the size of the batch in bytes. */
@@ -77,6 +82,8 @@ final class AppendBatch {
     private OptionalLong tryCommit() {
         try (ProtocolSession client = MaintenanceTransaction.openSession(services, new MemberChannels())) {
             Session session = client.getSession();
+            session.getSettings().setValue(Setting.LOCK_TIMEOUT, LOCK_TIMEOUT, false);
+            session.getCatalogCalls().recordWait(System.nanoTime() - creationNanos);
             session.getTransaction()
                     .getPendingChanges()
                     .getInsertBuffers()

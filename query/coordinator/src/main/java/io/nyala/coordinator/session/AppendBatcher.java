@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -28,18 +29,23 @@ public final class AppendBatcher {
     private static final long MAX_BATCH_BYTES = 16 << 20;
 
     /** After this time a batch starts beside the running commits, so that a stalled one does not block it. */
-    private static final Executor START_TIMER =
-            CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+    private static final Executor START_TIMER = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
 
     /** All that the commit of an append verifies. */
-    private record Target(RelationHeader header, String schemaName, List<Column> columns, Extensions extensions) {
+    private record Target(
+            RelationHeader header,
+            String schemaName,
+            List<Column> columns,
+            Extensions extensions,
+            Set<Integer> assignedColumnIds) {
         static Target of(InsertBuffer buffer) {
             TableMetadata table = buffer.getTable();
             return new Target(
                     table.getHeader(),
                     buffer.getCommittedSnapshot().getSchemaName(table),
                     table.getColumns(),
-                    table.getExtensions());
+                    table.getExtensions(),
+                    buffer.getAssignedColumnIds());
         }
     }
 
@@ -84,7 +90,12 @@ public final class AppendBatcher {
         InsertBuffer buffer = buffers.iterator().next();
         boolean limitsLockWait = session.getSettings().getMillis(Setting.LOCK_TIMEOUT) > 0
                 && PrimaryKey.of(buffer.getTable()).isDefined();
-        return buffer.getByteCount() > MAX_APPEND_BYTES || buffer.getTable().isTemporary() || limitsLockWait
+        boolean choosesVectors = buffer.getConflictAction() != null
+                && !session.getSettings().getValue(Setting.DELETION_VECTORS).equals("auto");
+        return buffer.getByteCount() > MAX_APPEND_BYTES
+                        || choosesVectors
+                        || buffer.getTable().isTemporary()
+                        || limitsLockWait
                 ? null
                 : buffer;
     }

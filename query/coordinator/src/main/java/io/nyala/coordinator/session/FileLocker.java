@@ -28,6 +28,8 @@ public final class FileLocker {
     private static final Logger LOG = LoggerFactory.getLogger(FileLocker.class);
     private static final Duration WITHDRAWAL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
+    /** A waiter polls less often the further back in the queue it is. */
+    private static final int MAX_POLL_FACTOR = 50;
 
     /** A waiter repeats its request at this interval, so that it fails like any write if the catalog is unreachable. */
     private static final Duration REQUEST_INTERVAL = Duration.ofSeconds(1);
@@ -72,7 +74,7 @@ public final class FileLocker {
                 && !lockFiles(tableId, lockIds.size() > MAX_LOCKED_FILE_COUNT ? List.of() : List.copyOf(lockIds))) {
             throw Conflicts.createDefinitionConflict("a table with a primary key");
         }
-        return session.getCatalogCalls().awaitSnapshot(committedVersion);
+        return session.getCatalogCalls().awaitFencedSnapshot(committedVersion);
     }
 
     /**
@@ -146,6 +148,7 @@ public final class FileLocker {
         long checkedVersion = -1;
         OptionalLong blocker = OptionalLong.empty();
         boolean isHeld = false;
+        long earlierRequestCount = 0;
         Reservation reservation =
                 new Reservation(lock, session.getSettings().getMillis(Setting.LOCK_RESERVATION_TIMEOUT));
         while (true) {
@@ -158,6 +161,7 @@ public final class FileLocker {
                 checkedVersion = snapshot.getVersion();
                 blocker = snapshot.getFileLocks().findBlocker(lock);
                 isHeld = snapshot.getFileLocks().findHolder(lock).isPresent();
+                earlierRequestCount = snapshot.getFileLocks().countEarlierConflicts(lock);
             }
             if ((isNewVersion && blocker.isEmpty()) || System.nanoTime() - nextRequestNanos > 0) {
                 if (tryLock(snapshot, lock)) {
@@ -177,7 +181,8 @@ public final class FileLocker {
             checkTimeouts(startNanos);
             // The requests of a long wait must not use up the statement's time for the catalog.
             session.getCatalogCalls().beginStatement();
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            LockSupport.parkNanos(
+                    POLL_INTERVAL.toNanos() * Math.min(1 + earlierRequestCount * earlierRequestCount, MAX_POLL_FACTOR));
         }
     }
 

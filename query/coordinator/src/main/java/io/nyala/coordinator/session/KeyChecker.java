@@ -121,6 +121,7 @@ public record KeyChecker(StatementContext context) {
         // A repeated load finds its own keys, and commits nothing.
         boolean isRepeated = !table.isTemporary() && context.getTransaction().isRepeated(committedSnapshot);
         boolean isUpsert = source == KeySource.UPSERTED;
+        WriteHorizon checkedHorizon = null;
         if (!isRepeated) {
             KeyQueries queries =
                     new KeyQueries(context, context.getScopes().createScope(committedSnapshot), table, key);
@@ -131,13 +132,14 @@ public record KeyChecker(StatementContext context) {
                     .ifPresent(values -> {
                         throw isUpsert ? createRepeatedRowError() : createDuplicateError(queries, values);
                     });
+            checkedHorizon = committedSnapshot.getWriteHorizon();
         }
         if (committedSnapshot.findTable(tableId).isPresent()) {
             pending.getKeyAdditions()
                     .add(new KeyAddition(
                             tableId,
                             partitions,
-                            isRepeated ? null : committedSnapshot.getWriteHorizon(),
+                            checkedHorizon,
                             isUpsert,
                             pending.getChanges().size()));
         }

@@ -10,12 +10,14 @@ import io.nyala.coordinator.label.WriteStatement;
 import io.nyala.coordinator.security.AccessDependencies;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.transaction.InsertBuffer;
+import io.nyala.coordinator.transaction.PendingChanges;
 import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.planner.AdaptivePlanner;
 import io.nyala.parser.ast.ParsedStatement;
@@ -51,6 +53,8 @@ public final class StatementContext {
     private final PlanRunner runner;
     private final StatementAudit audit;
     private @Nullable TrackedQuery trackedQuery;
+    /** Whether this context exists only to write an InsertBuffer. */
+    private boolean isFlushing;
 
     /** A plan with the scope that it was made in. */
     public record Plan(
@@ -92,6 +96,11 @@ public final class StatementContext {
 
     public Transaction getTransaction() {
         return session.getTransaction();
+    }
+
+    /** Whether the rows being written belong to earlier statements, which have recorded their write. */
+    public boolean isFlushing() {
+        return isFlushing;
     }
 
     public String getText() {
@@ -245,19 +254,22 @@ public final class StatementContext {
     }
 
     /** Adds rows to the transaction's buffer for table, so that many small inserts become one file per partition. */
-    public void bufferRows(TableMetadata table, List<List<Object>> rows) {
+    public void bufferRows(TableMetadata table, List<List<Object>> rows, @Nullable UpsertWriter upsertWriter) {
         Map<Integer, InsertBuffer> buffers =
                 getTransaction().getPendingChanges().getInsertBuffers();
+        InsertBuffer emptyBuffer =
+                new InsertBuffer(table, scopes.findScope().orElseThrow().committedSnapshot(), upsertWriter);
         InsertBuffer previous = buffers.get(table.getId());
         if (previous != null
                 && !(previous.getTable().getColumns().equals(table.getColumns())
-                        && previous.getTable().getHeader().equals(table.getHeader()))) {
+                        && previous.getTable().getHeader().equals(table.getHeader())
+                        && PrimaryKey.of(previous.getTable()).equals(PrimaryKey.of(table))
+                        && previous.getAssignedColumnIds().equals(emptyBuffer.getAssignedColumnIds()))) {
             flushRows();
         }
-        MetadataSnapshot committedSnapshot = scopes.findScope().orElseThrow().committedSnapshot();
         recordTables(scopes.findScope().orElseThrow().getSnapshot(), List.of(table.getId()));
-        InsertBuffer buffer = buffers.computeIfAbsent(table.getId(), _ -> new InsertBuffer(table, committedSnapshot));
-        if (getTransaction().isBlock()) {
+        InsertBuffer buffer = buffers.computeIfAbsent(table.getId(), _ -> emptyBuffer);
+        if (getTransaction().isBlock() && upsertWriter == null) {
             new KeyChecker(this).checkBufferedRows(scopes.findScope().orElseThrow(), buffer, rows);
         }
         rows.forEach(buffer::addRow);
@@ -269,14 +281,25 @@ public final class StatementContext {
 
     /** Writes the transaction's buffered rows to files. */
     public void flushRows() {
-        Map<Integer, InsertBuffer> buffers =
-                getTransaction().getPendingChanges().getInsertBuffers();
-        for (InsertBuffer buffer : List.copyOf(buffers.values())) {
-            TableMetadata table = buffer.getTable();
-            TableWriteRunner writer = new TableWriteRunner(this, table);
+        PendingChanges pending = getTransaction().getPendingChanges();
+        for (InsertBuffer buffer : isFlushing
+                ? List.<InsertBuffer>of()
+                : List.copyOf(pending.getInsertBuffers().values())) {
+            pending.flushBuffer(buffer, () -> writeBuffer(buffer));
+        }
+    }
+
+    private void writeBuffer(InsertBuffer buffer) {
+        if (buffer.getConflictAction() instanceof UpsertWriter upsertWriter) {
+            StatementContext context = new StatementContext(session, text, Parameters.NONE);
+            context.trackedQuery = getTrackedQuery();
+            context.isFlushing = true;
+            upsertWriter.writeRows(context, buffer);
+            scopes.rebaseScope(context.getScope().committedSnapshot());
+        } else {
+            TableWriteRunner writer = new TableWriteRunner(this, buffer.getTable());
             writer.appendFiles(
                     writer.writeBatches(scopes.createScope(scopes.getUnfencedSnapshot()), buffer.getBatches()));
-            buffers.remove(table.getId());
         }
     }
 

@@ -109,7 +109,14 @@ public final class StatementScopes {
     /** Makes the scope include the changes that the statement has added. */
     public void refreshScope() {
         if (scope != null) {
-            scope = createScope(scope.committedSnapshot());
+            rebaseScope(scope.committedSnapshot());
+        }
+    }
+
+    /** Like refreshScope, for changes that were derived from the later snapshot committedSnapshot. */
+    void rebaseScope(MetadataSnapshot committedSnapshot) {
+        if (scope != null) {
+            scope = createScope(committedSnapshot);
         }
     }
 

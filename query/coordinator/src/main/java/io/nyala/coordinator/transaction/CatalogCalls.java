@@ -79,11 +79,13 @@ public final class CatalogCalls {
         }
     }
 
-    public MetadataSnapshot awaitSnapshot(long minVersion) {
+    MetadataSnapshot awaitSnapshot(long minVersion) {
         MetadataSnapshot snapshot = metadata.getSnapshot();
-        return snapshot.getVersion() >= minVersion
-                ? snapshot
-                : Futures.awaitResult(limitFence(metadata.getFencedSnapshot(minVersion, false)), cancellationCheck);
+        return snapshot.getVersion() >= minVersion ? snapshot : awaitFencedSnapshot(minVersion);
+    }
+
+    public MetadataSnapshot awaitFencedSnapshot(long minVersion) {
+        return Futures.awaitResult(limitFence(metadata.getFencedSnapshot(minVersion, false)), cancellationCheck);
     }
 
     /** Turns a failure of this process after a commit was sent, which says nothing about that commit, into 40003. */

@@ -4,13 +4,19 @@ import com.google.protobuf.ByteString;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.vector.Batch;
 import io.nyala.vector.Values;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Rows that INSERT ... VALUES statements have added to one table, and that are not yet in a file. */
 public final class InsertBuffer {
@@ -20,10 +26,20 @@ public final class InsertBuffer {
     private final List<Batch> batches = new ArrayList<>();
     private final List<List<Object>> openRows = new ArrayList<>();
     private final Set<List<Object>> keys = new TreeSet<>(Values::compareLists);
+    private final @Nullable ConflictAction conflictAction;
+    /** With a conflictAction, this has all rows: each is the result of the statements with its key. */
+    private final Map<List<Object>, List<Object>> rowsByKey = new LinkedHashMap<>();
+
+    private final List<Integer> keyIndexes;
     private long byteCount;
 
     /** @param committedSnapshot the snapshot on which the first of the statements was analyzed */
-    public InsertBuffer(TableMetadata table, MetadataSnapshot committedSnapshot) {
+    public InsertBuffer(
+            TableMetadata table, MetadataSnapshot committedSnapshot, @Nullable ConflictAction conflictAction) {
+        this.conflictAction = conflictAction;
+        keyIndexes = PrimaryKey.of(table).listColumns(table).stream()
+                .map(table.getColumns()::indexOf)
+                .toList();
         this.committedSnapshot = committedSnapshot;
         this.table = table;
         types = table.getColumns().stream().map(Column::type).toList();
@@ -31,7 +47,8 @@ public final class InsertBuffer {
 
     /** Returns a buffer with the same rows, which later additions to this one do not affect. */
     InsertBuffer copyBuffer() {
-        InsertBuffer copy = new InsertBuffer(table, committedSnapshot);
+        InsertBuffer copy = new InsertBuffer(table, committedSnapshot, conflictAction);
+        copy.rowsByKey.putAll(rowsByKey);
         copy.batches.addAll(batches);
         copy.openRows.addAll(openRows);
         copy.keys.addAll(keys);
@@ -47,6 +64,15 @@ public final class InsertBuffer {
         return committedSnapshot;
     }
 
+    public @Nullable ConflictAction getConflictAction() {
+        return conflictAction;
+    }
+
+    /** Returns none without a ConflictAction. */
+    public Set<Integer> getAssignedColumnIds() {
+        return conflictAction == null ? Set.of() : conflictAction.assignedColumnIds();
+    }
+
     public long getByteCount() {
         return byteCount;
     }
@@ -57,7 +83,11 @@ public final class InsertBuffer {
     }
 
     public void addRow(List<Object> row) {
-        openRows.add(row);
+        if (conflictAction == null) {
+            openRows.add(row);
+        } else {
+            rowsByKey.merge(keyIndexes.stream().map(row::get).toList(), row, this::assignColumns);
+        }
         for (Object value : row) {
             byteCount += switch (value) {
                 case String text -> 16 + text.length();
@@ -75,11 +105,28 @@ public final class InsertBuffer {
     public void addRows(InsertBuffer other) {
         batches.addAll(other.batches);
         other.openRows.forEach(this::addRow);
+        other.rowsByKey.values().forEach(this::addRow);
     }
 
     public List<Batch> getBatches() {
+        if (conflictAction != null) {
+            return rowsByKey.values().stream()
+                    .gather(Gatherers.windowFixed(Batch.TARGET_ROW_COUNT))
+                    .map(rows -> Batch.fromRows(types, rows))
+                    .toList();
+        }
         closeBatch();
         return batches;
+    }
+
+    private List<Object> assignColumns(List<Object> earlierRow, List<Object> laterRow) {
+        return IntStream.range(0, types.size())
+                .mapToObj(index -> (getAssignedColumnIds()
+                                        .contains(table.getColumns().get(index).id())
+                                ? laterRow
+                                : earlierRow)
+                        .get(index))
+                .toList();
     }
 
     private void closeBatch() {

@@ -194,18 +194,35 @@ public final class PendingChanges {
         return readSet.listMigrationRecords();
     }
 
+    /** Runs writer, which adds the changes for the rows of buffer, and removes buffer. After a failure nothing has changed. */
+    public void flushBuffer(InsertBuffer buffer, Runnable writer) {
+        int changeCount = changes.size();
+        ReadSet.Mark readSetMark = readSet.createMark();
+        try {
+            writer.run();
+        } catch (RuntimeException e) {
+            discardChanges(changeCount, readSetMark);
+            throw e;
+        }
+        insertBuffers.remove(buffer.getTable().getId());
+    }
+
     Mark createMark() {
         return new Mark(changes.size(), labels.getSize(), readSet.createMark());
     }
 
     /** Also discards all buffered rows. */
     void discardAfter(Mark mark) {
-        changes.subList(mark.changeCount(), changes.size()).clear();
-        auditRecords.tailMap(mark.changeCount()).clear();
+        discardChanges(mark.changeCount(), mark.readSetMark());
         insertBuffers.clear();
-        keyAdditions.removeIf(addition -> addition.changeCount() > mark.changeCount());
-        changedSnapshot = null;
-        readSet.discardAfter(mark.readSetMark());
         labels.truncate(mark.statementCount());
+    }
+
+    private void discardChanges(int changeCount, ReadSet.Mark readSetMark) {
+        changes.subList(changeCount, changes.size()).clear();
+        auditRecords.tailMap(changeCount).clear();
+        keyAdditions.removeIf(addition -> addition.changeCount() > changeCount);
+        changedSnapshot = null;
+        readSet.discardAfter(readSetMark);
     }
 }

@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -113,6 +115,40 @@ class PrimaryKeyTest extends ClientTestBase {
             }
         }
         assertThat(query("SELECT n FROM t WHERE day = 2 ORDER BY id")).containsExactly("42", "16");
+    }
+
+    @Test
+    void bufferedUpsertsApplyInOrderAndShareAFile() throws SQLException {
+        String assign = " ON CONFLICT (id, day) DO UPDATE SET n = excluded.n";
+        execute("ALTER TABLE t ADD note text", "BEGIN");
+        for (String row : List.of("1, 1, 11, 'a'", "1, 9, 1, 'first'", "2, 9, 2, 'b'", "1, 9, 3, 'second'")) {
+            execute("INSERT INTO t VALUES (" + row + ")" + assign);
+        }
+        try (Connection other = openConnection(1, Map.of())) {
+            query(other, "UPDATE t SET note = 'kept' WHERE day = 1");
+            query(other, "ALTER TABLE t ADD extra integer");
+        }
+        execute("INSERT INTO t VALUES (3, 1, 0)", "INSERT INTO t VALUES (3, 1, 33)" + assign, "SAVEPOINT s");
+        assertFails("INSERT INTO t VALUES (3, 1, 1), (3, 1, 2)" + assign, "21000");
+        execute("ROLLBACK TO s", "INSERT INTO t VALUES (3, 1, 0)" + assign, "ROLLBACK TO s");
+        execute("INSERT INTO t VALUES (4, 1, (SELECT max(n) FROM t))" + assign, "COMMIT");
+        assertThat(query("SELECT id, day, n, note FROM t WHERE day <> 2 ORDER BY day, id"))
+                .containsExactly("1|1|11|kept", "2|1|20|kept", "3|1|33|null", "4|1|33|null", "1|9|3|first", "2|9|2|b");
+        assertThat(
+                        query(
+                                "SELECT count(*) FROM system.files WHERE schema_name = current_schema() AND partition = 'day=9'"))
+                .containsExactly("1");
+    }
+
+    @Test
+    void jdbcListsTheKey() throws SQLException {
+        List<String> columns = new ArrayList<>();
+        try (ResultSet rows = connection.getMetaData().getPrimaryKeys(null, schemaName, "t")) {
+            while (rows.next()) {
+                columns.add(rows.getString("COLUMN_NAME"));
+            }
+        }
+        assertThat(columns).containsExactly("id", "day");
     }
 
     @Test

@@ -6,9 +6,11 @@ import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.analyzer.query.NotNullChecks;
 import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.session.CommandResult;
+import io.nyala.coordinator.session.KeyChecker;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.session.TableWriteRunner;
+import io.nyala.coordinator.session.UpsertWriter;
 import io.nyala.coordinator.statement.definition.Definitions;
 import io.nyala.coordinator.statement.query.Explainable;
 import io.nyala.coordinator.system.SnapshotScope;
@@ -20,6 +22,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.PlanNode;
@@ -52,11 +55,11 @@ public final class InsertCommand implements Explainable {
     @Override
     public CommandResult execute(StatementContext context) {
         context.checkWritable("INSERT");
-        if (!insert.isOverwrite() && isListOfValues()) {
+        if (!insert.isOverwrite() && isListOfValues(insert)) {
             Analyzed analyzed = context.getScopes().planFenced(this::analyzeInsert);
             if (analyzed.source().root() instanceof PlanNode.Values values) {
                 TemporaryCompaction.compactIfNeeded(context, analyzed.table());
-                return createResult(context, bufferRows(context, analyzed.table(), values));
+                return bufferRows(context, analyzed.table(), values, null);
             }
         }
         return createResult(context, runWrite(context, false).files().getRowCount());
@@ -74,7 +77,7 @@ public final class InsertCommand implements Explainable {
     }
 
     /** Whether the source is a VALUES list without subqueries, which would have to see the buffered rows. */
-    private boolean isListOfValues() {
+    static boolean isListOfValues(Statement.Insert insert) {
         return !insert.source().hasClauses() && insert.source().body() instanceof Query.ValuesList;
     }
 
@@ -144,7 +147,11 @@ public final class InsertCommand implements Explainable {
         return valuesByColumnId;
     }
 
-    private static int bufferRows(StatementContext context, TableMetadata table, PlanNode.Values values) {
+    static CommandResult bufferRows(
+            StatementContext context,
+            TableMetadata table,
+            PlanNode.Values values,
+            @Nullable UpsertWriter upsertWriter) {
         EvaluationContext evaluationContext = context.getScope().evaluationContext();
         List<List<Object>> rows = new ArrayList<>();
         long computedBytes = 0;
@@ -164,9 +171,18 @@ public final class InsertCommand implements Explainable {
             }
             rows.add(Arrays.asList(row));
         }
+        PrimaryKey key = PrimaryKey.of(table);
+        if (upsertWriter != null
+                && rows.stream()
+                                .map(row -> key.selectValues(table, row))
+                                .distinct()
+                                .count()
+                        < rows.size()) {
+            throw KeyChecker.createRepeatedRowError();
+        }
         context.getTransaction().labelWrite(table);
-        context.bufferRows(table, rows);
-        return rows.size();
+        context.bufferRows(table, rows, upsertWriter);
+        return createResult(context, rows.size());
     }
 
     private static CommandResult createResult(StatementContext context, long rowCount) {

@@ -4,10 +4,10 @@ import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.modification.BufferedUpsert;
 import io.nyala.coordinator.modification.Modification;
 import io.nyala.coordinator.modification.UpsertPartitions;
 import io.nyala.coordinator.session.CommandResult;
-import io.nyala.coordinator.session.FileLocker;
 import io.nyala.coordinator.session.RowSource;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.query.Explainable;
@@ -16,16 +16,16 @@ import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.parser.ast.Statement;
+import io.nyala.plan.PlanNode;
 import io.nyala.runtime.history.AttemptProfile;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** DELETE, UPDATE, MERGE and INSERT ... ON CONFLICT. If another commit replaces a file before it is locked, the statement starts again. */
 public final class ModifyRowsCommand implements Explainable {
-    /** After this many restarts the statement locks the whole table, so that a series of other commits cannot starve it. */
-    private static final int MAX_UNLOCKED_RESTART_COUNT = 2;
 
     /** @param modification null if the statement is only being described */
     private record Planned(
@@ -54,6 +54,34 @@ public final class ModifyRowsCommand implements Explainable {
 
     @Override
     public CommandResult execute(StatementContext context) {
+        return tryBufferUpsert(context).orElseGet(() -> executeNow(context));
+    }
+
+    /** Buffers the rows if BufferedUpsert supports the statement. */
+    private Optional<CommandResult> tryBufferUpsert(StatementContext context) {
+        Statement.Upsert upsert = statement.upsert();
+        if (upsert == null
+                || !InsertCommand.isListOfValues(upsert.insert())
+                || !BufferedUpsert.hasSupportedForm(
+                        statement, context.getSession().getSettings())) {
+            return Optional.empty();
+        }
+        SnapshotScope scope = context.getScopes().planFenced(Function.identity());
+        TableMetadata table = resolveTarget(scope);
+        // This checks the privileges and the conflict target.
+        scope.analyzer().analyzeModification(table, statement);
+        if (BufferedUpsert.supportsTable(table)
+                && !scope.catalog().isRestrictedByPolicies(table)
+                && scope.analyzer().analyzeInsertSource(table, upsert.insert()).root()
+                        instanceof PlanNode.Values values) {
+            context.checkWritable(statement.command());
+            return Optional.of(InsertCommand.bufferRows(context, table, values, BufferedUpsert.of(table, statement)));
+        }
+        context.flushRows();
+        return Optional.empty();
+    }
+
+    private CommandResult executeNow(StatementContext context) {
         Modification applied = applyChanges(context, false);
         String commandTag = statement.upsert() == null ? statement.command() : "INSERT 0";
         if (!statement.returning().isEmpty()) {
@@ -82,25 +110,13 @@ public final class ModifyRowsCommand implements Explainable {
                     UpsertPartitions.lockPartitions(context, statement.upsert().insert());
             planned = planned == null ? null : planAgain(context);
         }
-        Modification modification = getFirstModification(context);
-        try {
-            for (int restartCount = 0; !modification.tryApply(isProfiled); restartCount++) {
-                modification.close();
-                context.getScopes().discardScope();
-                if (restartCount == MAX_UNLOCKED_RESTART_COUNT) {
-                    new FileLocker(context).lockTable(modification.getTableId());
-                }
-                if (statement.upsert() != null) {
-                    upsertPartitions = UpsertPartitions.lockPartitions(
-                            context, statement.upsert().insert());
-                }
-                modification = Objects.requireNonNull(planAgain(context).modification());
+        return getFirstModification(context).applyWithRestarts(isProfiled, () -> {
+            if (statement.upsert() != null) {
+                upsertPartitions = UpsertPartitions.lockPartitions(
+                        context, statement.upsert().insert());
             }
-            return modification;
-        } catch (RuntimeException | Error e) {
-            modification.close();
-            throw e;
-        }
+            return Objects.requireNonNull(planAgain(context).modification());
+        });
     }
 
     private Planned planAgain(StatementContext context) {
@@ -125,15 +141,18 @@ public final class ModifyRowsCommand implements Explainable {
         return planned;
     }
 
-    private Planned planStatement(StatementContext context, SnapshotScope scope) {
+    private TableMetadata resolveTarget(SnapshotScope scope) {
         if (scope.catalog().getRelation(statement.target().name()) instanceof ViewMetadata view) {
             throw new NyalaException(
                             SqlState.FEATURE_NOT_SUPPORTED,
                             "%s of view \"%s\" is not supported".formatted(statement.command(), view.getName()))
                     .withHint("Change the table that the view reads.");
         }
-        TableMetadata table = scope.catalog().getTable(statement.target().name());
-        ChangedRows rows = scope.analyzer().analyzeModification(table, statement);
+        return scope.catalog().getTable(statement.target().name());
+    }
+
+    private Planned planStatement(StatementContext context, SnapshotScope scope) {
+        ChangedRows rows = scope.analyzer().analyzeModification(resolveTarget(scope), statement);
         return new Planned(
                 SelectCommand.describeResult(rows.returnedColumns()),
                 context.isDescribing()

@@ -78,6 +78,21 @@ class StreamingAppendTest {
     }
 
     @Test
+    void concurrentUpsertsKeepTheLastValueOfEachKey() throws Exception {
+        cluster.query("CREATE TABLE latest (id integer PRIMARY KEY, round integer, first_round integer)");
+        runClients((connection, index) -> {
+            for (int round = 1; round <= 5; round++) {
+                executeSql(
+                        connection,
+                        "INSERT INTO latest VALUES (%d, %d, %2$d) ON CONFLICT (id) DO UPDATE SET round = excluded.round"
+                                .formatted(index / 2, round));
+            }
+        });
+        assertThat(cluster.query("SELECT count(*), min(round), max(first_round) FROM latest"))
+                .containsExactly("12|5|1");
+    }
+
+    @Test
     void aCancelledInsertLeavesItsBatch() throws Exception {
         cluster.query("CREATE TABLE blocked (id integer PRIMARY KEY)");
         try (Connection holder = cluster.nodes().openConnection(1)) {

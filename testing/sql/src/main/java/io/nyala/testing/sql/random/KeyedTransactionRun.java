@@ -80,7 +80,8 @@ public record KeyedTransactionRun(List<Connection> nyalaSessions, List<Connectio
         return switch (random.nextInt(14)) {
             case 0 -> insert;
             case 1 -> insert + " ON CONFLICT DO NOTHING RETURNING *";
-            case 2, 3 -> insert + " ON CONFLICT (id, part) DO UPDATE SET n = t.n + excluded.n RETURNING *";
+            case 2 -> insert + " ON CONFLICT (id, part) DO UPDATE SET n = excluded.n";
+            case 3 -> insert + " ON CONFLICT (id, part) DO UPDATE SET n = t.n + excluded.n RETURNING *";
             case 4 ->
                 "INSERT INTO @ AS t SELECT i, %d, 50 FROM generate_series(%d, 11) AS i ON CONFLICT (id, part) DO UPDATE SET n = excluded.n WHERE t.n > excluded.n RETURNING *"
                         .formatted(part, id);
