@@ -51,7 +51,7 @@ public final class CongestionMonitor {
     private static final double COST_EXPONENT = 0.15;
 
     /** A read below this cost per available worker overtakes the others on a worker, so their queue says little about it. */
-    private static final double EXEMPT_COST_NANOS = 6e6;
+    private static final double EXEMPT_COST_NANOS = 8e6;
 
     /** If a backlog outlasts the shedding of the other reads by more views, each of those halves the exempt cost. */
     private static final int TOLERATED_BACKLOG_VIEW_COUNT = 10;
