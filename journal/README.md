@@ -120,6 +120,8 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Resource groups](resource-groups.md)
 - [The path of a small query on a mostly idle coordinator](small-query-path.md)
 - [Scheduling heavy queries at scale 10](heavy-queries.md)
+- [Relays for the small streams of a wide exchange](exchange-relays.md)
+- [Failures that last](lasting-failures.md)
 - [Which reads an overloaded cluster refuses](shedding-by-cost.md)
 
 ## The JVM

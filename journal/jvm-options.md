@@ -150,3 +150,15 @@ Higher thresholds made those workers the slow ones twice as often, since their k
 
 Two pauses hit every worker in its first minute: a full collection of up to 560 ms when the loaded classes reached `MetaspaceSize`, and
 young collections of 50 to 150 ms that copied the metadata until its eighth survival. `bin/nyala` raises the first limit and lowers the second.
+
+## Full collections at the same instant
+
+At scale 10 the limiter paused each worker for 350 ms about every 50 s, with 70 to 130 MB alive. Among 250 workers some were always paused, so every wide query met one.
+A larger reserve would take page cache, and only lengthen the period. Instead the limiter now polls on a 2 s grid of the wall clock. At a poll whose index is a multiple of 2^k, it collects if its recent growth would fill the heap within 2^k polls.
+Workers with different rates thus share instants without a message, at the price of up to twice as many collections. In the [model](load-oscillation.md#a-model-of-the-fleet-and-a-lower-gain):
+
+| p50 / p99, ms | 60/s | Its sweeps | 130/s | Its sweeps |
+|---|---|---|---|---|
+| No pauses | 53 / 689 | 208 / 616 | 98 / 1,605 | 446 / 1,514 |
+| Every 55 s (28 s at 130/s), unaligned | 67 / 904 | 442 / 869 | 161 / 1,967 | 731 / 1,766 |
+| **Every 32 s (16 s), aligned** | 54 / 778 | 214 / 894 | 107 / 1,757 | 500 / 1,732 |

@@ -52,3 +52,40 @@ of groups in one attempt, which needs no broadcast: one late worker is a straggl
 - A worker that refuses a scan which it cannot start soon. It would still pay for the start message, which is a third of a sweep's cost
   there, and the oscillation was the larger cause.
 - Executing before the fence has answered. It would save 2 to 4 ms, but the protocol describes a query's columns before it runs.
+
+## A model of the fleet, and a lower gain
+
+The fleet still refused reads at 1,000 queries/s, and a slice is too narrow to show why. So a throwaway program ran the real planner, `FragmentScheduler`, `RunQueue`, `LoadMeter` and `CongestionMonitor`
+for 250 modelled workers in steps of 1 ms. Workers differ in a visible speed and a hidden price of messages; a message costs 0.3 ms at each end and a byte 15 ns. From the second table on, 2% of them run at 60% of their speed at any time.
+It has no backup scans, permits, disks or JIT. Each figure is one seed. Its constants were set once, from earlier profiles, and its scale 10 was computed before the fleet's was measured:
+
+| p50 / p99, ms | Model | Fleet |
+|---|---|---|
+| Scale 1, 600/s | 33 / 500 | 32 / 419 |
+| Scale 1, 1,000/s | 47, and 1.1% refused | 48, and 3.9% refused |
+| Scale 10, 60/s | 64 / 869 | 67 / 890 |
+| Scale 10, 100/s | 128 / 2,746 | 130 / 3,298, and 0.5% refused |
+
+In the model, the workers with the highest mean load were only 40 to 53% busy, against a median of 62%. So the loop still oscillated: a queue length is convex in the utilization, and arrives 2 to 5 s late.
+
+| Scale 1, 1,000/s; one change each | p99 of the answered, ms | Sweeps answered |
+|---|--:|--:|
+| Before | 1,559 | 89% |
+| No smoothing of the load | 2,440 | 73% |
+| Receivers by speed instead of its cube | 1,544 | 91% |
+| Three times the cost of adding a worker | 1,687 | 96% |
+| No weight for the latest load | 1,440 | 92% |
+| That, and a trend over 40 s | 917 | 100% |
+| That, and a trend of the utilization | 926 | 100% |
+
+| p99, ms; each row adds to the last | Scale 10, 140/s | Scale 10, 150/s | Scale 1, 1,150/s |
+|---|--:|--:|--:|
+| With [relays](exchange-relays.md) | 5,060 | | |
+| **A trend over 40 s, a fifth of the latest load's weight, and log-normal noise** | 3,019 | | |
+| **Copies of a routed join's hot file** ([heavy-queries.md](heavy-queries.md)) | 1,833 | | |
+| **Overtaking for 5 s** | 1,555 | 2,337 | 2,237 |
+| **Loads from 100 up are published four times a second** | | 1,463 | 1,125 |
+
+Utilization would have needed a new figure in the heartbeat, and gained nothing over the slower trend. The faster digests stop above 400 workers: at 1,000 they took 5.2 KB/s per worker, and a test bounds that at 1.5.
+The model counts a waiting query at once. The real figure counted it only when it next ran, seconds later in the batch lane, and now includes the current wait.
+The fleet confirmed that a higher `node_opening_micros` is no gain: at 16,000, the p99 at 130/s rose from 1.4 to 4.8 s.
