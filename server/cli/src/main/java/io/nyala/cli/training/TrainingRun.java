@@ -113,7 +113,7 @@ public final class TrainingRun {
                 ALTER TABLE small_events RENAME TO events""");
         List<String> queries = WarmUp.readQueries();
         for (int round = 0; round < SMALL_QUERY_ROUND_COUNT; round++) {
-            statement.execute(round % 2 == 0 ? "SET node_opening_micros = 0; SET query_cache = off" : "RESET ALL");
+            statement.execute(WarmUp.getRoundSettings(round));
             for (String sql : queries) {
                 statement.execute(sql);
             }

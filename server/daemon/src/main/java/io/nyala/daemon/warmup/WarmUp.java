@@ -46,11 +46,15 @@ public final class WarmUp implements AutoCloseable {
 
     private static final Duration FIRST_ROUND_TIMEOUT = Duration.ofSeconds(30);
 
+    /** The earlier rounds are short, so that the planner is compiled before the worker joins. */
+    static final int FIRST_LARGE_ROUND_INDEX = 8;
+
     private final CountDownLatch firstRoundEnded = new CountDownLatch(1);
     private final Path directory;
     private final List<NettyTransport> transports = new ArrayList<>();
     private final List<ExecutionEngine> engines = new ArrayList<>();
     private final List<LocalSession> sessions = new ArrayList<>();
+    private int statementCount;
 
     WarmUp(Path directory) {
         this.directory = directory;
@@ -58,8 +62,22 @@ public final class WarmUp implements AutoCloseable {
 
     /** Returns the statements that create the tables, query them, and change them. */
     public static List<String> readStatements() throws IOException {
-        try (InputStream input = Objects.requireNonNull(WarmUp.class.getResourceAsStream("warm-up.sql"))) {
-            return List.of(new String(input.readAllBytes(), StandardCharsets.UTF_8).split(";\n", 0));
+        return List.of(readResource("warm-up.sql").split(";\n", 0));
+    }
+
+    /** Returns the statements that set a session up for a round. Small tables alone would get cached results, and no exchange. */
+    public static String getRoundSettings(int roundIndex) {
+        return switch (roundIndex % 4) {
+            case 0 -> "RESET ALL";
+            case 2 -> "RESET ALL; SET query_cache = off";
+            default -> "SET query_cache = off; SET node_opening_micros = 0;"
+                    + " SET disabled_optimizer_rules = 'check_benefits,gather_small_inputs'";
+        };
+    }
+
+    private static String readResource(String name) throws IOException {
+        try (InputStream input = Objects.requireNonNull(WarmUp.class.getResourceAsStream(name))) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
         }
     }
 
@@ -94,7 +112,7 @@ public final class WarmUp implements AutoCloseable {
     private void runAndClose(int roundCount, BooleanSupplier isStopped) {
         long startNanos = System.nanoTime();
         try (WarmUp warmUp = this) {
-            int statementCount = warmUp.runStatements(roundCount, isStopped);
+            warmUp.runStatements(roundCount, isStopped);
             LOG.info(
                     "Warmed up with {} statements in {} ms",
                     statementCount,
@@ -118,17 +136,25 @@ public final class WarmUp implements AutoCloseable {
     int runStatements(int roundCount, BooleanSupplier isStopped) throws IOException {
         FileTrees.deleteTree(directory);
         startWorkers();
-        List<String> statements = readStatements();
-        List<String> sequence = new ArrayList<>(statements);
-        Collections.nCopies(roundCount - 1, readQueries()).forEach(sequence::addAll);
-        int index = 0;
-        while (index < sequence.size() && !isStopped.getAsBoolean()) {
-            sessions.get(index % sessions.size()).executeStatement(sequence.get(index));
-            if (++index == statements.size()) {
-                firstRoundEnded.countDown();
+        executeStatements(readStatements(), isStopped);
+        firstRoundEnded.countDown();
+        List<String> queries = readQueries();
+        for (int roundIndex = 1; roundIndex < roundCount && !isStopped.getAsBoolean(); roundIndex++) {
+            for (LocalSession session : sessions) {
+                session.executeStatement(getRoundSettings(roundIndex));
             }
+            if (roundIndex == FIRST_LARGE_ROUND_INDEX) {
+                executeStatements(List.of(readResource("more-rows.sql")), isStopped);
+            }
+            executeStatements(queries, isStopped);
         }
-        return index;
+        return statementCount;
+    }
+
+    private void executeStatements(List<String> statements, BooleanSupplier isStopped) {
+        for (int index = 0; index < statements.size() && !isStopped.getAsBoolean(); index++) {
+            sessions.get(statementCount++ % sessions.size()).executeStatement(statements.get(index));
+        }
     }
 
     private void startWorkers() throws IOException {

@@ -14,8 +14,8 @@ class WarmUpTest {
     void runsEveryStatementAndLeavesNoFile(@TempDir Path root) throws IOException {
         Path directory = root.resolve("warm-up");
         try (WarmUp warmUp = new WarmUp(directory)) {
-            assertThat(warmUp.runStatements(2, () -> false))
-                    .isEqualTo(WarmUp.readStatements().size() + QUERY_COUNT);
+            assertThat(warmUp.runStatements(WarmUp.FIRST_LARGE_ROUND_INDEX + 3, () -> false))
+                    .isEqualTo(WarmUp.readStatements().size() + (WarmUp.FIRST_LARGE_ROUND_INDEX + 2) * QUERY_COUNT + 1);
         }
         assertThat(directory).doesNotExist();
     }
