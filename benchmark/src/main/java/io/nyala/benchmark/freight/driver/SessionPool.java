@@ -24,6 +24,7 @@ final class SessionPool implements AutoCloseable {
     private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(30);
 
     private static final int CONNECTING_THREAD_COUNT = 16;
+    private static final int MAX_SKIPPED_WORKER_COUNT = 8;
 
     /** @param index the argument of Target.openSession */
     record Session(int index, Connection connection, long openNanos) {}
@@ -43,7 +44,7 @@ final class SessionPool implements AutoCloseable {
     void openSessions(long seed) throws InterruptedException, ExecutionException {
         try (ExecutorService executor = Executors.newFixedThreadPool(CONNECTING_THREAD_COUNT)) {
             List<Future<Session>> sessions = new ArrayList<>(executor.invokeAll(IntStream.range(0, sessionCount)
-                    .<Callable<Session>>mapToObj(index -> () -> openSession(index))
+                    .<Callable<Session>>mapToObj(index -> () -> openSessionOnAnyWorker(index))
                     .toList()));
             Collections.shuffle(sessions, new SplittableRandom(seed));
             for (Future<Session> session : sessions) {
@@ -84,6 +85,19 @@ final class SessionPool implements AutoCloseable {
             } catch (SQLException _) {
                 WorkloadDriver.sleepUntil(
                         System.nanoTime() + Duration.ofMillis(200).toNanos());
+            }
+        }
+    }
+
+    private Session openSessionOnAnyWorker(int firstIndex) throws SQLException {
+        for (int index = firstIndex; ; index++) {
+            try {
+                return openSession(index);
+            } catch (SQLException e) {
+                if (index == firstIndex + MAX_SKIPPED_WORKER_COUNT) {
+                    throw e;
+                }
+                System.err.println("Session " + firstIndex + " tries the next worker: " + e.getMessage());
             }
         }
     }
