@@ -39,10 +39,34 @@ reach the batch lane. A slice has few lookups, so its p99 falls among the heavy 
 
 **The changes were not timed apart.** Six runs of the first alone, on a shared machine, had p99s from 1.9 to 39 s that followed the machine's load.
 
-## Not built
+## Later changes
 
-- **Fewer streams.** Half as many receivers would save about 5 s of a heavy grouping's 100, and double their memory.
-- **The dashboard `segment_revenue`** has 3,055 streams at scale 10, a third of the workload's, and routes its rows by a Zipf key: by the generator, 73% go to the holder of one file of `customers`.
-  That is the likeliest cause of the fleet's single hot workers. The planner needs frequent values to see it.
-- **Repair as a cause of slow neighbors.** At 15 ns a byte, the default `repair-rate` costs its sources and its receiver three quarters of a processor each.
-- **The heap limiter.** Collections took 2% of a slice's time; their pauses were not examined.
+Figures are from the [model of the fleet](load-oscillation.md#a-model-of-the-fleet-and-a-lower-gain) at 140 queries/s, with one change each.
+
+| p50 / p99, ms | All | Dashboard | Sweep | Heavy |
+|---|---|---|---|---|
+| Neither | 105 / 3,019 | 190 / 2,216 | 1,431 / 3,132 | 3,838 / 5,993 |
+| **Copies of a routed join's receiving files** | 101 / 1,833 | 155 / 1,065 | 979 / 2,240 | 2,995 / 5,168 |
+| **Cheaper queries overtake for 5 s instead of 1** | 101 / 1,711 | 152 / 950 | 590 / 1,684 | 4,477 / 6,759 |
+| For 8 s, and three times as long per row | 101 / 2,491 | 152 / 933 | 575 / 2,635 | 4,517 / 7,337 |
+| Without oldest first in the long lane | 104 / 2,618 | 182 / 1,890 | 1,339 / 3,211 | 3,804 / 6,401 |
+
+- **The hot file.** `segment_revenue` routes 73% of its rows to one file of `customers`, whose three replicas had the highest loads. Bounds do not show which file that is, so each receiving file of unclustered
+  senders counts with the time of all routed rows. A copy is still used only if the replicas are busy. Popularity now covers 60 s, since a coordinator saw this query only every 20 s.
+  One query's hot receiver is no faster; scanning the file on several nodes would need its frequent values.
+- **Overtaking.** Sweeps and heavy queries both reached the limit of 1 s. Heavy queries pay a sixth of their latency for the change.
+- **The batch lane for 300 ms instead of 100** took the heavy p99 at 150/s from 11.9 to 6.4 s, and that of sweeps from 1.5 to 2.0 s. It was not kept, since the overall p99 rose.
+- **The top group filter's timeout.** On the fleet `top_customers` was the slowest template, and the slowest queries took 58 s of processor time. We inferred that fast workers waited only 500 ms for the candidates, and then sent all states. The timeout now grows by 2 µs per retained state.
+  With that and other changes, its median at 60/s fell from 2.0 to 1.1 s, over 17 and 7 queries. A slow worker is detected later by as much.
+- Streams and pauses have their own entries: [exchange-relays.md](exchange-relays.md) and [jvm-options.md](jvm-options.md#full-collections-at-the-same-instant).
+
+## What bounds the rate
+
+At 150 queries/s the fleet's workers were 17% idle, and the busiest 5%, so balance is no longer the limit. Of a core, the query thread took 34%, the tunnel and the kernel's network threads 22%, the host 10%, the compilers 6%, the event loops 6% and the collector 3%.
+Relays took a worker from 911 to 576 packets a second at 100 queries/s. By three runs a packet costs about 180 µs, and a query still has 1,400. These were estimated and not built:
+
+| Idea | Packets saved per query | Drawback |
+|---|--:|---|
+| 64 receivers for `active_customers` | 300 | Four times the work and the table per receiver |
+| No acknowledgement of a last frame within 1 s | 200 | A sender stays part of the attempt until its end |
+| One report instead of two from a sender | 30 | |

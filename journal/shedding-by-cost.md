@@ -32,3 +32,24 @@ measured from second 18 to 45. Its peak rate was not measured, and is probably b
 
 It answers two thirds more, and pays with queueing and with the two costly classes. That misses the aim of 99.9% of the dashboards within 2 s and a third of each other class.
 The likely cause is that drill-downs were exempt too, and alone overloaded the slow workers until the 15 s had passed. Not tried: a shorter tolerance, and a load figure that separates the lanes.
+
+## Shedding by delay
+
+The [model of the fleet](load-oscillation.md#a-model-of-the-fleet-and-a-lower-gain) showed three causes, none of which was the exemption.
+
+1. **A count is no delay.** Six queued queries are 80 ms at 1,000 queries/s, so reads were refused at a p99 below 1 s. The threshold is now the arrivals of 0.2 s. A coordinator is a worker too, so it takes its own arrival rate, and needs no new figure.
+2. **The cube** of the busiest of 250 loads refused nearly every wide query, while the median worker was half idle.
+3. **Balancing stopped under overload,** since every load exceeded the trend's cap, and only the oscillating term remained. Both now follow the median load.
+
+| Scale 1, 2,200 queries/s; each row adds to the last | Dashboards answered | Their p99, s | Sweeps answered | Heavy | Median utilization |
+|---|--:|--:|--:|--:|--:|
+| Before | 97.1% | 19.7 | 0.6% | 0.4% | 47% |
+| The lower gain, a threshold of 0.4 s, and the power 1.5 | 100% | 3.5 | 18% | 34% | 82% |
+| 0.2 s, the power 0.15 of the cost, an earlier start and a later end | 100% | 2.3 | 16% | 29% | 80% |
+| Caps that follow the median, and noise up to four files per worker | 100% | 1.0 | 24% | 30% | 84% |
+| Four digests a second, and a start from 2.5 times the threshold | 100% (of 2,300/s) | 0.6 | 32% | 33% | 91% |
+
+At twice the peak rate, a third of the peak throughput is 17% of the offered queries.
+
+On the fleet, `50d592f4` at scale 10 was offered 300 queries/s for 60 s, once and unchecked. It answered all lookups, 99.7% of the dashboards with a p99 of 1.5 s, 87% of the drill-downs, 34% of the sweeps and 32% of the heavy queries.
+The model had predicted the 99.7%: the largest dashboards exceeded the exemption of 6 ms per worker. It is now 8 ms, just below a sweep at scale 1. That value has not been run on a fleet.

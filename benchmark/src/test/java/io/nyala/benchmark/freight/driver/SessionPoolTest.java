@@ -21,15 +21,19 @@ class SessionPoolTest {
 
     @Test
     void failsIfNoWorkerAnswers() {
-        assertThatThrownBy(() -> createPool(Integer.MAX_VALUE).openSessions(1)).hasRootCauseMessage("connection refused");
+        assertThatThrownBy(() -> createPool(Integer.MAX_VALUE).openSessions(1))
+                .hasRootCauseMessage("connection refused");
     }
 
     private static SessionPool createPool(int deadWorkerCount) {
-        return new SessionPool(index -> {
-            if (index < deadWorkerCount) {
-                throw new SQLException("connection refused");
-            }
-            return DriverManager.getConnection("jdbc:duckdb:");
-        }, 1, List.of());
+        return new SessionPool(
+                index -> {
+                    if (index < deadWorkerCount) {
+                        throw new SQLException("connection refused");
+                    }
+                    return DriverManager.getConnection("jdbc:duckdb:");
+                },
+                1,
+                List.of());
     }
 }

@@ -21,7 +21,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
@@ -70,8 +69,9 @@ public final class WarmUp implements AutoCloseable {
         return switch (roundIndex % 4) {
             case 0 -> "RESET ALL";
             case 2 -> "RESET ALL; SET query_cache = off";
-            default -> "SET query_cache = off; SET node_opening_micros = 0;"
-                    + " SET disabled_optimizer_rules = 'check_benefits,gather_small_inputs'";
+            default ->
+                "SET query_cache = off; SET node_opening_micros = 0;"
+                        + " SET disabled_optimizer_rules = 'check_benefits,gather_small_inputs'";
         };
     }
 
