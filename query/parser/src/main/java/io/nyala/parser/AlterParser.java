@@ -20,7 +20,7 @@ final class AlterParser {
         } else if (tokens.acceptToken("policy")) {
             return PolicyParser.parseAlterPolicy(tokens);
         }
-        tokens.rejectFeature("ALTER INDEX", "index");
+        tokens.rejectFeature("ALTER INDEX", "index"); tokens.rejectFeature("ALTER ROLLUP", "rollup");
         ObjectKind kind = DefinitionParser.parseObjectKind(tokens, "ALTER");
         if (kind == ObjectKind.ROLE) {
             return RoleParser.parseAlterRole(tokens);
@@ -45,7 +45,7 @@ final class AlterParser {
             String name = tokens.readIdentifier();
             tokens.expectTokens("to");
             return new AlterAction.RenameColumn(name, tokens.readIdentifier());
-        } else if (kind == ObjectKind.VIEW) {
+        } else if (kind == ObjectKind.VIEW || kind == ObjectKind.MATERIALIZED_VIEW) {
             throw tokens.createSyntaxError();
         }
         AlterAction securityAction = PolicyParser.acceptRowSecurityAction(tokens);

@@ -25,7 +25,7 @@ final class DefinitionParser {
             "extension",
             "foreign",
             "function",
-            "materialized",
+            
             "operator",
             "owned",
             "policy",
@@ -55,7 +55,8 @@ final class DefinitionParser {
             case "table", "unlogged" -> new CreateTableParser(tokens, isTemporary).parseStatement();
             case "schema" -> parseCreateSchema(tokens);
             case "index", "unique" -> parseCreateIndex(tokens);
-            case "rollup" -> parseCreateRollup(tokens);
+            case "materialized" -> MaterializedViewParser.parseCreate(tokens);
+case "rollup" -> parseCreateRollup(tokens);
             case "role", "user", "group" -> RoleParser.parseCreateRole(tokens);
             case "policy" -> PolicyParser.parseCreatePolicy(tokens);
             default -> throw createObjectError(tokens, "CREATE");
@@ -201,7 +202,7 @@ final class DefinitionParser {
     static ObjectKind parseObjectKind(TokenStream tokens, String command) {
         if (tokens.acceptAny("role", "user", "group") != null) {
             return ObjectKind.ROLE;
-        }
+        } else if (tokens.acceptSequence("materialized", "view")) { return ObjectKind.MATERIALIZED_VIEW; }
         String keyword = tokens.acceptAny("table", "view", "schema", "index", "rollup");
         if (keyword == null) {
             throw createObjectError(tokens, command);
@@ -235,7 +236,7 @@ final class DefinitionParser {
     static Statement parseComment(TokenStream tokens) {
         tokens.expectTokens("comment", "on");
         tokens.rejectFeature("a comment on an index or a constraint", "index", "constraint");
-        String keyword = tokens.acceptAny("table", "view", "column", "schema", "role", "database");
+        String keyword = tokens.acceptSequence("materialized", "view") ? "materialized_view" : tokens.acceptAny("table", "view", "column", "schema", "role", "database");
         if (keyword == null) {
             throw createObjectError(tokens, "COMMENT ON");
         }

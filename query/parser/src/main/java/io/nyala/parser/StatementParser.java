@@ -72,7 +72,8 @@ final class StatementParser {
 
             case "comment" -> DefinitionParser.parseComment(tokens);
             case "lock" -> DefinitionParser.parseLock(tokens);
-            case "do", "listen", "notify", "refresh", "reindex", "cluster", "checkpoint" ->
+            case "refresh" -> MaterializedViewParser.parseRefresh(tokens);
+case "do", "listen", "notify", "reindex", "cluster", "checkpoint" ->
                 throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT));
             default -> throw tokens.createSyntaxError();
         };

@@ -141,7 +141,7 @@ class SqlParserTest {
             strings = {
                 "UPDATE t SET a[1] = 1", "CREATE TABLE t (a int UNIQUE)", "CREATE TABLE t (a int DEFAULT 1)",
                         "LOCK TABLE t",
-                "CREATE MATERIALIZED VIEW v AS SELECT 1", "COPY t FROM 'data.csv'", "SELECT 1 FOR UPDATE",
+                "CREATE MATERIALIZED VIEW v TABLESPACE s AS SELECT 1", "COPY t FROM 'data.csv'", "SELECT 1 FOR UPDATE",
                         "INSERT INTO t VALUES (1) RETURNING a",
                 "GRANT SELECT ON t TO a WITH GRANT OPTION"
             })

@@ -1,5 +1,7 @@
 package io.nyala.plan;
 
+import io.nyala.function.registry.StateAggregates;
+
 import static io.nyala.plan.ExpressionPrinter.formatExpression;
 import static io.nyala.plan.ExpressionPrinter.formatExpressions;
 
@@ -160,7 +162,7 @@ public final class PlanPrinter {
         String step = aggregate.step() == PlanNode.AggregateStep.SINGLE ? "" : formatWords(aggregate.step()) + " ";
         String calls = joinItems(
                 aggregate.calls(),
-                call -> call.name() + (call.isDistinct() ? "(DISTINCT " : "(") + formatExpressions(call.arguments())
+                call -> formatCallStart(call)
                         + (call.orderBy().isEmpty() ? "" : " ORDER BY " + formatSortKeys(call.orderBy())) + ")"
                         + (call.filter() == null
                                 ? ""
@@ -169,7 +171,11 @@ public final class PlanPrinter {
                 + (aggregate.keys().isEmpty() ? "" : " by " + formatExpressions(aggregate.keys()));
     }
 
-    private static String formatWindow(PlanNode.Window window) {
+    private static String formatCallStart(AggregateCall call) {
+int firstState = StateAggregates.findFirstState(call.name());
+return StateAggregates.getBaseName(call.name()) + (firstState >= 0 ? "(states of " : call.isDistinct() ? "(DISTINCT " : "(") + formatExpressions(call.arguments().subList(Math.max(0, firstState), call.arguments().size())); }
+
+private static String formatWindow(PlanNode.Window window) {
         return "Window [" + joinItems(window.calls(), call -> formatCall(call.name(), call.arguments())) + "]"
                 + (window.partitionBy().isEmpty() ? "" : " partition by " + formatExpressions(window.partitionBy()))
                 + (window.orderBy().isEmpty() ? "" : " order by " + formatSortKeys(window.orderBy()));

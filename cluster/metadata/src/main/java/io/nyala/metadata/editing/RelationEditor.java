@@ -1,5 +1,8 @@
 package io.nyala.metadata.editing;
 
+import io.nyala.metadata.object.MaterializedViews;
+import java.util.stream.Stream;
+
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
@@ -226,7 +229,7 @@ public record RelationEditor(MutableState state) {
             return;
         }
         Map<Integer, List<ViewMetadata>> dependentsById = new HashMap<>();
-        for (ViewMetadata view : state.definitions.views.values()) {
+        for (ViewMetadata view : streamQueries().toList()) {
             for (ViewDefinition.Dependency dependency : view.getDefinition().dependencies()) {
                 dependentsById
                         .computeIfAbsent(dependency.relationId(), _ -> new ArrayList<>())
@@ -237,8 +240,7 @@ public record RelationEditor(MutableState state) {
         while (!pendingRelations.isEmpty()) {
             Relation relation = pendingRelations.remove();
             if (state.definitions.relations.containsKey(relation.getId())) {
-                removeRelation(relation);
-                pendingRelations.addAll(dependentsById.getOrDefault(relation.getId(), List.of()));
+                removeRelation(state.definitions.requireRelation(relation.getId())); pendingRelations.addAll(dependentsById.getOrDefault(relation.getId(), List.of()));
             }
         }
     }
@@ -267,14 +269,17 @@ public record RelationEditor(MutableState state) {
     }
 
     private List<ViewMetadata> findDependentViews(Relation relation, int columnId) {
-        return state.definitions.views.values().stream()
+        return streamQueries()
                 .filter(view -> view.getDefinition().dependencies().stream()
                         .anyMatch(dependency -> dependency.relationId() == relation.getId()
                                 && (columnId == 0 || dependency.columnIds().contains(columnId))))
                 .toList();
     }
 
-    private boolean dependsOn(Relation relation, int viewId) {
+    /** Returns the views, and the queries of the materialized views. */
+private Stream<ViewMetadata> streamQueries() { return Stream.concat(state.definitions.views.values().stream(), MaterializedViews.streamQueries(state.definitions.objects, state.definitions::requireRelation)); }
+
+private boolean dependsOn(Relation relation, int viewId) {
         Set<Integer> visitedIds = new HashSet<>();
         Deque<Integer> pendingIds = new ArrayDeque<>(List.of(relation.getId()));
         while (!pendingIds.isEmpty()) {

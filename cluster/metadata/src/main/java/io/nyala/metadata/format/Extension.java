@@ -37,7 +37,9 @@ public enum Extension implements Tagged {
     /** The number of transactions that read the table's rows and renamed it, or renamed or dropped one of its columns. */
     TABLE_MIGRATION_COUNT(21),
 
-    /** See PrimaryKey. */
+    /** See MaterializedViews. */
+TABLE_MATERIALIZED_STATE(60),
+/** See PrimaryKey. */
     TABLE_PRIMARY_KEY(70),
     /** See Retention. */
     TABLE_RETENTION(71),

@@ -9,7 +9,9 @@ public enum ObjectKind implements Tagged {
     POLICY(2, "policy", Parent.TABLE),
     /** The audit records of one commit, until the table of system.audit_log has them. */
     AUDIT_RECORDS(9, "audit records", Parent.CLUSTER),
-    FUNCTION(3, "function", Parent.SCHEMA),
+    /** See MaterializedViews. */
+MATERIALIZED_QUERY(5, "query of a materialized view", Parent.TABLE),
+FUNCTION(3, "function", Parent.SCHEMA),
     RESOURCE_GROUP(4, "resource group", Parent.CLUSTER),
     EXTERNAL_NAMESPACE(8, "external namespace", Parent.SCHEMA);
 

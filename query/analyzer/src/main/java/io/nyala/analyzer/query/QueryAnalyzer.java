@@ -32,7 +32,7 @@ public final class QueryAnalyzer {
     }
 
     /** Returns a plan that emits exactly the outputs of plan, in order, coerced to types. */
-    static PlanNode coerceOutputs(Scope scope, QueryPlan plan, List<DataType> types) {
+    public static PlanNode coerceOutputs(Scope scope, QueryPlan plan, List<DataType> types) {
         ProjectionBuilder projection = new ProjectionBuilder(scope, plan.root());
         for (int index = 0; index < types.size(); index++) {
             OutputColumn output = plan.outputs().get(index);

@@ -189,9 +189,9 @@ public final class WriteStatement {
         return switch (statement) {
             case Statement.Explain explain -> findKind(explain.statement());
             case Statement.Insert _, Statement.CopyFrom _ -> Kind.LOAD;
-            case Statement.ModifyRows _ -> Kind.ROW_CHANGE;
+            case Statement.ModifyRows _, Statement.RefreshMaterializedView _ -> Kind.ROW_CHANGE;
             case Statement.CreateTable _,
-                    Statement.CreateTableAs _,
+                    Statement.CreateTableAs _, Statement.CreateMaterializedView _,
                     Statement.CreateTableLike _,
                     Statement.CreateTableFromFiles _,
                     Statement.OnCommit _ -> Kind.TABLE_CREATION;

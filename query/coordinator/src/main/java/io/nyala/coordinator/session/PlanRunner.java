@@ -1,5 +1,9 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.metadata.object.MaterializedViews;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.common.SqlState;
+
 import io.nyala.analyzer.query.ViewBarriers;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
@@ -78,7 +82,8 @@ public final class PlanRunner implements SourceQuery.Runner {
         for (int tableId : ReadSet.findReadTableIds(root)) {
             PolicyGuard.checkScans(
                     planScope.getSnapshot(), planScope.catalog().getRole().id(), tableId, root);
-            readTableIds.add(tableId);
+            checkPopulated(planScope.getSnapshot().findRelation(tableId).orElse(null));
+readTableIds.add(tableId);
             statement.recordRead(planScope.committedSnapshot(), tableId, true);
         }
         PlanningContext context = createPlanningContext(planScope);
@@ -281,4 +286,8 @@ public final class PlanRunner implements SourceQuery.Runner {
         }
         return hash;
     }
+
+private static void checkPopulated(@Nullable Relation relation) {
+if (relation != null && !MaterializedViews.isPopulated(relation)) {
+throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "materialized view \"" + relation.getName() + "\" has not been populated").withHint("Use the REFRESH MATERIALIZED VIEW command."); } }
 }

@@ -85,7 +85,8 @@ final class WriteBarrier {
             case Statement.Insert insert -> hasPermanentRelation(List.of(insert.table()), session);
             case Statement.ModifyRows modify ->
                 hasPermanentRelation(List.of(modify.target().name()), session);
-            case Statement.Truncate truncate -> hasPermanentRelation(truncate.tables(), session);
+            case Statement.CreateIndex create -> hasPermanentRelation(List.of(create.table()), session);
+case Statement.Truncate truncate -> hasPermanentRelation(truncate.tables(), session);
             case Statement.Drop drop -> !isRelationKind(drop.kind()) || hasPermanentRelation(drop.names(), session);
             case Statement.Alter alter ->
                 !isRelationKind(alter.kind()) || hasPermanentRelation(List.of(alter.name()), session);
@@ -96,7 +97,7 @@ final class WriteBarrier {
             case Statement.CreateView create -> isPermanentTarget(create.name(), session);
             case Statement.Comment _,
                     Statement.CreateSchema _,
-                    Statement.UndropTable _,
+                    Statement.UndropTable _, Statement.CreateMaterializedView _, Statement.RefreshMaterializedView _, Statement.CreateRollup _,
                     Statement.CreateRole _,
                     Statement.AlterRole _,
                     Statement.AlterRoleSetting _,

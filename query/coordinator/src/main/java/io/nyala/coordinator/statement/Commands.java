@@ -1,5 +1,7 @@
 package io.nyala.coordinator.statement;
 
+import io.nyala.coordinator.statement.definition.MaterializedViewStatements;
+
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.statement.access.DefaultPrivilegesCommand;
@@ -72,7 +74,9 @@ public final class Commands {
             case Statement.CreateView create -> new CreateViewCommand(create);
             case Statement.CreateSchema create -> new CreateSchemaCommand(create);
             case Statement.CreateRollup create -> new CreateRollupCommand(create);
-            case Statement.CreateIndex create -> new CreateIndexCommand(create);
+            case Statement.CreateMaterializedView create -> context -> MaterializedViewStatements.createView(create, context);
+case Statement.RefreshMaterializedView refresh -> context -> MaterializedViewStatements.refreshView(refresh, context);
+case Statement.CreateIndex create -> new CreateIndexCommand(create);
             case Statement.Drop drop -> new DropCommand(drop);
             case Statement.UndropTable undrop -> new UndropCommand(undrop.name());
             case Statement.Truncate truncate -> new TruncateCommand(truncate);

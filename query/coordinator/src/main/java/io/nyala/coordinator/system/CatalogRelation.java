@@ -1,5 +1,7 @@
 package io.nyala.coordinator.system;
 
+import io.nyala.metadata.object.MaterializedViews;
+
 import io.nyala.analyzer.ViewPrinter;
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.Parameters;
@@ -61,7 +63,11 @@ public record CatalogRelation(
         return stored != null && stored.isTemporary();
     }
 
-    boolean isTable() {
+    /** Returns the relkind of pg_class. */
+String getKind() { return MaterializedViews.isMaterialized(stored) ? "m" : isTable() ? "r" : "v"; }
+
+/** Also true for a materialized view. */
+boolean isTable() {
         return stored instanceof TableMetadata;
     }
 
@@ -95,7 +101,7 @@ public record CatalogRelation(
     }
 
     private @Nullable String formatView(CatalogView catalog, boolean namesColumns) {
-        if (!(stored instanceof ViewMetadata view)) {
+        if (!(MaterializedViews.findQuery(catalog.getSnapshot().getObjects(), stored) instanceof ViewMetadata view)) {
             return null;
         }
         Map<List<String>, Optional<VirtualTable>> virtualTables = new HashMap<>();

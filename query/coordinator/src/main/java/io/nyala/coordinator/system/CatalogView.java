@@ -1,5 +1,7 @@
 package io.nyala.coordinator.system;
 
+import io.nyala.metadata.object.MaterializedViews;
+
 import io.nyala.analyzer.context.VirtualTableLookup;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -63,19 +65,24 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
             QueryHistory history) {}
 
     /** Throws if the session's user no longer exists, or is no longer a member of the role that it has set. */
-    public CatalogView(MetadataSnapshot snapshot, int sessionRoleId, Environment environment) {
+    public CatalogView(MetadataSnapshot snapshot, int sessionRoleId, Environment environment) { this(snapshot, sessionRoleId, environment.settings().getValue(Setting.ROLE), environment); }
+
+private CatalogView(MetadataSnapshot snapshot, int sessionRoleId, String roleName, Environment environment) {
         this.snapshot = snapshot;
         this.environment = environment;
         sessionRole = snapshot.findRole(sessionRoleId)
                 .orElseThrow(() -> new NyalaException(
                         SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the session's role has been dropped"));
-        String roleName = environment.settings().getValue(Setting.ROLE);
+        
         role = roleName.equals(Setting.ROLE.getDefaultValue()) ? sessionRole : getRole(roleName);
         checkMembership(sessionRole, role);
         searchPath = environment.settings().getSearchPath(role.name());
     }
 
-    @Override
+    /** Returns the catalog of a session that has logged in as roleId. */
+public CatalogView withRole(int roleId) { return new CatalogView(snapshot, roleId, Setting.ROLE.getDefaultValue(), environment); }
+
+@Override
     public @Nullable VirtualTable findTable(String schemaName, String tableName) {
         if (!SystemSchema.mayContainTable(schemaName, tableName)) {
             return null;
@@ -227,6 +234,9 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
         return toTable(getRelation(name));
     }
 
+/** Like getTable, and also accepts a materialized view. */
+public TableMetadata getStoredRelation(QualifiedName name) { return getRelation(name) instanceof TableMetadata table ? table : getTable(name); }
+
     public List<Relation> getRelations(Schema schema) {
         return snapshot.getRelations().stream()
                 .filter(relation -> relation.getSchemaId() == schema.id())
@@ -292,11 +302,11 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     }
 
     public static String getKindName(Relation relation) {
-        return relation instanceof TableMetadata ? "table" : "view";
+        return MaterializedViews.isMaterialized(relation) ? "materialized view" : relation instanceof TableMetadata ? "table" : "view";
     }
 
     public static void checkKind(Relation relation, Statement.ObjectKind kind) {
-        String expectedName = kind.name().toLowerCase(Locale.ROOT);
+        String expectedName = kind.toString().toLowerCase(Locale.ROOT);
         if (!getKindName(relation).equals(expectedName)) {
             throw new NyalaException(
                     SqlState.WRONG_OBJECT_TYPE, "\"" + relation.getName() + "\" is not a " + expectedName);

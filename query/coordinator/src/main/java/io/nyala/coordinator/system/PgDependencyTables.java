@@ -1,5 +1,7 @@
 package io.nyala.coordinator.system;
 
+import io.nyala.metadata.object.MaterializedViews;
+
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
@@ -39,7 +41,7 @@ final class PgDependencyTables {
                                 "pg_rewrite",
                                 0.1,
                                 (catalog, restrictions) -> catalog.streamRelations(restrictions, "ev_class", "")
-                                        .filter(relation -> relation.stored() instanceof ViewMetadata))
+                                        .filter(relation -> MaterializedViews.findQuery(catalog.getSnapshot().getObjects(), relation.stored()) != null))
                         .addColumns("oid ev_class oid", CatalogRelation::oid)
                         .addConstants("rulename name", "_RETURN")
                         .addConstants("ev_type char", "1")
@@ -54,7 +56,7 @@ final class PgDependencyTables {
                                                 "pg_namespace",
                                                 SystemSchema.SYSTEM.toSchema().id())),
                                         catalog.streamRelations(restrictions, "objid", "")
-                                                .flatMap(PgDependencyTables::streamDependencies)))
+                                                .flatMap(relation -> streamDependencies(catalog, relation))))
                         .addColumns("classid oid", dependency -> SystemTables.getCatalogOid(dependency.catalogName()))
                         .addColumns("objid oid", Dependency::objectId)
                         .addConstants("objsubid int4", 0)
@@ -66,7 +68,7 @@ final class PgDependencyTables {
                         .addColumns("deptype char", Dependency::type));
     }
 
-    private static Stream<Dependency> streamDependencies(CatalogRelation relation) {
+    private static Stream<Dependency> streamDependencies(CatalogView catalog, CatalogRelation relation) {
         if (relation.stored() == null) {
             return relation.schema().equals(SystemSchema.SYSTEM.toSchema())
                     ? Stream.of(createMembership("pg_class", relation.oid()))
@@ -75,7 +77,7 @@ final class PgDependencyTables {
         Stream.Builder<Dependency> rows = Stream.builder();
         rows.add(new Dependency(
                 "pg_class", relation.oid(), "pg_namespace", relation.schema().id(), 0, NORMAL));
-        if (relation.stored() instanceof ViewMetadata view) {
+        if (MaterializedViews.findQuery(catalog.getSnapshot().getObjects(), relation.stored()) instanceof ViewMetadata view) {
             rows.add(new Dependency("pg_rewrite", view.getId(), "pg_class", view.getId(), 0, INTERNAL));
             for (ViewDefinition.Dependency used : view.getDefinition().dependencies()) {
                 for (int columnId : used.columnIds().isEmpty() ? List.of(0) : used.columnIds()) {

@@ -69,9 +69,7 @@ final class PgEmptyTables {
                 ofEmpty(
                         "pg_sequences",
                         "schemaname sequencename sequenceowner name, start_value min_value max_value increment_by last_value int8"),
-                ofEmpty(
-                        "pg_matviews",
-                        "schemaname matviewname matviewowner tablespace name, hasindexes ispopulated bool, definition text"),
+                PgRelationTables.defineMaterializedViewsView(),
                 ofEmpty("pg_available_extensions", "name name, default_version installed_version comment text"),
                 ofEmpty(
                         "pg_event_trigger",

@@ -1,5 +1,7 @@
 package io.nyala.coordinator.system;
 
+import io.nyala.metadata.object.MaterializedViews;
+
 import io.nyala.coordinator.format.PgTypes;
 import io.nyala.coordinator.system.CatalogRelation.Attribute;
 import io.nyala.function.text.SqlQuoting;
@@ -62,7 +64,7 @@ final class PgRelationTables {
                 .addColumns("relname name", CatalogRelation::name)
                 .addColumns("relnamespace oid", relation -> relation.schema().id())
                 .addColumns("relowner oid", CatalogRelation::ownerId)
-                .addColumns("relkind char", relation -> relation.isTable() ? "r" : "v")
+                .addColumns("relkind char", CatalogRelation::getKind)
                 .addColumns("relam oid", relation -> relation.isTable() ? ACCESS_METHOD_OID : 0)
                 .addColumns("relnatts int2", CatalogRelation::getAttributeCount)
                 .addColumns(
@@ -89,7 +91,7 @@ final class PgRelationTables {
                         "relforcerowsecurity bool",
                         relation -> relation.getRowSecurity().isForced())
                 .addConstants("relispartition bool", false)
-                .addConstants("relispopulated bool", true)
+                .addColumns("relispopulated bool", relation -> MaterializedViews.isPopulated(relation.stored()))
                 .addColumns("relpersistence char", relation -> relation.isTemporary() ? "t" : "p")
                 .addConstants("relreplident char", "d")
                 .addConstants("relfrozenxid relminmxid oid", 0)
@@ -225,7 +227,7 @@ final class PgRelationTables {
     }
 
     private static SystemTable<CatalogRelation> defineTablesView() {
-        return defineRelationList("pg_tables", "tablename", CatalogRelation::isTable)
+        return defineRelationList("pg_tables", "tablename", relation -> relation.getKind().equals("r"))
                 .addLookups("tableowner name", (catalog, relation) -> catalog.getRoleName(relation.ownerId()))
                 .addNulls("tablespace name")
                 .addConstants("hasindexes hasrules hastriggers bool", false)
@@ -234,7 +236,12 @@ final class PgRelationTables {
                         relation -> relation.getRowSecurity().isEnabled());
     }
 
-    private static SystemTable<CatalogRelation> defineViewsView() {
+    static SystemTable<CatalogRelation> defineMaterializedViewsView() {
+return defineRelationList("pg_matviews", "matviewname", relation -> MaterializedViews.isMaterialized(relation.stored()))
+.addLookups("matviewowner name", (catalog, relation) -> catalog.getRoleName(relation.ownerId())).addNulls("tablespace name").addConstants("hasindexes bool", false)
+.addColumns("ispopulated bool", relation -> MaterializedViews.isPopulated(relation.stored())).addLookups("definition text", (catalog, relation) -> relation.formatViewQuery(catalog)); }
+
+private static SystemTable<CatalogRelation> defineViewsView() {
         return defineRelationList("pg_views", "viewname", relation -> !relation.isTable())
                 .addLookups("viewowner name", (catalog, relation) -> catalog.getRoleName(relation.ownerId()))
                 .addLookups("definition text", (catalog, relation) -> relation.formatViewQuery(catalog));

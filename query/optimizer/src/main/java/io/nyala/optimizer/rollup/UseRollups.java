@@ -1,5 +1,8 @@
 package io.nyala.optimizer.rollup;
 
+import java.util.IdentityHashMap;
+import java.util.function.Supplier;
+
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
@@ -70,16 +73,16 @@ public final class UseRollups implements OptimizerRule {
         }
 
         candidates.sort(Comparator.comparingDouble(candidate -> -candidate.savedRowCount));
-        for (Candidate candidate : candidates) {
+        IdentityHashMap<Rollup, Supplier<String>> reasonsByRollup = new IdentityHashMap<>();
+for (Candidate candidate : candidates) {
             try {
                 return PlanTraversal.replaceInput(
                         results,
                         new RollupMatch(candidate.rollup, candidate.path, state.context())
                                 .rewriteAggregate(grouping, candidate.reductionLog2));
             } catch (MismatchException e) {
-                derivedData.recordMismatch(candidate.rollup, e.reason);
-            }
-        }
+                reasonsByRollup.put(candidate.rollup, e.reason); } }
+reasonsByRollup.forEach(derivedData::recordMismatch);
         Plans.filterList(paths, path -> mayPropose(path.scan)).forEach(path -> proposeRollup(path, grouping));
         return aggregate;
     }

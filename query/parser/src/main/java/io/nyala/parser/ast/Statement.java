@@ -177,7 +177,7 @@ public sealed interface Statement {
     /** @param creation any form of CREATE TABLE, without its ON COMMIT clause */
     record OnCommit(Statement creation, QualifiedName table, CommitAction action) implements Statement {}
 
-    enum CommentTarget {
+    enum CommentTarget { MATERIALIZED_VIEW,
         TABLE,
         VIEW,
         COLUMN,
@@ -204,13 +204,19 @@ public sealed interface Statement {
 
     record CreateRollup(QualifiedName name, boolean ifNotExists, Query query, String queryText) implements Statement {}
 
-    enum ObjectKind {
+    record CreateMaterializedView(CreateTableAs table, String queryText) implements Statement {}
+
+record RefreshMaterializedView(QualifiedName name, boolean hasData) implements Statement {}
+
+enum ObjectKind {
         TABLE,
-        VIEW,
+        VIEW, MATERIALIZED_VIEW,
         SCHEMA,
         INDEX,
-        ROLLUP,
-        ROLE
+        ROLLUP, ROLE;
+
+/** Returns the keywords. */
+@Override public String toString() { return name().replace('_', ' '); }
     }
 
     record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean isCascade) implements Statement {}

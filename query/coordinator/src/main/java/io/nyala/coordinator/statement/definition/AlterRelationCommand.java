@@ -41,7 +41,7 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
                     context, alter.name(), alter.ifExists(), CatalogView.createUndefinedRelationError(alter.name()));
             return CommandResult.ofTag(tag);
         }
-        if (alter.kind() == Statement.ObjectKind.VIEW) {
+        if (alter.kind() != Statement.ObjectKind.TABLE) {
             CatalogView.checkKind(relation, alter.kind());
         }
         catalog.checkOwner(relation);

@@ -25,7 +25,7 @@ public record CommentCommand(Statement.Comment comment) implements Command {
     private Change createChange(CatalogView catalog) {
         QualifiedName name = comment.name();
         return switch (comment.target()) {
-            case TABLE, VIEW -> {
+            case TABLE, VIEW, MATERIALIZED_VIEW -> {
                 Relation relation = getOwnedRelation(catalog, name);
                 CatalogView.checkKind(
                         relation, Statement.ObjectKind.valueOf(comment.target().name()));

@@ -35,7 +35,7 @@ public record CreateIndexCommand(Statement.CreateIndex create) implements Comman
             throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "unique indexes are not supported");
         }
         CatalogView catalog = context.getScope().catalog();
-        TableMetadata table = catalog.getTable(create.table());
+        TableMetadata table = catalog.getStoredRelation(create.table());
         catalog.checkOwner(table);
         List<Column> columns = create.columnNames().stream()
                 .map(name -> Definitions.getColumn(table, name))

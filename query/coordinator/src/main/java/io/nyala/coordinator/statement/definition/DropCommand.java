@@ -1,5 +1,7 @@
 package io.nyala.coordinator.statement.definition;
 
+import io.nyala.metadata.object.MaterializedViews;
+
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.security.AccessDependencies;
@@ -31,7 +33,7 @@ public record DropCommand(Statement.Drop drop) implements Command {
         List<Relation> relations = new ArrayList<>();
         for (QualifiedName name : drop.names()) {
             switch (drop.kind()) {
-                case TABLE, VIEW ->
+                case TABLE, VIEW, MATERIALIZED_VIEW ->
                     catalog.findRelation(name)
                             .ifPresentOrElse(
                                     relations::add,
@@ -65,10 +67,11 @@ public record DropCommand(Statement.Drop drop) implements Command {
             return;
         }
         for (Relation other : listedRelations) {
-            if (other instanceof ViewMetadata view
+            if (MaterializedViews.findQuery(context.getScope().getSnapshot().getObjects(), other) instanceof ViewMetadata view
                     && view.getDefinition().dependencies().stream()
                             .anyMatch(dependency -> dependency.relationId() == relation.getId())) {
-                dropRelation(context, view, listedRelations);
+                // A replaced view can read a materialized view of itself, so dependencies can form a cycle.
+dropRelation(context, other, listedRelations.stream().filter(listed -> listed.getId() != relation.getId()).toList());
             }
         }
         context.addChange(new Change.DropRelation(relation.getId(), drop.isCascade()));
@@ -123,7 +126,7 @@ public record DropCommand(Statement.Drop drop) implements Command {
     }
 
     private NyalaException createAbsenceError(QualifiedName name, SqlState sqlState) {
-        String message = "%s \"%s\" does not exist".formatted(drop.kind().name().toLowerCase(Locale.ROOT), name);
+        String message = "%s \"%s\" does not exist".formatted(drop.kind().toString().toLowerCase(Locale.ROOT), name);
         return new NyalaException(sqlState, message);
     }
 }

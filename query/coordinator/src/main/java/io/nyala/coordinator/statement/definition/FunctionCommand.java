@@ -1,5 +1,7 @@
 package io.nyala.coordinator.statement.definition;
 
+import io.nyala.metadata.object.MaterializedViews;
+
 import io.nyala.analyzer.Analyzer;
 import io.nyala.analyzer.context.SqlFunction;
 import io.nyala.analyzer.context.ViewBindings;
@@ -165,9 +167,7 @@ public record FunctionCommand(Routine statement) implements Command {
                 idsByName -> idsByName.values().stream().anyMatch(ids -> ids.contains(functionId));
         Predicate<ViewDefinition> isCaller = definition -> hasCall.test(ViewBindings.readFunctionIds(definition));
         return Stream.of(
-                        snapshot.getRelations().stream()
-                                .filter(relation ->
-                                        relation instanceof ViewMetadata view && isCaller.test(view.getDefinition()))
+                        Stream.concat(snapshot.getRelations().stream(), MaterializedViews.streamQueries(snapshot.getObjects(), id -> snapshot.findRelation(id).orElseThrow())).filter(relation -> relation instanceof ViewMetadata view && isCaller.test(view.getDefinition()))
                                 .map(view -> "view \"" + view.getName() + "\""),
                         RowPolicy.listAllPolicies(snapshot).stream()
                                 .filter(policy -> Stream.of(policy.usingCondition(), policy.checkCondition())

@@ -1,5 +1,7 @@
 package io.nyala.coordinator.statement.show;
 
+import io.nyala.metadata.object.MaterializedViews;
+
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
@@ -40,11 +42,11 @@ public record ShowCreateCommand(Statement.ShowCreate show) implements Command {
             case ViewMetadata view ->
                 "CREATE VIEW " + name + " " + formatNames(view.getColumns()) + " AS\n"
                         + CatalogRelation.of(catalog.getSnapshot(), view).formatViewQuery(catalog);
-            case TableMetadata table when table.isExternal() -> formatExternalTable(name, table);
+            case TableMetadata table when MaterializedViews.isMaterialized(table) -> "CREATE MATERIALIZED VIEW " + name + " " + formatNames(table.getColumns()) + formatLayout(table) + " AS\n" + CatalogRelation.of(catalog.getSnapshot(), table).formatViewQuery(catalog);
+case TableMetadata table when table.isExternal() -> formatExternalTable(name, table);
             case TableMetadata table ->
                 "CREATE TABLE " + name + formatColumns(table)
-                        + formatClause(" PARTITIONED BY ", table.getPartitionKey())
-                        + formatClause(" SORT BY ", SortOrder.of(table).findColumns(table.getColumns()))
+                        + formatLayout(table)
                         + Retention.findFor(table)
                                 .map(retention ->
                                         " WITH (retention = " + SqlQuoting.quoteLiteral(retention.text()) + ")")
@@ -89,4 +91,6 @@ public record ShowCreateCommand(Statement.ShowCreate show) implements Command {
                         + formatNames(key.listColumns(table))
                 : "";
     }
+
+private static String formatLayout(TableMetadata table) { return formatClause(" PARTITIONED BY ", table.getPartitionKey()) + formatClause(" SORT BY ", SortOrder.of(table).findColumns(table.getColumns())); }
 }

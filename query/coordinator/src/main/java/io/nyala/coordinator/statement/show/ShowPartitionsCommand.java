@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 public record ShowPartitionsCommand(Statement.ShowPartitions show) implements Command {
     @Override
     public Optional<List<ResultColumn>> describeColumns(StatementContext context) {
-        return Optional.of(getColumns(context.getScope().catalog().getTable(show.table())));
+        return Optional.of(getColumns(context.getScope().catalog().getStoredRelation(show.table())));
     }
 
     @Override
@@ -44,7 +44,7 @@ public record ShowPartitionsCommand(Statement.ShowPartitions show) implements Co
 
     private TableMetadata getTable(StatementContext context) {
         CatalogView catalog = context.getScope().catalog();
-        TableMetadata table = catalog.getTable(show.table());
+        TableMetadata table = catalog.getStoredRelation(show.table());
         catalog.checkPrivilege(table, Privilege.SELECT);
         return table;
     }

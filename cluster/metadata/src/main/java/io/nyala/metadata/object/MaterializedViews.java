@@ -1,0 +1,71 @@
+package io.nyala.metadata.object;
+
+import io.nyala.metadata.codec.BinaryReader;
+import io.nyala.metadata.codec.BinaryWriter;
+import com.google.protobuf.ByteString;
+import io.nyala.metadata.format.Extension;
+import java.util.function.IntFunction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.nyala.common.NyalaException;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.common.SqlState;
+import java.util.stream.Stream;
+import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.metadata.relation.ViewMetadata;
+
+/** A materialized view is a table with an extension, which tells whether it is populated, and with a CatalogObject that holds its query. */
+public final class MaterializedViews {
+    private static final String QUERY_NAME = "_RETURN";
+    private static final int FORMAT_VERSION = 1;
+    private static final ByteString POPULATED = ByteString.copyFrom(new byte[] {1});
+    private static final ByteString UNPOPULATED = ByteString.copyFrom(new byte[] {0});
+
+    private MaterializedViews() {}
+
+    public static boolean isMaterialized(@Nullable Relation relation) {
+        return relation instanceof TableMetadata && !relation.getExtensions().getValue(Extension.TABLE_MATERIALIZED_STATE).isEmpty();
+    }
+
+    /** True for any relation other than a materialized view WITH NO DATA. */
+    public static boolean isPopulated(@Nullable Relation relation) {
+        return relation == null || !relation.getExtensions().getValue(Extension.TABLE_MATERIALIZED_STATE).equals(UNPOPULATED);
+    }
+
+    /** Returns a value of Extension.TABLE_MATERIALIZED_STATE. */
+    public static ByteString encodeState(boolean isPopulated) {
+        return isPopulated ? POPULATED : UNPOPULATED;
+    }
+
+    public static CatalogObject createQueryObject(int objectId, int tableId, ViewDefinition query) {
+        return new CatalogObject(objectId, ObjectKind.MATERIALIZED_QUERY, tableId, QUERY_NAME, 0, List.of(),
+                new BinaryWriter().writeFields(FORMAT_VERSION, query, query.extensions()).toBytes());
+    }
+
+    /** Returns a view itself, and for a materialized view the view with its id, name, owner, columns and query. Otherwise returns null. */
+    public static @Nullable ViewMetadata findQuery(CatalogObjects objects, @Nullable Relation relation) {
+        if (!(relation instanceof TableMetadata table)) {
+            return (ViewMetadata) relation;
+        }
+        return objects.findObject(ObjectKind.MATERIALIZED_QUERY, table.getId(), QUERY_NAME).map(object -> decodeQuery(object, table)).orElse(null);
+    }
+
+    /** Returns the result of findQuery for each materialized view. */
+    public static Stream<ViewMetadata> streamQueries(CatalogObjects objects, IntFunction<Relation> relationsById) {
+        return objects.getObjectsById().values().stream()
+                .filter(object -> object.kind() == ObjectKind.MATERIALIZED_QUERY)
+                .map(object -> decodeQuery(object, relationsById.apply(object.parentId())));
+    }
+
+    private static ViewMetadata decodeQuery(CatalogObject object, Relation table) {
+        BinaryReader reader = new BinaryReader(object.definition());
+        int version = reader.readInt();
+        if (version != FORMAT_VERSION) {
+            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED,
+                    "materialized view \"%s\" has format version %d, and this release reads version %d".formatted(table.getName(), version, FORMAT_VERSION));
+        }
+        ViewDefinition query = reader.readViewDefinition();
+        return new ViewMetadata(table.getHeader(), new ViewDefinition(query.sqlText(), table.getColumns(), query.searchPath(), query.dependencies(), reader.readExtensions()));
+    }
+}
