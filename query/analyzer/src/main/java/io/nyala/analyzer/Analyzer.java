@@ -108,14 +108,23 @@ public final class Analyzer {
     }
 
     /** Like analyzeQuery for the query of view. The result has exactly the types of the view's columns. */
-public AnalyzedQuery analyzeStoredQuery(ViewMetadata view) {
-ViewExpansion expansion = new ViewExpansion(view, context);
-return runAnalysis(LiteralBinder.NONE, scope -> {
-Scope viewScope = Scope.createRoot(scope.state(), List.of(expansion));
-PlanNode root = expansion.getLiteralBinder().bindPlan(QueryAnalyzer.coerceOutputs(viewScope, QueryAnalyzer.analyzeQuery(viewScope, SqlParser.parseQuery(expansion.getQueryText())), view.getColumns().stream().map(column -> column.type()).toList()));
-return QueryPlan.ofColumns(root, root.getOutputColumns()); }); }
+    public AnalyzedQuery analyzeStoredQuery(ViewMetadata view) {
+        ViewExpansion expansion = new ViewExpansion(view, context);
+        return runAnalysis(LiteralBinder.NONE, scope -> {
+            Scope viewScope = Scope.createRoot(scope.state(), List.of(expansion));
+            PlanNode root = expansion
+                    .getLiteralBinder()
+                    .bindPlan(QueryAnalyzer.coerceOutputs(
+                            viewScope,
+                            QueryAnalyzer.analyzeQuery(viewScope, SqlParser.parseQuery(expansion.getQueryText())),
+                            view.getColumns().stream()
+                                    .map(column -> column.type())
+                                    .toList()));
+            return QueryPlan.ofColumns(root, root.getOutputColumns());
+        });
+    }
 
-/** Returns the plan of view over all rows of its tables. Checks no privilege and applies no policy. */
+    /** Returns the plan of view over all rows of its tables. Checks no privilege and applies no policy. */
     public PlanNode planUncheckedView(ViewMetadata view) {
         ViewExpansion expansion = new ViewExpansion(view, context);
         StatementState state = StatementState.createForPrinting(context, null, QueryAnalyzer::analyzeQuery);

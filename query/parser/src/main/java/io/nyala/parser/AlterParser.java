@@ -20,7 +20,8 @@ final class AlterParser {
         } else if (tokens.acceptToken("policy")) {
             return PolicyParser.parseAlterPolicy(tokens);
         }
-        tokens.rejectFeature("ALTER INDEX", "index"); tokens.rejectFeature("ALTER ROLLUP", "rollup");
+        tokens.rejectFeature("ALTER INDEX", "index");
+        tokens.rejectFeature("ALTER ROLLUP", "rollup");
         ObjectKind kind = DefinitionParser.parseObjectKind(tokens, "ALTER");
         if (kind == ObjectKind.ROLE) {
             return RoleParser.parseAlterRole(tokens);

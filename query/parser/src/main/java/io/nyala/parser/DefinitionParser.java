@@ -25,7 +25,6 @@ final class DefinitionParser {
             "extension",
             "foreign",
             "function",
-            
             "operator",
             "owned",
             "policy",
@@ -56,7 +55,7 @@ final class DefinitionParser {
             case "schema" -> parseCreateSchema(tokens);
             case "index", "unique" -> parseCreateIndex(tokens);
             case "materialized" -> MaterializedViewParser.parseCreate(tokens);
-case "rollup" -> parseCreateRollup(tokens);
+            case "rollup" -> parseCreateRollup(tokens);
             case "role", "user", "group" -> RoleParser.parseCreateRole(tokens);
             case "policy" -> PolicyParser.parseCreatePolicy(tokens);
             default -> throw createObjectError(tokens, "CREATE");
@@ -202,7 +201,9 @@ case "rollup" -> parseCreateRollup(tokens);
     static ObjectKind parseObjectKind(TokenStream tokens, String command) {
         if (tokens.acceptAny("role", "user", "group") != null) {
             return ObjectKind.ROLE;
-        } else if (tokens.acceptSequence("materialized", "view")) { return ObjectKind.MATERIALIZED_VIEW; }
+        } else if (tokens.acceptSequence("materialized", "view")) {
+            return ObjectKind.MATERIALIZED_VIEW;
+        }
         String keyword = tokens.acceptAny("table", "view", "schema", "index", "rollup");
         if (keyword == null) {
             throw createObjectError(tokens, command);
@@ -236,7 +237,9 @@ case "rollup" -> parseCreateRollup(tokens);
     static Statement parseComment(TokenStream tokens) {
         tokens.expectTokens("comment", "on");
         tokens.rejectFeature("a comment on an index or a constraint", "index", "constraint");
-        String keyword = tokens.acceptSequence("materialized", "view") ? "materialized_view" : tokens.acceptAny("table", "view", "column", "schema", "role", "database");
+        String keyword = tokens.acceptSequence("materialized", "view")
+                ? "materialized_view"
+                : tokens.acceptAny("table", "view", "column", "schema", "role", "database");
         if (keyword == null) {
             throw createObjectError(tokens, "COMMENT ON");
         }

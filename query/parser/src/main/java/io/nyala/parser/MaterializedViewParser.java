@@ -1,10 +1,9 @@
 package io.nyala.parser;
 
-import java.util.List;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Query;
-
 import io.nyala.parser.ast.Statement;
+import java.util.List;
 
 /** Parses REFRESH MATERIALIZED VIEW, and CREATE MATERIALIZED VIEW from its second word. */
 final class MaterializedViewParser {
@@ -15,7 +14,9 @@ final class MaterializedViewParser {
         boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
         QualifiedName name = tokens.readQualifiedName();
         List<String> columnNames = tokens.readOptionalColumnNames();
-        List<String> partitionColumns = tokens.acceptSequence("partitioned", "by") ? tokens.parseParenthesizedList(TokenStream::readIdentifier) : List.of();
+        List<String> partitionColumns = tokens.acceptSequence("partitioned", "by")
+                ? tokens.parseParenthesizedList(TokenStream::readIdentifier)
+                : List.of();
         List<String> sortColumns = DefinitionParser.parseSortColumns(tokens);
         tokens.rejectFeature("a storage option", "using", "with", "tablespace");
         tokens.expectTokens("as");
@@ -23,12 +24,15 @@ final class MaterializedViewParser {
         Query query = QueryParser.parseQuery(tokens);
         String queryText = tokens.getTextFrom(firstToken);
         return new Statement.CreateMaterializedView(
-                new Statement.CreateTableAs(name, ifNotExists, columnNames, partitionColumns, sortColumns, query, parseHasData(tokens)), queryText);
+                new Statement.CreateTableAs(
+                        name, ifNotExists, columnNames, partitionColumns, sortColumns, query, parseHasData(tokens)),
+                queryText);
     }
 
     /** CONCURRENTLY has no effect, since a refresh never blocks a reader. */
     static Statement parseRefresh(TokenStream tokens) {
-        tokens.expectTokens("refresh", "materialized", "view"); tokens.acceptToken("concurrently");
+        tokens.expectTokens("refresh", "materialized", "view");
+        tokens.acceptToken("concurrently");
         return new Statement.RefreshMaterializedView(tokens.readQualifiedName(), parseHasData(tokens));
     }
 

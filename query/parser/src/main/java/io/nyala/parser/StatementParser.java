@@ -73,7 +73,7 @@ final class StatementParser {
             case "comment" -> DefinitionParser.parseComment(tokens);
             case "lock" -> DefinitionParser.parseLock(tokens);
             case "refresh" -> MaterializedViewParser.parseRefresh(tokens);
-case "do", "listen", "notify", "reindex", "cluster", "checkpoint" ->
+            case "do", "listen", "notify", "reindex", "cluster", "checkpoint" ->
                 throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT));
             default -> throw tokens.createSyntaxError();
         };

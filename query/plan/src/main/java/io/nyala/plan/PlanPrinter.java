@@ -1,7 +1,5 @@
 package io.nyala.plan;
 
-import io.nyala.function.registry.StateAggregates;
-
 import static io.nyala.plan.ExpressionPrinter.formatExpression;
 import static io.nyala.plan.ExpressionPrinter.formatExpressions;
 
@@ -9,6 +7,7 @@ import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.registry.StateAggregates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -172,10 +171,14 @@ public final class PlanPrinter {
     }
 
     private static String formatCallStart(AggregateCall call) {
-int firstState = StateAggregates.findFirstState(call.name());
-return StateAggregates.getBaseName(call.name()) + (firstState >= 0 ? "(states of " : call.isDistinct() ? "(DISTINCT " : "(") + formatExpressions(call.arguments().subList(Math.max(0, firstState), call.arguments().size())); }
+        int firstState = StateAggregates.findFirstState(call.name());
+        return StateAggregates.getBaseName(call.name())
+                + (firstState >= 0 ? "(states of " : call.isDistinct() ? "(DISTINCT " : "(")
+                + formatExpressions(call.arguments()
+                        .subList(Math.max(0, firstState), call.arguments().size()));
+    }
 
-private static String formatWindow(PlanNode.Window window) {
+    private static String formatWindow(PlanNode.Window window) {
         return "Window [" + joinItems(window.calls(), call -> formatCall(call.name(), call.arguments())) + "]"
                 + (window.partitionBy().isEmpty() ? "" : " partition by " + formatExpressions(window.partitionBy()))
                 + (window.orderBy().isEmpty() ? "" : " order by " + formatSortKeys(window.orderBy()));

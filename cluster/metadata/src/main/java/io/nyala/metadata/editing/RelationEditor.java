@@ -1,8 +1,5 @@
 package io.nyala.metadata.editing;
 
-import io.nyala.metadata.object.MaterializedViews;
-import java.util.stream.Stream;
-
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
@@ -13,6 +10,7 @@ import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.manifest.ManifestList;
+import io.nyala.metadata.object.MaterializedViews;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.RelationHeader;
 import io.nyala.metadata.relation.Schema;
@@ -33,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Validates and applies the changes of schemas, of views, and of tables as a whole. */
 public record RelationEditor(MutableState state) {
@@ -240,7 +239,8 @@ public record RelationEditor(MutableState state) {
         while (!pendingRelations.isEmpty()) {
             Relation relation = pendingRelations.remove();
             if (state.definitions.relations.containsKey(relation.getId())) {
-                removeRelation(state.definitions.requireRelation(relation.getId())); pendingRelations.addAll(dependentsById.getOrDefault(relation.getId(), List.of()));
+                removeRelation(state.definitions.requireRelation(relation.getId()));
+                pendingRelations.addAll(dependentsById.getOrDefault(relation.getId(), List.of()));
             }
         }
     }
@@ -277,9 +277,13 @@ public record RelationEditor(MutableState state) {
     }
 
     /** Returns the views, and the queries of the materialized views. */
-private Stream<ViewMetadata> streamQueries() { return Stream.concat(state.definitions.views.values().stream(), MaterializedViews.streamQueries(state.definitions.objects, state.definitions::requireRelation)); }
+    private Stream<ViewMetadata> streamQueries() {
+        return Stream.concat(
+                state.definitions.views.values().stream(),
+                MaterializedViews.streamQueries(state.definitions.objects, state.definitions::requireRelation));
+    }
 
-private boolean dependsOn(Relation relation, int viewId) {
+    private boolean dependsOn(Relation relation, int viewId) {
         Set<Integer> visitedIds = new HashSet<>();
         Deque<Integer> pendingIds = new ArrayDeque<>(List.of(relation.getId()));
         while (!pendingIds.isEmpty()) {

@@ -38,8 +38,8 @@ public enum Extension implements Tagged {
     TABLE_MIGRATION_COUNT(21),
 
     /** See MaterializedViews. */
-TABLE_MATERIALIZED_STATE(60),
-/** See PrimaryKey. */
+    TABLE_MATERIALIZED_STATE(60),
+    /** See PrimaryKey. */
     TABLE_PRIMARY_KEY(70),
     /** See Retention. */
     TABLE_RETENTION(71),

@@ -1,19 +1,19 @@
 package io.nyala.metadata.object;
 
+import com.google.protobuf.ByteString;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
-import com.google.protobuf.ByteString;
 import io.nyala.metadata.format.Extension;
-import java.util.function.IntFunction;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.nyala.common.NyalaException;
 import io.nyala.metadata.relation.Relation;
-import io.nyala.common.SqlState;
-import java.util.stream.Stream;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A materialized view is a table with an extension, which tells whether it is populated, and with a CatalogObject that holds its query. */
 public final class MaterializedViews {
@@ -25,12 +25,18 @@ public final class MaterializedViews {
     private MaterializedViews() {}
 
     public static boolean isMaterialized(@Nullable Relation relation) {
-        return relation instanceof TableMetadata && !relation.getExtensions().getValue(Extension.TABLE_MATERIALIZED_STATE).isEmpty();
+        return relation instanceof TableMetadata
+                && !relation.getExtensions()
+                        .getValue(Extension.TABLE_MATERIALIZED_STATE)
+                        .isEmpty();
     }
 
     /** True for any relation other than a materialized view WITH NO DATA. */
     public static boolean isPopulated(@Nullable Relation relation) {
-        return relation == null || !relation.getExtensions().getValue(Extension.TABLE_MATERIALIZED_STATE).equals(UNPOPULATED);
+        return relation == null
+                || !relation.getExtensions()
+                        .getValue(Extension.TABLE_MATERIALIZED_STATE)
+                        .equals(UNPOPULATED);
     }
 
     /** Returns a value of Extension.TABLE_MATERIALIZED_STATE. */
@@ -39,8 +45,16 @@ public final class MaterializedViews {
     }
 
     public static CatalogObject createQueryObject(int objectId, int tableId, ViewDefinition query) {
-        return new CatalogObject(objectId, ObjectKind.MATERIALIZED_QUERY, tableId, QUERY_NAME, 0, List.of(),
-                new BinaryWriter().writeFields(FORMAT_VERSION, query, query.extensions()).toBytes());
+        return new CatalogObject(
+                objectId,
+                ObjectKind.MATERIALIZED_QUERY,
+                tableId,
+                QUERY_NAME,
+                0,
+                List.of(),
+                new BinaryWriter()
+                        .writeFields(FORMAT_VERSION, query, query.extensions())
+                        .toBytes());
     }
 
     /** Returns a view itself, and for a materialized view the view with its id, name, owner, columns and query. Otherwise returns null. */
@@ -48,7 +62,9 @@ public final class MaterializedViews {
         if (!(relation instanceof TableMetadata table)) {
             return (ViewMetadata) relation;
         }
-        return objects.findObject(ObjectKind.MATERIALIZED_QUERY, table.getId(), QUERY_NAME).map(object -> decodeQuery(object, table)).orElse(null);
+        return objects.findObject(ObjectKind.MATERIALIZED_QUERY, table.getId(), QUERY_NAME)
+                .map(object -> decodeQuery(object, table))
+                .orElse(null);
     }
 
     /** Returns the result of findQuery for each materialized view. */
@@ -62,10 +78,19 @@ public final class MaterializedViews {
         BinaryReader reader = new BinaryReader(object.definition());
         int version = reader.readInt();
         if (version != FORMAT_VERSION) {
-            throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED,
-                    "materialized view \"%s\" has format version %d, and this release reads version %d".formatted(table.getName(), version, FORMAT_VERSION));
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "materialized view \"%s\" has format version %d, and this release reads version %d"
+                            .formatted(table.getName(), version, FORMAT_VERSION));
         }
         ViewDefinition query = reader.readViewDefinition();
-        return new ViewMetadata(table.getHeader(), new ViewDefinition(query.sqlText(), table.getColumns(), query.searchPath(), query.dependencies(), reader.readExtensions()));
+        return new ViewMetadata(
+                table.getHeader(),
+                new ViewDefinition(
+                        query.sqlText(),
+                        table.getColumns(),
+                        query.searchPath(),
+                        query.dependencies(),
+                        reader.readExtensions()));
     }
 }

@@ -10,8 +10,8 @@ public enum ObjectKind implements Tagged {
     /** The audit records of one commit, until the table of system.audit_log has them. */
     AUDIT_RECORDS(9, "audit records", Parent.CLUSTER),
     /** See MaterializedViews. */
-MATERIALIZED_QUERY(5, "query of a materialized view", Parent.TABLE),
-FUNCTION(3, "function", Parent.SCHEMA),
+    MATERIALIZED_QUERY(5, "query of a materialized view", Parent.TABLE),
+    FUNCTION(3, "function", Parent.SCHEMA),
     RESOURCE_GROUP(4, "resource group", Parent.CLUSTER),
     EXTERNAL_NAMESPACE(8, "external namespace", Parent.SCHEMA);
 

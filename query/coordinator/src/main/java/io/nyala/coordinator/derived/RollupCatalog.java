@@ -55,8 +55,8 @@ public final class RollupCatalog {
                                 object.name(),
                                 RollupQuery.decodeQuery(object.definition()).deriveDefinition(snapshot, table)),
                         "");
-            } catch (NyalaException e) {
-                return new Derivation(null, e.getMessage());
+            } catch (RuntimeException e) {
+                return new Derivation(null, NyalaException.from(e).getMessage());
             }
         });
     }

@@ -191,7 +191,8 @@ public final class WriteStatement {
             case Statement.Insert _, Statement.CopyFrom _ -> Kind.LOAD;
             case Statement.ModifyRows _, Statement.RefreshMaterializedView _ -> Kind.ROW_CHANGE;
             case Statement.CreateTable _,
-                    Statement.CreateTableAs _, Statement.CreateMaterializedView _,
+                    Statement.CreateTableAs _,
+                    Statement.CreateMaterializedView _,
                     Statement.CreateTableLike _,
                     Statement.CreateTableFromFiles _,
                     Statement.OnCommit _ -> Kind.TABLE_CREATION;

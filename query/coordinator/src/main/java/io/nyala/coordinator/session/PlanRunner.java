@@ -1,12 +1,9 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.metadata.object.MaterializedViews;
-import io.nyala.metadata.relation.Relation;
-import io.nyala.common.SqlState;
-
 import io.nyala.analyzer.query.ViewBarriers;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.conflict.ReadSet;
 import io.nyala.coordinator.derived.DerivedDataUsage;
 import io.nyala.coordinator.label.SourceQuery;
@@ -16,6 +13,8 @@ import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.execution.pipeline.RowLimitException;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.ScanTableIds;
+import io.nyala.metadata.object.MaterializedViews;
+import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableHistory;
 import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlanChecks;
@@ -83,7 +82,7 @@ public final class PlanRunner implements SourceQuery.Runner {
             PolicyGuard.checkScans(
                     planScope.getSnapshot(), planScope.catalog().getRole().id(), tableId, root);
             checkPopulated(planScope.getSnapshot().findRelation(tableId).orElse(null));
-readTableIds.add(tableId);
+            readTableIds.add(tableId);
             statement.recordRead(planScope.committedSnapshot(), tableId, true);
         }
         PlanningContext context = createPlanningContext(planScope);
@@ -287,7 +286,12 @@ readTableIds.add(tableId);
         return hash;
     }
 
-private static void checkPopulated(@Nullable Relation relation) {
-if (relation != null && !MaterializedViews.isPopulated(relation)) {
-throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "materialized view \"" + relation.getName() + "\" has not been populated").withHint("Use the REFRESH MATERIALIZED VIEW command."); } }
+    private static void checkPopulated(@Nullable Relation relation) {
+        if (relation != null && !MaterializedViews.isPopulated(relation)) {
+            throw new NyalaException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "materialized view \"" + relation.getName() + "\" has not been populated")
+                    .withHint("Use the REFRESH MATERIALIZED VIEW command.");
+        }
+    }
 }

@@ -136,9 +136,11 @@ public final class StatementScopes {
     }
 
     /** Returns a scope like current in which privileges, policies and current_user are those of roleId. */
-public SnapshotScope createScopeAs(SnapshotScope current, int roleId) { return createScope(current.committedSnapshot(), current.catalog().withRole(roleId)); }
+    public SnapshotScope createScopeAs(SnapshotScope current, int roleId) {
+        return createScope(current.committedSnapshot(), current.catalog().withRole(roleId));
+    }
 
-private SnapshotScope createScope(MetadataSnapshot committedSnapshot, CatalogView catalog) {
+    private SnapshotScope createScope(MetadataSnapshot committedSnapshot, CatalogView catalog) {
         EvaluationContext evaluationContext = new EvaluationContext(
                 session.getSettings().getZone(),
                 session.getTransaction().getStartMicros(),

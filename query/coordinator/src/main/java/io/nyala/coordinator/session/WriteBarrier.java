@@ -86,7 +86,7 @@ final class WriteBarrier {
             case Statement.ModifyRows modify ->
                 hasPermanentRelation(List.of(modify.target().name()), session);
             case Statement.CreateIndex create -> hasPermanentRelation(List.of(create.table()), session);
-case Statement.Truncate truncate -> hasPermanentRelation(truncate.tables(), session);
+            case Statement.Truncate truncate -> hasPermanentRelation(truncate.tables(), session);
             case Statement.Drop drop -> !isRelationKind(drop.kind()) || hasPermanentRelation(drop.names(), session);
             case Statement.Alter alter ->
                 !isRelationKind(alter.kind()) || hasPermanentRelation(List.of(alter.name()), session);
@@ -97,7 +97,10 @@ case Statement.Truncate truncate -> hasPermanentRelation(truncate.tables(), sess
             case Statement.CreateView create -> isPermanentTarget(create.name(), session);
             case Statement.Comment _,
                     Statement.CreateSchema _,
-                    Statement.UndropTable _, Statement.CreateMaterializedView _, Statement.RefreshMaterializedView _, Statement.CreateRollup _,
+                    Statement.UndropTable _,
+                    Statement.CreateMaterializedView _,
+                    Statement.RefreshMaterializedView _,
+                    Statement.CreateRollup _,
                     Statement.CreateRole _,
                     Statement.AlterRole _,
                     Statement.AlterRoleSetting _,

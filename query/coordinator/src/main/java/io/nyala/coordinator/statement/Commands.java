@@ -1,7 +1,5 @@
 package io.nyala.coordinator.statement;
 
-import io.nyala.coordinator.statement.definition.MaterializedViewStatements;
-
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.statement.access.DefaultPrivilegesCommand;
@@ -25,6 +23,7 @@ import io.nyala.coordinator.statement.definition.CreateTableLikeCommand;
 import io.nyala.coordinator.statement.definition.CreateViewCommand;
 import io.nyala.coordinator.statement.definition.DropCommand;
 import io.nyala.coordinator.statement.definition.FunctionCommand;
+import io.nyala.coordinator.statement.definition.MaterializedViewStatements;
 import io.nyala.coordinator.statement.definition.OnCommitCommand;
 import io.nyala.coordinator.statement.definition.ResourceGroupCommand;
 import io.nyala.coordinator.statement.definition.UndropCommand;
@@ -74,9 +73,11 @@ public final class Commands {
             case Statement.CreateView create -> new CreateViewCommand(create);
             case Statement.CreateSchema create -> new CreateSchemaCommand(create);
             case Statement.CreateRollup create -> new CreateRollupCommand(create);
-            case Statement.CreateMaterializedView create -> context -> MaterializedViewStatements.createView(create, context);
-case Statement.RefreshMaterializedView refresh -> context -> MaterializedViewStatements.refreshView(refresh, context);
-case Statement.CreateIndex create -> new CreateIndexCommand(create);
+            case Statement.CreateMaterializedView create ->
+                context -> MaterializedViewStatements.createView(create, context);
+            case Statement.RefreshMaterializedView refresh ->
+                context -> MaterializedViewStatements.refreshView(refresh, context);
+            case Statement.CreateIndex create -> new CreateIndexCommand(create);
             case Statement.Drop drop -> new DropCommand(drop);
             case Statement.UndropTable undrop -> new UndropCommand(undrop.name());
             case Statement.Truncate truncate -> new TruncateCommand(truncate);

@@ -1,7 +1,5 @@
 package io.nyala.coordinator.system;
 
-import io.nyala.metadata.object.MaterializedViews;
-
 import io.nyala.analyzer.ViewPrinter;
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.Parameters;
@@ -11,6 +9,7 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.authorization.RowSecurity;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.object.MaterializedViews;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
@@ -64,10 +63,12 @@ public record CatalogRelation(
     }
 
     /** Returns the relkind of pg_class. */
-String getKind() { return MaterializedViews.isMaterialized(stored) ? "m" : isTable() ? "r" : "v"; }
+    String getKind() {
+        return MaterializedViews.isMaterialized(stored) ? "m" : isTable() ? "r" : "v";
+    }
 
-/** Also true for a materialized view. */
-boolean isTable() {
+    /** Also true for a materialized view. */
+    boolean isTable() {
         return stored instanceof TableMetadata;
     }
 
@@ -101,7 +102,8 @@ boolean isTable() {
     }
 
     private @Nullable String formatView(CatalogView catalog, boolean namesColumns) {
-        if (!(MaterializedViews.findQuery(catalog.getSnapshot().getObjects(), stored) instanceof ViewMetadata view)) {
+        ViewMetadata view = MaterializedViews.findQuery(catalog.getSnapshot().getObjects(), stored);
+        if (view == null) {
             return null;
         }
         Map<List<String>, Optional<VirtualTable>> virtualTables = new HashMap<>();

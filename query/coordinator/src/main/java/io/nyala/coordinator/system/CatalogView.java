@@ -1,7 +1,5 @@
 package io.nyala.coordinator.system;
 
-import io.nyala.metadata.object.MaterializedViews;
-
 import io.nyala.analyzer.context.VirtualTableLookup;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -15,6 +13,7 @@ import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.metadata.authorization.RowSecurity;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.object.MaterializedViews;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
@@ -65,24 +64,28 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
             QueryHistory history) {}
 
     /** Throws if the session's user no longer exists, or is no longer a member of the role that it has set. */
-    public CatalogView(MetadataSnapshot snapshot, int sessionRoleId, Environment environment) { this(snapshot, sessionRoleId, environment.settings().getValue(Setting.ROLE), environment); }
+    public CatalogView(MetadataSnapshot snapshot, int sessionRoleId, Environment environment) {
+        this(snapshot, sessionRoleId, environment.settings().getValue(Setting.ROLE), environment);
+    }
 
-private CatalogView(MetadataSnapshot snapshot, int sessionRoleId, String roleName, Environment environment) {
+    private CatalogView(MetadataSnapshot snapshot, int sessionRoleId, String roleName, Environment environment) {
         this.snapshot = snapshot;
         this.environment = environment;
         sessionRole = snapshot.findRole(sessionRoleId)
                 .orElseThrow(() -> new NyalaException(
                         SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the session's role has been dropped"));
-        
+
         role = roleName.equals(Setting.ROLE.getDefaultValue()) ? sessionRole : getRole(roleName);
         checkMembership(sessionRole, role);
         searchPath = environment.settings().getSearchPath(role.name());
     }
 
     /** Returns the catalog of a session that has logged in as roleId. */
-public CatalogView withRole(int roleId) { return new CatalogView(snapshot, roleId, Setting.ROLE.getDefaultValue(), environment); }
+    public CatalogView withRole(int roleId) {
+        return new CatalogView(snapshot, roleId, Setting.ROLE.getDefaultValue(), environment);
+    }
 
-@Override
+    @Override
     public @Nullable VirtualTable findTable(String schemaName, String tableName) {
         if (!SystemSchema.mayContainTable(schemaName, tableName)) {
             return null;
@@ -234,8 +237,10 @@ public CatalogView withRole(int roleId) { return new CatalogView(snapshot, roleI
         return toTable(getRelation(name));
     }
 
-/** Like getTable, and also accepts a materialized view. */
-public TableMetadata getStoredRelation(QualifiedName name) { return getRelation(name) instanceof TableMetadata table ? table : getTable(name); }
+    /** Like getTable, and also accepts a materialized view. */
+    public TableMetadata getStoredRelation(QualifiedName name) {
+        return getRelation(name) instanceof TableMetadata table ? table : getTable(name);
+    }
 
     public List<Relation> getRelations(Schema schema) {
         return snapshot.getRelations().stream()
@@ -302,7 +307,9 @@ public TableMetadata getStoredRelation(QualifiedName name) { return getRelation(
     }
 
     public static String getKindName(Relation relation) {
-        return MaterializedViews.isMaterialized(relation) ? "materialized view" : relation instanceof TableMetadata ? "table" : "view";
+        return MaterializedViews.isMaterialized(relation)
+                ? "materialized view"
+                : relation instanceof TableMetadata ? "table" : "view";
     }
 
     public static void checkKind(Relation relation, Statement.ObjectKind kind) {

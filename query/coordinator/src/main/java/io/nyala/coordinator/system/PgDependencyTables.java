@@ -1,7 +1,6 @@
 package io.nyala.coordinator.system;
 
 import io.nyala.metadata.object.MaterializedViews;
-
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
@@ -41,7 +40,9 @@ final class PgDependencyTables {
                                 "pg_rewrite",
                                 0.1,
                                 (catalog, restrictions) -> catalog.streamRelations(restrictions, "ev_class", "")
-                                        .filter(relation -> MaterializedViews.findQuery(catalog.getSnapshot().getObjects(), relation.stored()) != null))
+                                        .filter(relation -> MaterializedViews.findQuery(
+                                                        catalog.getSnapshot().getObjects(), relation.stored())
+                                                != null))
                         .addColumns("oid ev_class oid", CatalogRelation::oid)
                         .addConstants("rulename name", "_RETURN")
                         .addConstants("ev_type char", "1")
@@ -77,7 +78,8 @@ final class PgDependencyTables {
         Stream.Builder<Dependency> rows = Stream.builder();
         rows.add(new Dependency(
                 "pg_class", relation.oid(), "pg_namespace", relation.schema().id(), 0, NORMAL));
-        if (MaterializedViews.findQuery(catalog.getSnapshot().getObjects(), relation.stored()) instanceof ViewMetadata view) {
+        ViewMetadata view = MaterializedViews.findQuery(catalog.getSnapshot().getObjects(), relation.stored());
+        if (view != null) {
             rows.add(new Dependency("pg_rewrite", view.getId(), "pg_class", view.getId(), 0, INTERNAL));
             for (ViewDefinition.Dependency used : view.getDefinition().dependencies()) {
                 for (int columnId : used.columnIds().isEmpty() ? List.of(0) : used.columnIds()) {

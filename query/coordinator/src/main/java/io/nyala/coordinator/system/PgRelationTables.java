@@ -1,12 +1,11 @@
 package io.nyala.coordinator.system;
 
-import io.nyala.metadata.object.MaterializedViews;
-
 import io.nyala.coordinator.format.PgTypes;
 import io.nyala.coordinator.system.CatalogRelation.Attribute;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.object.MaterializedViews;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.table.PrimaryKey;
@@ -227,7 +226,8 @@ final class PgRelationTables {
     }
 
     private static SystemTable<CatalogRelation> defineTablesView() {
-        return defineRelationList("pg_tables", "tablename", relation -> relation.getKind().equals("r"))
+        return defineRelationList(
+                        "pg_tables", "tablename", relation -> relation.getKind().equals("r"))
                 .addLookups("tableowner name", (catalog, relation) -> catalog.getRoleName(relation.ownerId()))
                 .addNulls("tablespace name")
                 .addConstants("hasindexes hasrules hastriggers bool", false)
@@ -237,11 +237,16 @@ final class PgRelationTables {
     }
 
     static SystemTable<CatalogRelation> defineMaterializedViewsView() {
-return defineRelationList("pg_matviews", "matviewname", relation -> MaterializedViews.isMaterialized(relation.stored()))
-.addLookups("matviewowner name", (catalog, relation) -> catalog.getRoleName(relation.ownerId())).addNulls("tablespace name").addConstants("hasindexes bool", false)
-.addColumns("ispopulated bool", relation -> MaterializedViews.isPopulated(relation.stored())).addLookups("definition text", (catalog, relation) -> relation.formatViewQuery(catalog)); }
+        return defineRelationList(
+                        "pg_matviews", "matviewname", relation -> MaterializedViews.isMaterialized(relation.stored()))
+                .addLookups("matviewowner name", (catalog, relation) -> catalog.getRoleName(relation.ownerId()))
+                .addNulls("tablespace name")
+                .addConstants("hasindexes bool", false)
+                .addColumns("ispopulated bool", relation -> MaterializedViews.isPopulated(relation.stored()))
+                .addLookups("definition text", (catalog, relation) -> relation.formatViewQuery(catalog));
+    }
 
-private static SystemTable<CatalogRelation> defineViewsView() {
+    private static SystemTable<CatalogRelation> defineViewsView() {
         return defineRelationList("pg_views", "viewname", relation -> !relation.isTable())
                 .addLookups("viewowner name", (catalog, relation) -> catalog.getRoleName(relation.ownerId()))
                 .addLookups("definition text", (catalog, relation) -> relation.formatViewQuery(catalog));

@@ -18,6 +18,7 @@ import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** Computes the groups of one file, sorted by their keys. */
 public record RollupBuilder(RollupLayout layout) implements EntryBuilder {
@@ -25,6 +26,8 @@ public record RollupBuilder(RollupLayout layout) implements EntryBuilder {
     private static final int MAX_ENTRY_BYTES = 32 << 20;
     /** With more groups than this and than half of its rows, a file is scanned about as fast as its entry would be. */
     private static final int MIN_GROUP_LIMIT = 10_000;
+
+    private static final int MIN_RUN_LENGTH = 256;
     /** Larger entries of an automatic rollup save too little for their space. */
     private static final int MIN_AUTOMATIC_SIZE_RATIO = 10;
 
@@ -104,10 +107,29 @@ public record RollupBuilder(RollupLayout layout) implements EntryBuilder {
                 columns.addAll(
                         Arrays.asList(((StructVector) batch.getColumn(index).toFlat()).fields()));
             }
-            content = content.concat(
-                    RollupRows.encodeBatch(new Batch(columns.toArray(Vector[]::new), batch.rowCount()), keyTypes));
+            Batch groups = new Batch(columns.toArray(Vector[]::new), batch.rowCount());
+            for (int firstRow = 0; firstRow < groups.rowCount(); ) {
+                int endRow = findBatchEnd(groups, firstRow);
+                content =
+                        content.concat(RollupRows.encodeBatch(groups.sliceRows(firstRow, endRow - firstRow), keyTypes));
+                firstRow = endRow;
+            }
             groupCount += batch.rowCount();
             return isWithinLimits();
+        }
+
+        /** A long run of the first key, or the rest of one, gets a batch of its own. */
+        private int findBatchEnd(Batch groups, int firstRow) {
+            int endRow = firstRow + 1;
+            while (endRow < groups.rowCount()
+                    && Objects.equals(
+                            groups.getColumn(0).getValue(keyTypes.getFirst(), endRow),
+                            groups.getColumn(0).getValue(keyTypes.getFirst(), firstRow))) {
+                endRow++;
+            }
+            return endRow - firstRow >= MIN_RUN_LENGTH || (firstRow == 0 && groupCount > 0)
+                    ? endRow
+                    : groups.rowCount();
         }
 
         boolean isWithinLimits() {

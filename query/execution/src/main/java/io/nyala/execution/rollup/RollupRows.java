@@ -17,9 +17,23 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The content of a rollup's entry: for each batch its row count, and then each column as its length and a batch of its own. */
+/** One batch of the content of a rollup's entry: its row count, and then each column as its length and a batch of its own. */
 final class RollupRows {
-    private RollupRows() {}
+    private final int rowCount;
+    private final ByteBuffer[] encodedColumns;
+    private final @Nullable Vector[] decodedColumns;
+
+    /** Moves content past its next batch. */
+    RollupRows(ByteBuffer content, int columnCount) {
+        rowCount = content.getInt();
+        encodedColumns = new ByteBuffer[columnCount];
+        decodedColumns = new Vector[columnCount];
+        for (int index = 0; index < columnCount; index++) {
+            int length = content.getInt();
+            encodedColumns[index] = content.slice(content.position(), length);
+            content.position(content.position() + length);
+        }
+    }
 
     /** @param keyTypes those of the first columns */
     static ByteString encodeBatch(Batch batch, List<DataType> keyTypes) {
@@ -37,17 +51,15 @@ final class RollupRows {
         return UnsafeByteOperations.unsafeWrap(output.array());
     }
 
-    /** Decodes the next batch of content. It has only the columns at columnIndexes, which ascend. */
-    static Batch decodeBatch(ByteBuffer content, int columnCount, int[] columnIndexes) {
-        int rowCount = content.getInt();
+    Batch decodeColumns(int[] columnIndexes) {
         Vector[] columns = new Vector[columnIndexes.length];
-        for (int index = 0, decodedCount = 0; index < columnCount; index++) {
-            int length = content.getInt();
-            if (decodedCount < columns.length && columnIndexes[decodedCount] == index) {
-                columns[decodedCount++] = BatchCodec.decodeBatch(content.slice(content.position(), length))
-                        .getColumn(0);
-            }
-            content.position(content.position() + length);
+        for (int index = 0; index < columns.length; index++) {
+            Vector decoded = decodedColumns[columnIndexes[index]];
+            columns[index] = decoded != null
+                    ? decoded
+                    : BatchCodec.decodeBatch(encodedColumns[columnIndexes[index]])
+                            .getColumn(0);
+            decodedColumns[columnIndexes[index]] = columns[index];
         }
         return new Batch(columns, rowCount);
     }

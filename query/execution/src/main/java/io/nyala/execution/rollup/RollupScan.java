@@ -1,10 +1,10 @@
 package io.nyala.execution.rollup;
 
 import com.google.protobuf.ByteString;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.filter.ColumnFilter;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.operator.ProjectOperator;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SourceFactory;
@@ -12,13 +12,13 @@ import io.nyala.execution.pipeline.Sources;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.execution.scan.TableAccess;
-import io.nyala.function.Projection;
 import io.nyala.function.RowFilter;
 import io.nyala.function.evaluator.ExpressionCompiler;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
+import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.SystemColumns;
@@ -26,6 +26,8 @@ import io.nyala.plan.rollup.KeyTranslator;
 import io.nyala.plan.rollup.RollupDefinition;
 import io.nyala.storage.derived.DerivedEntry;
 import io.nyala.storage.derived.DerivedSet;
+import io.nyala.vector.Batch;
+import io.nyala.vector.RowRanges;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,9 @@ public final class RollupScan implements SourceFactory {
 
     private final TableAccess tables;
     private final TableScan scan;
-    private final List<ColumnFilter> runtimeFilters;
+    /** The runtime filters that test source columns. */
+    private final List<ColumnFilter> filters = new ArrayList<>();
+
     private final PlanNodeContext context;
     private final RollupLayout layout;
     /** The stored column of each output of scan. */
@@ -65,15 +68,27 @@ public final class RollupScan implements SourceFactory {
     public RollupScan(
             TableAccess tables,
             TableScan scan,
-            List<ScanSplit> splits,
+            List<ScanSplit> allSplits,
             List<ColumnFilter> runtimeFilters,
             PlanNodeContext context) {
         this.tables = tables;
         this.scan = scan;
-        this.runtimeFilters = runtimeFilters;
+
         this.context = context;
         layout = RollupLayout.getLayout(Objects.requireNonNull(scan.rollup()).definition());
         outputs = bindColumns();
+        for (ColumnFilter filter : runtimeFilters) {
+            if (filter.value() instanceof Column key && sourceValues.get(key) instanceof Column source) {
+                filters.add(new ColumnFilter(source, filter.filter()));
+            }
+        }
+        List<ScanSplit> splits = filters.isEmpty()
+                ? allSplits
+                : TableAccess.selectSplits(
+                        ExpressionRewrites.replaceFilter(layout.definition().source(), Literal.TRUE),
+                        allSplits,
+                        filters,
+                        context.evaluationContext());
         sourceFilter = Expressions.replaceColumns(scan.filter(), sourceValues);
         Expression translatedFilter = translateFilter();
         keyFilter = Objects.requireNonNullElse(translatedFilter, Literal.FALSE);
@@ -157,12 +172,6 @@ public final class RollupScan implements SourceFactory {
     }
 
     private SourceFactory aggregateFiles(List<ScanSplit> splits) {
-        List<ColumnFilter> filters = new ArrayList<>();
-        for (ColumnFilter filter : runtimeFilters) {
-            if (filter.value() instanceof Column key && sourceValues.get(key) instanceof Column source) {
-                filters.add(new ColumnFilter(source, filter.filter()));
-            }
-        }
         return new AggregatedFiles(
                 layout.createAggregate(outputs, sourceFilter),
                 outputs,
@@ -172,21 +181,14 @@ public final class RollupScan implements SourceFactory {
 
     /** One instance's reader of coveredFiles. */
     private final class GroupReader {
-        private final int[] columnIndexes;
-        private final @Nullable RowFilter filter;
-        private final Projection projection;
+        private final List<Column> filterColumns =
+                Columns.retainColumns(layout.storedColumns(), Expressions.getColumns(keyFilter));
+        private final int[] filterIndexes = Columns.getIndexes(layout.storedColumns(), filterColumns);
+        private final int[] outputIndexes = Columns.getIndexes(layout.storedColumns(), outputs);
+        private final @Nullable RowFilter filter = keyFilter.equals(Literal.TRUE)
+                ? null
+                : ExpressionCompiler.compileFilter(keyFilter, filterColumns, context.evaluationContext());
         private final MemoryReservation reservation = context.createReservation();
-
-        GroupReader() {
-            Set<Column> usedColumns = Expressions.getColumns(keyFilter);
-            usedColumns.addAll(outputs);
-            List<Column> columns = Columns.retainColumns(layout.storedColumns(), usedColumns);
-            columnIndexes = Columns.getIndexes(layout.storedColumns(), columns);
-            filter = keyFilter.equals(Literal.TRUE)
-                    ? null
-                    : ExpressionCompiler.compileFilter(keyFilter, columns, context.evaluationContext());
-            projection = ExpressionCompiler.compileProjection(outputs, columns, context.evaluationContext());
-        }
 
         Source readFiles() {
             return Sources.runOnClose(Sources.concatenateSources(this::openNextFile), reservation::close);
@@ -211,12 +213,25 @@ public final class RollupScan implements SourceFactory {
         }
 
         private Source decodeGroups(ByteBuffer content) {
-            return Sources.applyOperator(
-                    new SupplierSource(() -> content.hasRemaining()
-                            ? RollupRows.decodeBatch(
-                                    content, layout.storedColumns().size(), columnIndexes)
-                            : null),
-                    new ProjectOperator(filter, null, projection));
+            return new SupplierSource(() -> content.hasRemaining()
+                    ? selectGroups(
+                            new RollupRows(content, layout.storedColumns().size()))
+                    : null);
+        }
+
+        /** The groups are sorted by their keys, so a condition often rejects a whole batch, whose states are then not decoded. */
+        private Batch selectGroups(RollupRows groups) {
+            if (filter == null) {
+                return groups.decodeColumns(outputIndexes);
+            }
+            Batch keys = groups.decodeColumns(filterIndexes);
+            int[] rows = new int[keys.rowCount()];
+            int rowCount = filter.filterRows(keys, RowRanges.getSequence(rows.length), rows.length, rows);
+            if (rowCount == 0) {
+                return Batches.EMPTY;
+            }
+            Batch batch = groups.decodeColumns(outputIndexes);
+            return rowCount == rows.length ? batch : batch.gatherRows(rows, rowCount);
         }
     }
 }

@@ -6,6 +6,7 @@ import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.execution.pipeline.WriteSinkFactory;
 import io.nyala.execution.write.WriteContext;
+import io.nyala.function.EvaluationContext;
 import io.nyala.plan.PlanNode;
 import io.nyala.storage.derived.DerivedSet;
 import java.util.List;
@@ -16,6 +17,12 @@ public interface TableAccess {
     /** Called when the scan's pipeline starts, so filters is final. A scan that has no work may never be created. */
     SourceFactory createScan(
             PlanNode.TableScan scan, List<ScanSplit> splits, List<ColumnFilter> filters, OperatorContext context);
+
+    /** Returns the splits whose partition values can pass filters. */
+    static List<ScanSplit> selectSplits(
+            PlanNode.TableScan scan, List<ScanSplit> splits, List<ColumnFilter> filters, EvaluationContext context) {
+        return new ScanProgram(scan, filters).selectSplits(splits, context);
+    }
 
     /** Returns this worker's stored data of a rollup or an index, if it has any. */
     default @Nullable DerivedSet findDerivedSet(ByteString digest) {

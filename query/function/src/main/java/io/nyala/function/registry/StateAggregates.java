@@ -41,11 +41,16 @@ public final class StateAggregates {
     }
 
     /** Returns the index of the first argument that is a state, or -1 unless name is a result of getMergeName. */
-public static int findFirstState(String name) { return name.startsWith(MERGE_PREFIX) ? Integer.parseInt(name, MERGE_PREFIX.length(), name.indexOf(SEPARATOR), 10) : -1; }
+    public static int findFirstState(String name) {
+        return name.startsWith(MERGE_PREFIX)
+                ? Integer.parseInt(name, MERGE_PREFIX.length(), name.indexOf(SEPARATOR), 10)
+                : -1;
+    }
 
-/** Returns the implementation of any aggregate or variant. */
+    /** Returns the implementation of any aggregate or variant. */
     static AggregateFunction createFunction(String name, List<DataType> argumentTypes) {
-        int argumentCount = findFirstState(name); if (argumentCount >= 0) {
+        int argumentCount = findFirstState(name);
+        if (argumentCount >= 0) {
             return new MergeFunction(
                     createFunction(getBaseName(name), argumentTypes.subList(0, argumentCount)), argumentCount);
         }

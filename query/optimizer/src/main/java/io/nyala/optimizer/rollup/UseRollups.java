@@ -1,8 +1,5 @@
 package io.nyala.optimizer.rollup;
 
-import java.util.IdentityHashMap;
-import java.util.function.Supplier;
-
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
@@ -27,8 +24,10 @@ import io.nyala.plan.SystemColumns;
 import io.nyala.plan.rollup.RollupDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Computes aggregates from the rollups of the scanned tables. See docs/rollups.md. */
 public final class UseRollups implements OptimizerRule {
@@ -74,15 +73,17 @@ public final class UseRollups implements OptimizerRule {
 
         candidates.sort(Comparator.comparingDouble(candidate -> -candidate.savedRowCount));
         IdentityHashMap<Rollup, Supplier<String>> reasonsByRollup = new IdentityHashMap<>();
-for (Candidate candidate : candidates) {
+        for (Candidate candidate : candidates) {
             try {
                 return PlanTraversal.replaceInput(
                         results,
                         new RollupMatch(candidate.rollup, candidate.path, state.context())
                                 .rewriteAggregate(grouping, candidate.reductionLog2));
             } catch (MismatchException e) {
-                reasonsByRollup.put(candidate.rollup, e.reason); } }
-reasonsByRollup.forEach(derivedData::recordMismatch);
+                reasonsByRollup.put(candidate.rollup, e.reason);
+            }
+        }
+        reasonsByRollup.forEach(derivedData::recordMismatch);
         Plans.filterList(paths, path -> mayPropose(path.scan)).forEach(path -> proposeRollup(path, grouping));
         return aggregate;
     }

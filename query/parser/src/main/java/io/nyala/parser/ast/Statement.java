@@ -177,7 +177,8 @@ public sealed interface Statement {
     /** @param creation any form of CREATE TABLE, without its ON COMMIT clause */
     record OnCommit(Statement creation, QualifiedName table, CommitAction action) implements Statement {}
 
-    enum CommentTarget { MATERIALIZED_VIEW,
+    enum CommentTarget {
+        MATERIALIZED_VIEW,
         TABLE,
         VIEW,
         COLUMN,
@@ -206,17 +207,22 @@ public sealed interface Statement {
 
     record CreateMaterializedView(CreateTableAs table, String queryText) implements Statement {}
 
-record RefreshMaterializedView(QualifiedName name, boolean hasData) implements Statement {}
+    record RefreshMaterializedView(QualifiedName name, boolean hasData) implements Statement {}
 
-enum ObjectKind {
+    enum ObjectKind {
         TABLE,
-        VIEW, MATERIALIZED_VIEW,
+        VIEW,
+        MATERIALIZED_VIEW,
         SCHEMA,
         INDEX,
-        ROLLUP, ROLE;
+        ROLLUP,
+        ROLE;
 
-/** Returns the keywords. */
-@Override public String toString() { return name().replace('_', ' '); }
+        /** Returns the keywords. */
+        @Override
+        public String toString() {
+            return name().replace('_', ' ');
+        }
     }
 
     record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean isCascade) implements Statement {}

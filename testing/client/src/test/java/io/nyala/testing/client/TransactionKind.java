@@ -63,7 +63,7 @@ enum TransactionKind {
             Sql.AS_OWNER + "CREATE ROLLUP IF NOT EXISTS totals AS SELECT sum(w) FROM @a.t", Change.CreateObject.class),
     DROP_ROLLUP(Sql.AS_OWNER + "DROP ROLLUP @a.counts", Change.DropObject.class),
     MATERIALIZE("CREATE MATERIALIZED VIEW @b.stored AS SELECT w FROM @a.t WITH NO DATA", Change.CreateObject.class),
-UNDROP(Sql.AS_OWNER + "UNDROP TABLE @a.@dropped", Change.UndropTable.class),
+    UNDROP(Sql.AS_OWNER + "UNDROP TABLE @a.@dropped", Change.UndropTable.class),
     REUSE_DROPPED(
             "UNDROP TABLE @a.@dropped; ALTER TABLE @a.@dropped OWNER TO admin; ALTER TABLE @a.@dropped RENAME TO secret;"
                     + " INSERT INTO @a.secret VALUES (42); DROP TABLE @a.secret",

@@ -66,18 +66,27 @@ class ViewDumpTest extends ClientTestBase {
     }
 
     @Test
-void dumpRefreshesMaterializedViewsInOrder() throws Exception {
-execute("CREATE TABLE t AS SELECT 2 AS n", "CREATE MATERIALIZED VIEW z AS SELECT n * 2 AS n FROM t", "CREATE VIEW v AS TABLE z", "CREATE MATERIALIZED VIEW a AS SELECT n + 1 AS n FROM v");
-ProcessResult dump = runClient("", "pg_dump", "--schema=" + schemaName);
-assertThat(dump.exitStatus()).as(dump.output()).isZero();
-execute("DROP SCHEMA " + schemaName + " CASCADE");
-ProcessResult restore = runClient(dump.output() + "\\dm %s.*\n\\d+ %1$s.a\n".formatted(schemaName), "psql", "--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=on");
-assertThat(restore.exitStatus()).as(restore.output()).isZero();
-assertThat(restore.output()).contains("materialized view", "View definition");
-assertThat(query("TABLE a")).containsExactly("5");
-}
+    void dumpRefreshesMaterializedViewsInOrder() throws Exception {
+        execute(
+                "CREATE TABLE t AS SELECT 2 AS n",
+                "CREATE MATERIALIZED VIEW z AS SELECT n * 2 AS n FROM t",
+                "CREATE VIEW v AS TABLE z",
+                "CREATE MATERIALIZED VIEW a AS SELECT n + 1 AS n FROM v");
+        ProcessResult dump = runClient("", "pg_dump", "--schema=" + schemaName);
+        assertThat(dump.exitStatus()).as(dump.output()).isZero();
+        execute("DROP SCHEMA " + schemaName + " CASCADE");
+        ProcessResult restore = runClient(
+                dump.output() + "\\dm %s.*\n\\d+ %1$s.a\n".formatted(schemaName),
+                "psql",
+                "--no-psqlrc",
+                "--quiet",
+                "--set=ON_ERROR_STOP=on");
+        assertThat(restore.exitStatus()).as(restore.output()).isZero();
+        assertThat(restore.output()).contains("materialized view", "View definition");
+        assertThat(query("TABLE a")).containsExactly("5");
+    }
 
-@Test
+    @Test
     void dumpFailsForAViewThatWouldNotRestore() throws Exception {
         execute(
                 "CREATE TABLE t AS SELECT 'a' AS name, now() AS at",

@@ -1,7 +1,5 @@
 package io.nyala.coordinator.statement.definition;
 
-import io.nyala.metadata.object.MaterializedViews;
-
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.security.AccessDependencies;
@@ -14,6 +12,7 @@ import io.nyala.coordinator.system.Comments;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.object.MaterializedViews;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.ViewMetadata;
@@ -67,11 +66,18 @@ public record DropCommand(Statement.Drop drop) implements Command {
             return;
         }
         for (Relation other : listedRelations) {
-            if (MaterializedViews.findQuery(context.getScope().getSnapshot().getObjects(), other) instanceof ViewMetadata view
+            ViewMetadata view =
+                    MaterializedViews.findQuery(context.getScope().getSnapshot().getObjects(), other);
+            if (view != null
                     && view.getDefinition().dependencies().stream()
                             .anyMatch(dependency -> dependency.relationId() == relation.getId())) {
                 // A replaced view can read a materialized view of itself, so dependencies can form a cycle.
-dropRelation(context, other, listedRelations.stream().filter(listed -> listed.getId() != relation.getId()).toList());
+                dropRelation(
+                        context,
+                        other,
+                        listedRelations.stream()
+                                .filter(listed -> listed.getId() != relation.getId())
+                                .toList());
             }
         }
         context.addChange(new Change.DropRelation(relation.getId(), drop.isCascade()));
@@ -126,7 +132,8 @@ dropRelation(context, other, listedRelations.stream().filter(listed -> listed.ge
     }
 
     private NyalaException createAbsenceError(QualifiedName name, SqlState sqlState) {
-        String message = "%s \"%s\" does not exist".formatted(drop.kind().toString().toLowerCase(Locale.ROOT), name);
+        String message =
+                "%s \"%s\" does not exist".formatted(drop.kind().toString().toLowerCase(Locale.ROOT), name);
         return new NyalaException(sqlState, message);
     }
 }

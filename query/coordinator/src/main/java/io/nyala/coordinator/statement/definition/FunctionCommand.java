@@ -1,7 +1,5 @@
 package io.nyala.coordinator.statement.definition;
 
-import io.nyala.metadata.object.MaterializedViews;
-
 import io.nyala.analyzer.Analyzer;
 import io.nyala.analyzer.context.SqlFunction;
 import io.nyala.analyzer.context.ViewBindings;
@@ -23,6 +21,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.authorization.RowPolicy;
 import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.MaterializedViews;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewDefinition;
@@ -167,7 +166,13 @@ public record FunctionCommand(Routine statement) implements Command {
                 idsByName -> idsByName.values().stream().anyMatch(ids -> ids.contains(functionId));
         Predicate<ViewDefinition> isCaller = definition -> hasCall.test(ViewBindings.readFunctionIds(definition));
         return Stream.of(
-                        Stream.concat(snapshot.getRelations().stream(), MaterializedViews.streamQueries(snapshot.getObjects(), id -> snapshot.findRelation(id).orElseThrow())).filter(relation -> relation instanceof ViewMetadata view && isCaller.test(view.getDefinition()))
+                        Stream.concat(
+                                        snapshot.getRelations().stream(),
+                                        MaterializedViews.streamQueries(
+                                                snapshot.getObjects(),
+                                                id -> snapshot.findRelation(id).orElseThrow()))
+                                .filter(relation ->
+                                        relation instanceof ViewMetadata view && isCaller.test(view.getDefinition()))
                                 .map(view -> "view \"" + view.getName() + "\""),
                         RowPolicy.listAllPolicies(snapshot).stream()
                                 .filter(policy -> Stream.of(policy.usingCondition(), policy.checkCondition())

@@ -31,8 +31,9 @@ public record UndropCommand(QualifiedName name) implements Command {
                         .orElse(table.schemaName())
                         .equals(schema.name())) {
                     context.addChange(createChange(catalog, table.header(), schema));
-                    MaterializedViewStatements.checkRestoredTable(context.getScope().getSnapshot(), table.header().id());
-return CommandResult.ofTag("UNDROP TABLE");
+                    MaterializedViewStatements.checkRestoredTable(
+                            context.getScope().getSnapshot(), table.header().id());
+                    return CommandResult.ofTag("UNDROP TABLE");
                 }
             }
         }

@@ -1,7 +1,5 @@
 package io.nyala.coordinator.statement.show;
 
-import io.nyala.metadata.object.MaterializedViews;
-
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
@@ -12,6 +10,7 @@ import io.nyala.coordinator.system.CatalogView;
 import io.nyala.external.table.ExternalDefinition;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.object.MaterializedViews;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewMetadata;
@@ -42,8 +41,12 @@ public record ShowCreateCommand(Statement.ShowCreate show) implements Command {
             case ViewMetadata view ->
                 "CREATE VIEW " + name + " " + formatNames(view.getColumns()) + " AS\n"
                         + CatalogRelation.of(catalog.getSnapshot(), view).formatViewQuery(catalog);
-            case TableMetadata table when MaterializedViews.isMaterialized(table) -> "CREATE MATERIALIZED VIEW " + name + " " + formatNames(table.getColumns()) + formatLayout(table) + " AS\n" + CatalogRelation.of(catalog.getSnapshot(), table).formatViewQuery(catalog);
-case TableMetadata table when table.isExternal() -> formatExternalTable(name, table);
+            case TableMetadata table
+            when MaterializedViews.isMaterialized(table) ->
+                "CREATE MATERIALIZED VIEW " + name + " " + formatNames(table.getColumns()) + formatLayout(table)
+                        + " AS\n"
+                        + CatalogRelation.of(catalog.getSnapshot(), table).formatViewQuery(catalog);
+            case TableMetadata table when table.isExternal() -> formatExternalTable(name, table);
             case TableMetadata table ->
                 "CREATE TABLE " + name + formatColumns(table)
                         + formatLayout(table)
@@ -92,5 +95,8 @@ case TableMetadata table when table.isExternal() -> formatExternalTable(name, ta
                 : "";
     }
 
-private static String formatLayout(TableMetadata table) { return formatClause(" PARTITIONED BY ", table.getPartitionKey()) + formatClause(" SORT BY ", SortOrder.of(table).findColumns(table.getColumns())); }
+    private static String formatLayout(TableMetadata table) {
+        return formatClause(" PARTITIONED BY ", table.getPartitionKey())
+                + formatClause(" SORT BY ", SortOrder.of(table).findColumns(table.getColumns()));
+    }
 }

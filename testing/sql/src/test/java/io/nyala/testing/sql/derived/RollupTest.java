@@ -39,6 +39,22 @@ class RollupTest extends DerivedDataTestBase {
             assertUsesRollup(sql);
             assertThat(readCounter(sql, "rollup files")).as(sql).isPositive();
         }
+        assertThat(readCounter("SELECT sum(price) FROM facts JOIN kinds ON part = factor", "rollup files"))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void filtersEntriesOfManyBatches() throws SQLException {
+        execute(
+                "CREATE TABLE large AS SELECT 'k' || i % 7 AS kind, i % 1009 AS lane, i FROM generate_series(1, 30000) i");
+        execute(
+                "CREATE ROLLUP totals AS SELECT kind, lane, sum(i) FROM large GROUP BY 1, 2; CREATE ROLLUP too_fine AS SELECT DISTINCT i FROM large");
+        assertThat(execute("SELECT coverage, error FROM system.rollups"))
+                .isEqualTo("[[1, null], [0, a file has too many distinct keys]]");
+        for (String condition : List.of("true", "kind = 'k4'", "kind <> 'k0' AND lane > 500")) {
+            assertUsesRollup("SELECT kind, lane % 5, sum(i) FROM large WHERE " + condition + " GROUP BY 1, 2");
+        }
+        checkResult("SELECT i % 3, count(*) FROM large GROUP BY 1");
     }
 
     @Test
