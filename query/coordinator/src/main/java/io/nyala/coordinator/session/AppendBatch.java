@@ -10,6 +10,7 @@ import io.nyala.coordinator.client.InternalChannel;
 import io.nyala.coordinator.transaction.InsertBuffer;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
+import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.runtime.setting.Setting;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,7 @@ final class AppendBatch {
 
     private final SessionServices services;
     private final long creationNanos = System.nanoTime();
+    private final ResourceGroup resourceGroup;
     private final InsertBuffer rows;
     private final List<ClientChannel> channels = new ArrayList<>();
     private final List<Change.RecordSequence> sequenceRecords = new ArrayList<>();
@@ -45,7 +47,8 @@ final class AppendBatch {
     private long byteCount;
 
     /** @param template supplies the table, and none of its rows */
-    AppendBatch(SessionServices services, InsertBuffer template) {
+    AppendBatch(SessionServices services, ResourceGroup resourceGroup, InsertBuffer template) {
+        this.resourceGroup = resourceGroup;
         this.services = services;
         rows = new InsertBuffer(template.getTable(), template.getCommittedSnapshot(), template.getConflictAction());
     }
@@ -82,6 +85,7 @@ final class AppendBatch {
     private OptionalLong tryCommit() {
         try (ProtocolSession client = MaintenanceTransaction.openSession(services, new MemberChannels())) {
             Session session = client.getSession();
+            session.setResourceGroup(resourceGroup);
             session.getSettings().setValue(Setting.LOCK_TIMEOUT, LOCK_TIMEOUT, false);
             session.getCatalogCalls().recordWait(System.nanoTime() - creationNanos);
             session.getTransaction()

@@ -8,6 +8,7 @@ import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.relation.RelationHeader;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.table.PrimaryKey;
+import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.runtime.setting.Setting;
 import java.util.Collection;
 import java.util.HashMap;
@@ -31,21 +32,23 @@ public final class AppendBatcher {
     /** After this time a batch starts beside the running commits, so that a stalled one does not block it. */
     private static final Executor START_TIMER = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
 
-    /** All that the commit of an append verifies. */
+    /** What the members of a batch have in common: all that its commit verifies, and the limits of its queries. */
     private record Target(
             RelationHeader header,
             String schemaName,
             List<Column> columns,
             Extensions extensions,
-            Set<Integer> assignedColumnIds) {
-        static Target of(InsertBuffer buffer) {
+            Set<Integer> assignedColumnIds,
+            ResourceGroup resourceGroup) {
+        static Target of(InsertBuffer buffer, ResourceGroup resourceGroup) {
             TableMetadata table = buffer.getTable();
             return new Target(
                     table.getHeader(),
                     buffer.getCommittedSnapshot().getSchemaName(table),
                     table.getColumns(),
                     table.getExtensions(),
-                    buffer.getAssignedColumnIds());
+                    buffer.getAssignedColumnIds(),
+                    resourceGroup);
         }
     }
 
@@ -67,7 +70,7 @@ public final class AppendBatcher {
             soleCommit.run();
             return;
         }
-        Target target = Target.of(buffer);
+        Target target = Target.of(buffer, context.getSession().getResourceGroup());
         AppendBatch batch = joinBatch(target, context.getSession(), buffer);
         if (batch == null) {
             runCommit(target, soleCommit);
@@ -107,7 +110,9 @@ public final class AppendBatcher {
             queue.runningCount++;
             return null;
         }
-        AppendBatch batch = queue.nextBatch == null ? new AppendBatch(session.getServices(), buffer) : queue.nextBatch;
+        AppendBatch batch = queue.nextBatch == null
+                ? new AppendBatch(session.getServices(), target.resourceGroup, buffer)
+                : queue.nextBatch;
         if (queue.nextBatch == null) {
             queue.nextBatch = batch;
             START_TIMER.execute(() -> startBatch(target, queue, batch));

@@ -93,6 +93,11 @@ public final class Session {
         return resourceGroup;
     }
 
+    /** For an internal session, which begins no statement. */
+    void setResourceGroup(ResourceGroup group) {
+        resourceGroup = group;
+    }
+
     public SessionSettings getSettings() {
         return settings;
     }

@@ -93,6 +93,22 @@ class StreamingAppendTest {
     }
 
     @Test
+    void aBatchHasTheLimitsOfItsMembers() throws Exception {
+        cluster.query(
+                "CREATE TABLE limited (id text PRIMARY KEY); INSERT INTO limited SELECT md5(i::text) FROM generate_series(1, 50000) AS i");
+        cluster.query(
+                "CREATE RESOURCE GROUP small WITH (max_concurrent_queries = 1); ALTER ROLE admin RESOURCE GROUP small");
+        try {
+            runClients((connection, index) -> executeSql(connection, "INSERT INTO limited VALUES ('a" + index + "')"));
+            cluster.query("ALTER RESOURCE GROUP small SET (max_scanned_bytes = '1 kB')");
+            runClients((connection, index) ->
+                    assertFails(connection, "INSERT INTO limited VALUES ('b" + index + "')", "53400"));
+        } finally {
+            cluster.query("ALTER ROLE admin RESOURCE GROUP NONE");
+        }
+    }
+
+    @Test
     void aCancelledInsertLeavesItsBatch() throws Exception {
         cluster.query("CREATE TABLE blocked (id integer PRIMARY KEY)");
         try (Connection holder = cluster.nodes().openConnection(1)) {
