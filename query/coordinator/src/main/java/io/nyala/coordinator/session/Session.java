@@ -39,7 +39,6 @@ public final class Session {
     private final SessionFence fence;
     private final CatalogCalls catalogCalls;
     private final Committer committer;
-    private final Producer producer;
     private final SessionMemory memory;
     private final TemporarySchema temporarySchema;
     private final Cancellation cancellation = new Cancellation();
@@ -68,7 +67,6 @@ public final class Session {
         temporarySchema = new TemporarySchema(services.metadata());
         memory = new SessionMemory(services.memory());
         settings = new SessionSettings(role.name(), role.superuser(), startupSettings);
-        producer = new Producer(settings, roleId);
         fence = new SessionFence(services.metadata(), settings, roleId);
         catalogCalls = new CatalogCalls(
                 services.metadata(),
@@ -162,7 +160,7 @@ public final class Session {
     /** Returns the current transaction, starting an implicit one if there is none. */
     public Transaction getTransaction() {
         if (transaction == null) {
-            transaction = new Transaction(services.metadata(), settings, temporarySchema, producer, statementMicros);
+            transaction = new Transaction(services.metadata(), settings, temporarySchema, new Producer(settings, roleId), statementMicros);
         }
         return transaction;
     }
@@ -177,12 +175,12 @@ public final class Session {
                 context.getTrackedQuery();
             }
             if (current.getLabels().hasPermanentWrite()) {
-                producer.createRecord(services.metadata().getSnapshot()).ifPresent(current.getSequenceRecords()::add);
+                current.getProducer().createRecord(services.metadata().getSnapshot()).ifPresent(current.getSequenceRecords()::add);
             }
             services.appendBatcher().commitTransaction(context, () -> commitAlone(context));
             settings.clearLocalValues();
             if (!current.getSequenceRecords().isEmpty()) {
-                producer.resetSequence();
+                current.getProducer().resetSequence();
             }
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
             NyalaException error = qualifyError(NyalaException.from(e));

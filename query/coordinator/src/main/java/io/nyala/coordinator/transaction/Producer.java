@@ -10,10 +10,40 @@ import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
 import java.util.Optional;
 
-/** A session's settings producer_id and producer_sequence. */
-public record Producer(SessionSettings settings, int sessionRoleId) {
+/** The producer_id and producer_sequence of one transaction. Confined to the session's thread. */
+public final class Producer {
     private static final int MAX_ID_LENGTH = 128;
     private static final long NO_SEQUENCE = -1;
+
+    private final SessionSettings settings;
+    private final int sessionRoleId;
+
+    /** The settings under which the transaction has written, if both were set. Later values do not replace them. */
+    private Optional<Change.RecordSequence> writtenRecord = Optional.empty();
+
+    public Producer(SessionSettings settings, int sessionRoleId) {
+        this.settings = settings;
+        this.sessionRoleId = sessionRoleId;
+    }
+
+    /**
+     * Precedes each statement that writes. Throws if an earlier one had other settings, since a commit is applied or skipped as a
+     * whole.
+     *
+     * @param hasEarlierWrite whether the transaction has a permanent write that is not rolled back
+     */
+    void beginWrite(boolean hasEarlierWrite) {
+        Optional<Change.RecordSequence> current = readSettings().filter(Producer::isComplete);
+        if (!hasEarlierWrite || writtenRecord.isEmpty()) {
+            writtenRecord = current;
+        } else if (current.isPresent() && !current.equals(writtenRecord)) {
+            throw new NyalaException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "this transaction has already written under producer_sequence %d of producer \"%s\""
+                                    .formatted(writtenRecord.get().sequence(), writtenRecord.get().producerId()))
+                    .withHint("Commit before the next number. The statements of one query message or pipeline form one transaction.");
+        }
+    }
 
     /** Whether the commit of the current transaction will be skipped. */
     public boolean isRepeated(MetadataSnapshot snapshot) {
@@ -27,7 +57,7 @@ public record Producer(SessionSettings settings, int sessionRoleId) {
         Optional<Change.RecordSequence> result = findRecord();
         result.ifPresent(record -> {
             snapshot.checkFeature(Feature.STREAMING_APPENDS, "producer_id");
-            if (record.producerId().isEmpty() || record.sequence() == NO_SEQUENCE) {
+            if (!isComplete(record)) {
                 throw new NyalaException(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                                 "a write needs both producer_id and producer_sequence, or neither")
@@ -47,7 +77,15 @@ public record Producer(SessionSettings settings, int sessionRoleId) {
         }
     }
 
+    private static boolean isComplete(Change.RecordSequence record) {
+        return !record.producerId().isEmpty() && record.sequence() != NO_SEQUENCE;
+    }
+
     private Optional<Change.RecordSequence> findRecord() {
+        return writtenRecord.or(this::readSettings);
+    }
+
+    private Optional<Change.RecordSequence> readSettings() {
         String producerId = settings.getValue(Setting.PRODUCER_ID);
         long sequence = settings.getInteger(Setting.PRODUCER_SEQUENCE);
         return producerId.isEmpty() && sequence == NO_SEQUENCE

@@ -73,6 +73,10 @@ public final class Transaction {
         return openWrites;
     }
 
+    public Producer getProducer() {
+        return producer;
+    }
+
     public TransactionLabels getLabels() {
         return labels;
     }
@@ -209,6 +213,7 @@ public final class Transaction {
 
     /** Keeps only as many ids as the query history does. */
     public void recordWriteStatement(String queryId, WriteStatement statement) {
+        producer.beginWrite(labels.hasPermanentWrite());
         labels.beginStatement(statement);
         writeQueryIds.add(queryId);
         if (writeQueryIds.size() > QueryHistory.RECENT_QUERY_COUNT) {
