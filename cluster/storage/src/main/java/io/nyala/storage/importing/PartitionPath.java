@@ -6,6 +6,8 @@ import io.nyala.metadata.column.Column;
 import io.nyala.vector.Values;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
+import java.io.File;
+import java.nio.file.Path;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -60,6 +62,18 @@ public final class PartitionPath {
             startIndex--;
         }
         return String.join("/", segments.subList(startIndex, segments.size()));
+    }
+
+    /** Whether realPath has all column=value directories that enclose path, and further ones. */
+    public static boolean omitsAssignments(Path path, Path realPath, boolean isDirectory) {
+        List<Assignment> written = listEnclosingAssignments(path, isDirectory);
+        List<Assignment> real = listEnclosingAssignments(realPath, isDirectory);
+        return real.size() > written.size() && real.containsAll(written);
+    }
+
+    private static List<Assignment> listEnclosingAssignments(Path path, boolean isDirectory) {
+        Path file = isDirectory ? path.resolve("file") : path;
+        return parseAssignments(extendToTableRoot(file.normalize().toString().replace(File.separatorChar, '/'), "file"));
     }
 
     /** Returns the name of a directory that parseAssignments reads back as assignment. */

@@ -28,9 +28,9 @@ public final class TableFormats {
     private static final String UUID = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
     private static final Pattern UUID_IN_FILE_NAME = Pattern.compile(UUID + "[^/]*$");
 
-    /** Paimon adds a counter to the UUID, and Hudi a counter, a write token and the commit's time. */
+    /** Paimon adds a counter to the UUID, and Hudi an optional counter, a write token and the commit's time. */
     private static final Pattern PAIMON_OR_HUDI_FILE_NAME = Pattern.compile(
-            "(^|/)((data|changelog)-" + UUID + "-\\d+|" + UUID + "-\\d+_\\d+-\\d+-\\d+_\\d{14,17})\\.parquet$");
+            "(^|/)((data|changelog)-" + UUID + "-\\d+|" + UUID + "(-\\d+)?_\\d+-\\d+-\\d+_\\d{14,17})\\.parquet$");
 
     /** The directories of a transactional Hive table. The numbers are write ids, a statement id and a transaction id. */
     private static final Pattern HIVE_DIRECTORY = Pattern.compile(

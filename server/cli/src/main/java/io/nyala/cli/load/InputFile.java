@@ -101,14 +101,7 @@ record InputFile(
     /** Returns the real path if path omits column=value directories of it, as a symbolic link to a partition or "." does. */
     private static Path resolveRoot(Path path) throws IOException {
         Path realPath = path.toRealPath();
-        List<PartitionPath.Assignment> written = listEnclosingAssignments(path);
-        List<PartitionPath.Assignment> real = listEnclosingAssignments(realPath);
-        return real.size() > written.size() && real.containsAll(written) ? realPath : path;
-    }
-
-    private static List<PartitionPath.Assignment> listEnclosingAssignments(Path path) throws IOException {
-        Path file = FileLookups.isDirectory(path) ? path.resolve("file") : path;
-        return PartitionPath.parseAssignments(PartitionPath.extendToTableRoot(formatName(file), "file"));
+        return PartitionPath.omitsAssignments(path, realPath, FileLookups.isDirectory(path)) ? realPath : path;
     }
 
     private static String formatName(Path path) {

@@ -202,6 +202,7 @@ class ForeignTreeTest extends LoadTestBase {
     @CsvSource({
         "bucket-0/data-0d4d6db5-b915-46bd-a18a-2cf223066248-0.parquet,'id,a,b'",
         "0d4d6db5-b915-46bd-a18a-2cf223066248-0_0-27-31_20260101120000123.parquet,'id,a,b'",
+        "0d4d6db5-b915-46bd-a18a-2cf223066248_0-1-0_20260101120000123.parquet,'id,a,b'",
         "renamed.parquet,'id,_SEQUENCE_NUMBER,_VALUE_KIND'"
     })
     void refusesTheDataFilesOfATableWithoutFieldIds(String path, String columnNames) throws Exception {
@@ -249,6 +250,14 @@ class ForeignTreeTest extends LoadTestBase {
         Path partition = writeId(0, "y=2025/m=3/0.parquet", 1).getParent();
         assertLoadSucceeds(Files.createSymbolicLink(getPath(0, linkName), partition), "--create");
         assertThat(query("TABLE t")).containsExactly(expectedRow);
+    }
+
+    @Test
+    void refusesToCreateATableThroughALinkThatOmitsDirectories() throws Exception {
+        Files.createSymbolicLink(getPath(0, "latest"), writeId(0, "y=2025/m=3/0.parquet", 1).getParent());
+        assertFails(formatCreate("latest"), "42809").hasMessageContaining("y=2025/m=3");
+        execute(formatCreate("y=2025/m=3"));
+        assertThat(query("TABLE created")).containsExactly("1|2025|3");
     }
 
     private String formatImport(String path) {
