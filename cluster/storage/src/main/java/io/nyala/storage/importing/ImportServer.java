@@ -148,8 +148,14 @@ public final class ImportServer {
             Path base = importDirectory.toRealPath();
             if (!root.startsWith(base)) {
                 throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "it leads out of the import directory");
-            } else if (request.getIncludesFooters() && PartitionPath.omitsAssignments(Path.of(relativePath), base.relativize(root), FileLookups.isDirectory(root))) {
-                throw new NyalaException(SqlState.WRONG_OBJECT_TYPE, "it is a symbolic link to \"%s\", so the table would lack the columns of those directories".formatted(base.relativize(root))).withHint("Name that path instead.");
+            } else if (request.getIncludesFooters()
+                    && PartitionPath.omitsAssignments(
+                            Path.of(relativePath), base.relativize(root), FileLookups.isDirectory(root))) {
+                throw new NyalaException(
+                                SqlState.WRONG_OBJECT_TYPE,
+                                "it is a symbolic link to \"%s\", so the table would lack the columns of those directories"
+                                        .formatted(base.relativize(root)))
+                        .withHint("Name that path instead.");
             }
 
             Function<Path, String> pathFormatter =

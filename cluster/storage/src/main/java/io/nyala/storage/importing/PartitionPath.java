@@ -7,10 +7,10 @@ import io.nyala.vector.Values;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.io.File;
-import java.nio.file.Path;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -73,7 +73,8 @@ public final class PartitionPath {
 
     private static List<Assignment> listEnclosingAssignments(Path path, boolean isDirectory) {
         Path file = isDirectory ? path.resolve("file") : path;
-        return parseAssignments(extendToTableRoot(file.normalize().toString().replace(File.separatorChar, '/'), "file"));
+        return parseAssignments(
+                extendToTableRoot(file.normalize().toString().replace(File.separatorChar, '/'), "file"));
     }
 
     /** Returns the name of a directory that parseAssignments reads back as assignment. */

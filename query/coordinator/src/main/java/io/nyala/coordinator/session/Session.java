@@ -160,7 +160,8 @@ public final class Session {
     /** Returns the current transaction, starting an implicit one if there is none. */
     public Transaction getTransaction() {
         if (transaction == null) {
-            transaction = new Transaction(services.metadata(), settings, temporarySchema, new Producer(settings, roleId), statementMicros);
+            transaction = new Transaction(
+                    services.metadata(), settings, temporarySchema, new Producer(settings, roleId), statementMicros);
         }
         return transaction;
     }
@@ -175,7 +176,9 @@ public final class Session {
                 context.getTrackedQuery();
             }
             if (current.getLabels().hasPermanentWrite()) {
-                current.getProducer().createRecord(services.metadata().getSnapshot()).ifPresent(current.getSequenceRecords()::add);
+                current.getProducer()
+                        .createRecord(services.metadata().getSnapshot())
+                        .ifPresent(current.getSequenceRecords()::add);
             }
             services.appendBatcher().commitTransaction(context, () -> commitAlone(context));
             settings.clearLocalValues();

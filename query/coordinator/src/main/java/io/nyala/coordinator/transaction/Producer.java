@@ -40,8 +40,11 @@ public final class Producer {
             throw new NyalaException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                             "this transaction has already written under producer_sequence %d of producer \"%s\""
-                                    .formatted(writtenRecord.get().sequence(), writtenRecord.get().producerId()))
-                    .withHint("Commit before the next number. The statements of one query message or pipeline form one transaction.");
+                                    .formatted(
+                                            writtenRecord.get().sequence(),
+                                            writtenRecord.get().producerId()))
+                    .withHint(
+                            "Commit before the next number. The statements of one query message or pipeline form one transaction.");
         }
     }
 

@@ -20,6 +20,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -152,6 +153,9 @@ public final class LoadCommand implements Callable<Integer> {
             if (definition != null) {
                 statement.execute(definition);
             }
+            if (!primaryKey.isEmpty()) {
+                checkPrimaryKey(TargetTable.listKeyNames(statement, sqlName), sqlName);
+            }
             StagedUpsert upsert = isUpsert ? StagedUpsert.prepareStaging(statement, sqlName) : null;
             TargetTable table = new TargetTable(
                     isUpsert ? StagedUpsert.STAGING_NAME : sqlName,
@@ -179,6 +183,25 @@ public final class LoadCommand implements Callable<Integer> {
                     files.size() == 1 ? "file" : "files",
                     sqlName,
                     (System.nanoTime() - startNanos) / 1e9);
+        }
+    }
+
+    /** Under another key than that of --primary-key, a load would admit duplicates, or an upsert would overwrite other rows. */
+    private void checkPrimaryKey(List<String> tableKeyNames, String sqlName) {
+        if (!primaryKey.stream()
+                .map(Names::normalizeName)
+                .collect(Collectors.toSet())
+                .equals(Set.copyOf(tableKeyNames))) {
+            throw new NyalaException(
+                            SqlState.INVALID_COLUMN_REFERENCE,
+                            "--primary-key is (%s), but table %s has %s"
+                                    .formatted(
+                                            String.join(", ", primaryKey),
+                                            sqlName,
+                                            tableKeyNames.isEmpty()
+                                                    ? "none"
+                                                    : "(" + String.join(", ", tableKeyNames) + ")"))
+                    .withHint("Omit the option, or change the key with ALTER TABLE.");
         }
     }
 

@@ -4,10 +4,8 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.column.Column;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,14 +16,7 @@ record StagedUpsert(String sqlName, List<String> keyNames) {
 
     /** Creates the table STAGING_NAME. Throws if the table sqlName has no primary key. */
     static StagedUpsert prepareStaging(Statement statement, String sqlName) throws SQLException {
-        List<String> keyNames = new ArrayList<>();
-        try (ResultSet rows = statement.executeQuery(
-                "SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) WHERE conrelid = %s::regclass"
-                        .formatted(SqlQuoting.quoteLiteral(sqlName)))) {
-            while (rows.next()) {
-                keyNames.add(rows.getString(1));
-            }
-        }
+        List<String> keyNames = TargetTable.listKeyNames(statement, sqlName);
         if (keyNames.isEmpty()) {
             throw new NyalaException(
                             SqlState.INVALID_COLUMN_REFERENCE,

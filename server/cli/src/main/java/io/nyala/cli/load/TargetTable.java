@@ -1,6 +1,7 @@
 package io.nyala.cli.load;
 
 import io.nyala.analyzer.Analyzer;
+import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.column.Column;
 import io.nyala.parser.SqlParser;
 import io.nyala.storage.importing.ColumnCoverage;
@@ -53,6 +54,19 @@ record TargetTable(
             }
         }
         return columns;
+    }
+
+    /** Returns the columns of the primary key, in any order. */
+    static List<String> listKeyNames(Statement statement, String sqlName) throws SQLException {
+        List<String> keyNames = new ArrayList<>();
+        try (ResultSet rows = statement.executeQuery(
+                "SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) WHERE conrelid = %s::regclass"
+                        .formatted(SqlQuoting.quoteLiteral(sqlName)))) {
+            while (rows.next()) {
+                keyNames.add(rows.getString(1));
+            }
+        }
+        return keyNames;
     }
 
     /** Returns the nullable String, in the server's notation, that the directories of file give to each column. */

@@ -254,7 +254,8 @@ class ForeignTreeTest extends LoadTestBase {
 
     @Test
     void refusesToCreateATableThroughALinkThatOmitsDirectories() throws Exception {
-        Files.createSymbolicLink(getPath(0, "latest"), writeId(0, "y=2025/m=3/0.parquet", 1).getParent());
+        Files.createSymbolicLink(
+                getPath(0, "latest"), writeId(0, "y=2025/m=3/0.parquet", 1).getParent());
         assertFails(formatCreate("latest"), "42809").hasMessageContaining("y=2025/m=3");
         execute(formatCreate("y=2025/m=3"));
         assertThat(query("TABLE created")).containsExactly("1|2025|3");

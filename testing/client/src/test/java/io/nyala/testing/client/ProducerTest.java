@@ -17,14 +17,18 @@ class ProducerTest extends ClientTestBase {
     void writesUnderTwoSequencesAreRefused() throws SQLException {
         assertFails(formatWrite(1) + formatWrite(2), "55000").hasMessageContaining("producer_sequence 1");
         assertFails(formatWrite(2) + formatWrite(1), "55000");
-        assertFails("SET producer_id = 'other';" + formatWrite(1) + "SET producer_id = '" + schemaName + "';" + formatWrite(1), "55000");
+        assertFails(
+                "SET producer_id = 'other';" + formatWrite(1) + "SET producer_id = '" + schemaName + "';"
+                        + formatWrite(1),
+                "55000");
         assertThat(query("TABLE t")).containsExactly("1");
     }
 
     @Test
     void settingsAfterTheLastWriteDoNotReplaceItsSequence() throws SQLException {
         execute(formatWrite(2) + "SET producer_sequence = 1");
-        String write = "SET producer_id = '" + schemaName + "';" + formatWrite(3) + "RESET producer_id; RESET producer_sequence";
+        String write = "SET producer_id = '" + schemaName + "';" + formatWrite(3)
+                + "RESET producer_id; RESET producer_sequence";
         execute(write, write);
         assertThat(query("TABLE t")).containsExactlyInAnyOrder("1", "2", "3");
     }

@@ -149,11 +149,11 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
                     || (interval.months() == 0
                             && interval.days() == 0
                             && interval.micros() < TimeUnit.HOURS.toMicros(1))
-                    || intervalText.strip().matches("[0-9.+]+")) {
-                // A number without a unit would be read as seconds.
+                    || intervalText.matches("(?is)[@0-9.+\\s]+|[^p]*\\d\\s*m\\s*")) {
+                // A number without a unit would be read as seconds, and m as minutes where months may be meant.
                 throw new NyalaException(
                         SqlState.INVALID_PARAMETER_VALUE,
-                        "retention must be an interval of at least one hour, with its unit, such as '400 days'");
+                        "retention must be an interval of at least one hour, with its unit spelled out, such as '400 days'");
             }
             String text = TextFormat.formatValue(
                     DataType.INTERVAL, interval, context.getScope().evaluationContext());
