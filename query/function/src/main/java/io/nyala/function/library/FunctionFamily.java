@@ -103,7 +103,7 @@ public enum FunctionFamily {
     SESSION("Session and catalog", """
             version current_database current_catalog current_schema current_schemas current_user current_role user \
             session_user pg_backend_pid metadata_version current_setting set_config cancel_query has_load_label \
-                    producer_sequence \
+            producer_sequence \
             format_type to_regclass to_regtype to_regnamespace pg_get_userbyid pg_table_is_visible pg_type_is_visible \
             pg_get_viewdef pg_table_size pg_relation_size pg_total_relation_size pg_database_size has_table_privilege \
             has_any_column_privilege has_schema_privilege has_database_privilege has_column_privilege pg_has_role \
