@@ -68,7 +68,12 @@ final class FactPath {
                 .rewriteExpressions(this::inlineExpression);
     }
 
-    /** Returns the inlined conjuncts of the scan's filter. */
+    /** Whether the scan reads rows that the aggregate's expressions may not see. */
+boolean hidesRows() {
+return operators.stream().anyMatch(node -> node instanceof PlanNode.SecurityBarrier barrier && barrier.hidesRows());
+}
+
+/** Returns the inlined conjuncts of the scan's filter. */
     List<Expression> listScanConjuncts() {
         return Plans.mapList(
                 Expressions.splitConjuncts(scan.filter()),

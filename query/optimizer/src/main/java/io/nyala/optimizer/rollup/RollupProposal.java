@@ -1,5 +1,8 @@
 package io.nyala.optimizer.rollup;
 
+import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.plan.rollup.TimeBucket;
+import java.util.stream.Stream;
 import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
@@ -69,7 +72,25 @@ final class RollupProposal {
         return RollupDefinitions.createDefinition(path.scan, List.copyOf(conjuncts), keys, measures, true, context);
     }
 
-    private static boolean isFlagTest(Expression expression) {
+    /**
+ * Whether definition may be built from rows that its proposer cannot read. With any expression of the proposer's choice, one
+ * such row could decide whether the build fails or exceeds a size limit.
+ */
+static boolean isLeakproof(RollupDefinition definition) {
+return Stream.concat(definition.keys().stream(), definition.measures().stream().flatMap(measure -> measure.listExpressions().stream()))
+.allMatch(RollupProposal::isLeakproof);
+}
+
+private static boolean isLeakproof(Expression expression) {
+TimeBucket bucket = TimeBucket.findGranularity(expression);
+return bucket != null ? bucket.operand() instanceof Column : switch (expression) {
+case Column _, Literal _ -> true;
+case Expression.Cast cast -> cast.operand() instanceof Column && !FunctionRegistry.canFail(cast);
+default -> false;
+};
+}
+
+private static boolean isFlagTest(Expression expression) {
         return expression instanceof Column
                 || ((expression instanceof Expression.Not || expression instanceof Expression.IsNull)
                         && isFlagTest(expression.getChildren().getFirst()));
