@@ -1,5 +1,8 @@
 package io.nyala.analyzer;
 
+import io.nyala.plan.PlanNode.SecurityBarrier;
+import io.nyala.metadata.table.PrimaryKey;
+import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.analyzer.query.PolicyPlanner;
 import io.nyala.analyzer.query.PolicyPlanner.RowCheck;
 import io.nyala.analyzer.query.RelationPrivileges;
@@ -41,14 +44,16 @@ final class TargetAccess {
 
     /** Returns the rows of scan that the statement sees. MERGE instead fails at a visible row that it may not change. */
     PlanNode filterTarget(PlanNode scan) {
+trackReads(scan.getOutputColumns());
+if (statement.upsert() != null) {
+return ColumnGrant.canReadAllValues(scope.state().getContext().snapshot(), scope.getRoleId(), table, PrimaryKey.of(table).columnIds())
+? scan : new SecurityBarrier(scan, table.getName(), SecurityBarrier.Pruning.DEFERRED, false);
+}
         List<Privilege> commands = new ArrayList<>();
         if (!statement.isMerge()) {
             commands.add(getPrivilege(statement.actions().getFirst()));
         }
-        if (appliesSelectPolicies && statement.upsert() == null) {
-            commands.add(Privilege.SELECT);
-        }
-        trackReads(scan.getOutputColumns());
+        if (appliesSelectPolicies) { commands.add(Privilege.SELECT); }
         return policies.filterRows(scan, commands);
     }
 

@@ -1,5 +1,7 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.plan.PlanNode.SecurityBarrier;
+import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.analyzer.query.TableScans;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.execution.write.TableWrites;
@@ -82,8 +84,7 @@ record KeyQueries(StatementContext context, SnapshotScope scope, TableMetadata t
 
     /** Returns the text of an error about values, which is empty unless the role may read them. */
     String describeKey(List<Object> values, String predicate) {
-        if (scope.catalog().isRestrictedByPolicies(table)
-                || !scope.getSnapshot().hasPrivilege(scope.catalog().getRole().id(), table.getId(), Privilege.SELECT)) {
+        if (!canReadKeys()) {
             return "";
         }
         List<Column> columns = key.listColumns(table);
@@ -99,15 +100,18 @@ record KeyQueries(StatementContext context, SnapshotScope scope, TableMetadata t
 
     private Keys scanKeys(List<DataFile> files) {
         PlanNode.TableScan scan = TableScans.createScanWithRowIds(table, scope.columnAllocator());
-        return new Keys(
-                files.size() == table.getStatistics().fileCount()
+        PlanNode rows = files.size() == table.getStatistics().fileCount()
                         ? scan
                         : TableScans.selectFiles(
                                 scan,
                                 scan.outputs().get(table.getColumns().size()),
-                                Plans.mapList(files, DataFile::fileId)),
-                key.selectValues(table, scan.outputs()));
-    }
+                                Plans.mapList(files, DataFile::fileId));
+// What the scan skips shows the bounds of the keys, and so the values of some.
+return new Keys(canReadKeys() ? rows : new SecurityBarrier(rows, table.getName(), SecurityBarrier.Pruning.DEFERRED, false), key.selectValues(table, scan.outputs())); }
+
+private boolean canReadKeys() {
+return ColumnGrant.canReadAllValues(scope.getSnapshot(), scope.catalog().getRole().id(), table, key.columnIds());
+}
 
     private static PlanNode selectMatches(Keys keys, Keys searchedKeys) {
         return Plans.createJoin(
