@@ -256,7 +256,7 @@ public final class PlanRunner implements SourceQuery.Runner {
             if (e.hasKind(ErrorKind.CORRUPTION)) {
                 checkVersionsAreRetained(plan);
             }
-            throw BarrierErrors.redactError(e, plan.analyzedRoot());
+            throw BarrierErrors.redactError(e, plan);
         }
     }
 
