@@ -1,8 +1,5 @@
 package io.nyala.analyzer;
 
-import io.nyala.plan.PlanNode.SecurityBarrier;
-import io.nyala.metadata.table.PrimaryKey;
-import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.analyzer.query.PolicyPlanner;
 import io.nyala.analyzer.query.PolicyPlanner.RowCheck;
 import io.nyala.analyzer.query.RelationPrivileges;
@@ -10,10 +7,13 @@ import io.nyala.analyzer.scope.Scope;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.parser.ast.RowAction;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -44,16 +44,23 @@ final class TargetAccess {
 
     /** Returns the rows of scan that the statement sees. MERGE instead fails at a visible row that it may not change. */
     PlanNode filterTarget(PlanNode scan) {
-trackReads(scan.getOutputColumns());
-if (statement.upsert() != null) {
-return ColumnGrant.canReadAllValues(scope.state().getContext().snapshot(), scope.getRoleId(), table, PrimaryKey.of(table).columnIds())
-? scan : new SecurityBarrier(scan, table.getName(), SecurityBarrier.Pruning.DEFERRED, false);
-}
+        trackReads(scan.getOutputColumns());
+        if (statement.upsert() != null) {
+            return ColumnGrant.canReadAllValues(
+                            scope.state().getContext().snapshot(),
+                            scope.getRoleId(),
+                            table,
+                            PrimaryKey.of(table).columnIds())
+                    ? scan
+                    : new SecurityBarrier(scan, table.getName(), SecurityBarrier.Pruning.DEFERRED, false);
+        }
         List<Privilege> commands = new ArrayList<>();
         if (!statement.isMerge()) {
             commands.add(getPrivilege(statement.actions().getFirst()));
         }
-        if (appliesSelectPolicies) { commands.add(Privilege.SELECT); }
+        if (appliesSelectPolicies) {
+            commands.add(Privilege.SELECT);
+        }
         return policies.filterRows(scan, commands);
     }
 

@@ -2,12 +2,12 @@ package io.nyala.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.plan.PlanTraversal;
-import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanNode.SecurityBarrier.Pruning;
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.SecurityBarrier.Pruning;
+import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -38,24 +38,26 @@ class RollupProposalTest {
     }
 
     /** The build reads hidden rows, and the time of later queries shows whether it has succeeded. */
-@Test
-void proposesNoExpressionOverHiddenRows() {
-for (String sql : List.of(
-"SELECT max(1 / (weight - 7)) FROM shipments GROUP BY status",
-"SELECT count(*) FILTER (WHERE id = 7) FROM shipments GROUP BY status",
-"SELECT count(*) FROM shipments GROUP BY CASE WHEN status = 1 THEN depot_id END")) {
-assertThat(listProposals(sql, Pruning.UNRESTRICTED)).as(sql).hasSize(1);
-assertThat(listProposals(sql, Pruning.DEFERRED)).as(sql).isEmpty();
-}
-assertThat(listProposals("SELECT count(*), avg(weight), max(id) FROM shipments GROUP BY status", Pruning.DEFERRED)).hasSize(1);
-}
+    @Test
+    void proposesNoExpressionOverHiddenRows() {
+        for (String sql : List.of(
+                "SELECT max(1 / (weight - 7)) FROM shipments GROUP BY status",
+                "SELECT count(*) FILTER (WHERE id = 7) FROM shipments GROUP BY status",
+                "SELECT count(*) FROM shipments GROUP BY CASE WHEN status = 1 THEN depot_id END")) {
+            assertThat(listProposals(sql, Pruning.UNRESTRICTED)).as(sql).hasSize(1);
+            assertThat(listProposals(sql, Pruning.DEFERRED)).as(sql).isEmpty();
+        }
+        assertThat(listProposals(
+                        "SELECT count(*), avg(weight), max(id) FROM shipments GROUP BY status", Pruning.DEFERRED))
+                .hasSize(1);
+    }
 
-private static List<Rollup> listProposals(String sql) {
-return listProposals(sql, null);
-}
+    private static List<Rollup> listProposals(String sql) {
+        return listProposals(sql, null);
+    }
 
-/** @param pruning that of a security barrier above each scan, or null for no barrier */
-private static List<Rollup> listProposals(String sql, Pruning pruning) {
+    /** @param pruning that of a security barrier above each scan, or null for no barrier */
+    private static List<Rollup> listProposals(String sql, Pruning pruning) {
         List<Rollup> proposals = new ArrayList<>();
         DerivedData derivedData = new DerivedData() {
             @Override
@@ -77,7 +79,11 @@ private static List<Rollup> listProposals(String sql, Pruning pruning) {
         AnalyzedQuery query = PlannerFixture.analyzeQuery(sql, allocator);
         PlanningContext base = PlannerFixture.createContext(allocator, 4, Set.of());
         QueryPlanner.planQuery(
-                PlanTraversal.rewriteBottomUp(query.root(), node -> pruning != null && node instanceof PlanNode.TableScan ? new PlanNode.SecurityBarrier(node, "v", pruning, false) : node),
+                PlanTraversal.rewriteBottomUp(
+                        query.root(),
+                        node -> pruning != null && node instanceof PlanNode.TableScan
+                                ? new PlanNode.SecurityBarrier(node, "v", pruning, false)
+                                : node),
                 query.getResultColumns(),
                 new PlanningContext(
                         base.snapshot(),

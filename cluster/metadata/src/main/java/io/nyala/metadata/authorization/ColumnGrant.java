@@ -59,12 +59,15 @@ public record ColumnGrant(int columnId, Grant grant) {
     }
 
     /** Whether roleId may read columnIds in every row of relation. */
-public static boolean canReadAllValues(MetadataSnapshot snapshot, int roleId, Relation relation, Collection<Integer> columnIds) {
-return !RowSecurity.restrictsRole(snapshot, roleId, relation) && (snapshot.hasPrivilege(roleId, relation.getId(), Privilege.SELECT)
-|| findGrantedColumnIds(snapshot, roleId, relation, Privilege.SELECT).containsAll(columnIds));
-}
+    public static boolean canReadAllValues(
+            MetadataSnapshot snapshot, int roleId, Relation relation, Collection<Integer> columnIds) {
+        return !RowSecurity.restrictsRole(snapshot, roleId, relation)
+                && (snapshot.hasPrivilege(roleId, relation.getId(), Privilege.SELECT)
+                        || findGrantedColumnIds(snapshot, roleId, relation, Privilege.SELECT)
+                                .containsAll(columnIds));
+    }
 
-/** Whether roleId has privilege on relation, or on at least one of its columns. */
+    /** Whether roleId has privilege on relation, or on at least one of its columns. */
     public static boolean hasAnyColumnPrivilege(
             MetadataSnapshot snapshot, int roleId, Relation relation, Privilege privilege) {
         return snapshot.hasPrivilege(roleId, relation.getId(), privilege)

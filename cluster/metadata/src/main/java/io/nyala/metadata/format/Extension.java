@@ -33,6 +33,8 @@ public enum Extension implements Tagged {
     CLUSTER_QUERY_HISTORY_WATERMARKS(50),
     /** The id of the role's resource group. An id that names no group stands for none. */
     ROLE_RESOURCE_GROUP(51),
+    /** Like ROLE_RESOURCE_GROUP: the group of the role's creator, unless that was a superuser. */
+    ROLE_CREATOR_RESOURCE_GROUP(52),
 
     /** The number of transactions that read the table's rows and renamed it, or renamed or dropped one of its columns. */
     TABLE_MIGRATION_COUNT(21),

@@ -1,7 +1,5 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.plan.PlanNode.SecurityBarrier;
-import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.analyzer.query.TableScans;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.execution.write.TableWrites;
@@ -9,7 +7,7 @@ import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expressions;
 import io.nyala.function.text.TextFormat;
-import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.relation.TableMetadata;
@@ -18,6 +16,7 @@ import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
@@ -101,17 +100,21 @@ record KeyQueries(StatementContext context, SnapshotScope scope, TableMetadata t
     private Keys scanKeys(List<DataFile> files) {
         PlanNode.TableScan scan = TableScans.createScanWithRowIds(table, scope.columnAllocator());
         PlanNode rows = files.size() == table.getStatistics().fileCount()
-                        ? scan
-                        : TableScans.selectFiles(
-                                scan,
-                                scan.outputs().get(table.getColumns().size()),
-                                Plans.mapList(files, DataFile::fileId));
-// What the scan skips shows the bounds of the keys, and so the values of some.
-return new Keys(canReadKeys() ? rows : new SecurityBarrier(rows, table.getName(), SecurityBarrier.Pruning.DEFERRED, false), key.selectValues(table, scan.outputs())); }
+                ? scan
+                : TableScans.selectFiles(
+                        scan, scan.outputs().get(table.getColumns().size()), Plans.mapList(files, DataFile::fileId));
+        // What the scan skips shows the bounds of the keys, and so the values of some.
+        return new Keys(
+                canReadKeys()
+                        ? rows
+                        : new SecurityBarrier(rows, table.getName(), SecurityBarrier.Pruning.DEFERRED, false),
+                key.selectValues(table, scan.outputs()));
+    }
 
-private boolean canReadKeys() {
-return ColumnGrant.canReadAllValues(scope.getSnapshot(), scope.catalog().getRole().id(), table, key.columnIds());
-}
+    private boolean canReadKeys() {
+        return ColumnGrant.canReadAllValues(
+                scope.getSnapshot(), scope.catalog().getRole().id(), table, key.columnIds());
+    }
 
     private static PlanNode selectMatches(Keys keys, Keys searchedKeys) {
         return Plans.createJoin(

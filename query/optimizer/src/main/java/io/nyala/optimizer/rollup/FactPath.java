@@ -69,11 +69,12 @@ final class FactPath {
     }
 
     /** Whether the scan reads rows that the aggregate's expressions may not see. */
-boolean hidesRows() {
-return operators.stream().anyMatch(node -> node instanceof PlanNode.SecurityBarrier barrier && barrier.hidesRows());
-}
+    boolean hidesRows() {
+        return operators.stream()
+                .anyMatch(node -> node instanceof PlanNode.SecurityBarrier barrier && barrier.hidesRows());
+    }
 
-/** Returns the inlined conjuncts of the scan's filter. */
+    /** Returns the inlined conjuncts of the scan's filter. */
     List<Expression> listScanConjuncts() {
         return Plans.mapList(
                 Expressions.splitConjuncts(scan.filter()),

@@ -1,8 +1,5 @@
 package io.nyala.optimizer.rollup;
 
-import io.nyala.function.registry.FunctionRegistry;
-import io.nyala.plan.rollup.TimeBucket;
-import java.util.stream.Stream;
 import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
@@ -10,6 +7,7 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.Plans;
@@ -20,6 +18,7 @@ import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.rollup.RollupDefinition;
 import io.nyala.plan.rollup.RollupDefinition.Measure;
+import io.nyala.plan.rollup.TimeBucket;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.util.Comparator;
@@ -27,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Derives the automatic rollup for an aggregate. Queries that differ only in the constants of their conditions get the same one. */
 final class RollupProposal {
@@ -73,24 +73,28 @@ final class RollupProposal {
     }
 
     /**
- * Whether definition may be built from rows that its proposer cannot read. With any expression of the proposer's choice, one
- * such row could decide whether the build fails or exceeds a size limit.
- */
-static boolean isLeakproof(RollupDefinition definition) {
-return Stream.concat(definition.keys().stream(), definition.measures().stream().flatMap(measure -> measure.listExpressions().stream()))
-.allMatch(RollupProposal::isLeakproof);
-}
+     * Whether definition may be built from rows that its proposer cannot read. With any expression of the proposer's choice, one
+     * such row could decide whether the build fails or exceeds a size limit.
+     */
+    static boolean isLeakproof(RollupDefinition definition) {
+        return Stream.concat(
+                        definition.keys().stream(),
+                        definition.measures().stream().flatMap(measure -> measure.listExpressions().stream()))
+                .allMatch(RollupProposal::isLeakproof);
+    }
 
-private static boolean isLeakproof(Expression expression) {
-TimeBucket bucket = TimeBucket.findGranularity(expression);
-return bucket != null ? bucket.operand() instanceof Column : switch (expression) {
-case Column _, Literal _ -> true;
-case Expression.Cast cast -> cast.operand() instanceof Column && !FunctionRegistry.canFail(cast);
-default -> false;
-};
-}
+    private static boolean isLeakproof(Expression expression) {
+        TimeBucket bucket = TimeBucket.findGranularity(expression);
+        return bucket != null
+                ? bucket.operand() instanceof Column
+                : switch (expression) {
+                    case Column _, Literal _ -> true;
+                    case Expression.Cast cast -> cast.operand() instanceof Column && !FunctionRegistry.canFail(cast);
+                    default -> false;
+                };
+    }
 
-private static boolean isFlagTest(Expression expression) {
+    private static boolean isFlagTest(Expression expression) {
         return expression instanceof Column
                 || ((expression instanceof Expression.Not || expression instanceof Expression.IsNull)
                         && isFlagTest(expression.getChildren().getFirst()));

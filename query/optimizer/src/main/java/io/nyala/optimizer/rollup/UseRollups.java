@@ -90,7 +90,9 @@ public final class UseRollups implements OptimizerRule {
 
     private void proposeRollup(FactPath path, Grouping grouping) {
         RollupDefinition definition = new RollupProposal(path, state.context()).createDefinition(grouping);
-        if ((!path.hidesRows() || RollupProposal.isLeakproof(definition)) && estimateReduction(definition, path.scan, state.pruner().pruneScan(path.scan)) >= MIN_PROPOSED_REDUCTION) {
+        if ((!path.hidesRows() || RollupProposal.isLeakproof(definition))
+                && estimateReduction(definition, path.scan, state.pruner().pruneScan(path.scan))
+                        >= MIN_PROPOSED_REDUCTION) {
             Rollup rollup = new Rollup("", definition);
             try {
                 new RollupMatch(rollup, path, state.context()).rewriteAggregate(grouping, 0);

@@ -26,6 +26,7 @@ import io.nyala.runtime.cache.CorrectionCache;
 import io.nyala.runtime.history.TrackedQuery;
 import io.nyala.runtime.lease.LeaseClient;
 import io.nyala.runtime.lease.LeaseServer;
+import io.nyala.runtime.setting.GroupOption;
 import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.runtime.spool.SpoolDirectory;
 import io.nyala.storage.FileWriteAccess;
@@ -113,16 +114,19 @@ public final class QueryRunner {
     /** Blocks until one attempt has succeeded as a whole, or throws NyalaException. query receives the statistics. */
     public QueryResult runQuery(QueryRequest request, TrackedQuery query) {
         query.recordProgress(request.query().plan(), null);
+        // The current snapshot has the current limits.
+        int roleId = query.getInfo().getRoleId();
+        long spoolLimitBytes =
+                ResourceGroup.resolveForRole(metadata.getSnapshot(), roleId).getLimit(GroupOption.MAX_TEMPORARY_BYTES);
         QueryThread thread = new QueryThread(query);
         QueryEnvironment environment = new QueryEnvironment(
                 query.getQueryId(),
                 thread,
                 ThreadLocalRandom.current(),
-                spools::createSpool,
+                () -> spools.createSpool(spoolLimitBytes),
                 metadata::abortWrite,
                 query.getSuspectNames());
-        // The current snapshot has the current limits.
-        int roleId = query.getInfo().getRoleId();
+
         Role role = metadata.getSnapshot()
                 .findRole(roleId)
                 .or(() -> request.snapshot().findRole(roleId))

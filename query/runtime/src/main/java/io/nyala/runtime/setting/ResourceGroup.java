@@ -45,11 +45,13 @@ public record ResourceGroup(int id, String name, Map<String, Long> valuesByOptio
 
     /** Returns the group that ALTER ROLE has assigned to role itself. */
     public static Optional<ResourceGroup> findAssigned(MetadataSnapshot snapshot, Role role) {
-        ByteString bytes = role.extensions().getValue(Extension.ROLE_RESOURCE_GROUP);
-        return bytes.isEmpty() ? Optional.empty() : findById(snapshot, new BinaryReader(bytes).readInt());
+        return findStored(snapshot, role, Extension.ROLE_RESOURCE_GROUP);
     }
 
-    /** Returns the group of roleId, or else of its nearest membership that has one. Of equally near groups the oldest applies. */
+    /**
+     * Returns the group of roleId, or else of its nearest membership that has one, or else of its creator. Of equally near groups the
+     * oldest applies.
+     */
     public static ResourceGroup resolveForRole(MetadataSnapshot snapshot, int roleId) {
         if (snapshot.getObjects().getObjectsById().isEmpty()) {
             return NONE;
@@ -69,7 +71,9 @@ public record ResourceGroup(int id, String name, Map<String, Long> valuesByOptio
                     .flatMap(parentId -> snapshot.findRole(parentId).stream())
                     .toList();
         }
-        return NONE;
+        return snapshot.findRole(roleId)
+                .flatMap(role -> findStored(snapshot, role, Extension.ROLE_CREATOR_RESOURCE_GROUP))
+                .orElse(NONE);
     }
 
     public boolean isNone() {
@@ -118,10 +122,14 @@ public record ResourceGroup(int id, String name, Map<String, Long> valuesByOptio
         return new ResourceGroup(id, name, newValues);
     }
 
+    /** Also removes the group of the role's creator. */
     public Role assignToRole(Role role) {
-        ByteString bytes =
-                isNone() ? ByteString.EMPTY : new BinaryWriter().writeFields(id).toBytes();
-        return role.withExtensions(role.extensions().withValue(Extension.ROLE_RESOURCE_GROUP, bytes));
+        return storeInRole(NONE.storeAsCreatorGroup(role), Extension.ROLE_RESOURCE_GROUP);
+    }
+
+    /** Keeps a member with CREATEROLE from avoiding this group's limits through newRole. */
+    public Role storeAsCreatorGroup(Role newRole) {
+        return storeInRole(newRole, Extension.ROLE_CREATOR_RESOURCE_GROUP);
     }
 
     public CatalogObject encodeObject() {
@@ -130,6 +138,17 @@ public record ResourceGroup(int id, String name, Map<String, Long> valuesByOptio
                 .toBytes();
         return new CatalogObject(
                 id, ObjectKind.RESOURCE_GROUP, CLUSTER_PARENT_ID, name, Role.ADMINISTRATOR_ID, List.of(), definition);
+    }
+
+    private Role storeInRole(Role role, Extension extension) {
+        ByteString bytes =
+                isNone() ? ByteString.EMPTY : new BinaryWriter().writeFields(id).toBytes();
+        return role.withExtensions(role.extensions().withValue(extension, bytes));
+    }
+
+    private static Optional<ResourceGroup> findStored(MetadataSnapshot snapshot, Role role, Extension extension) {
+        ByteString bytes = role.extensions().getValue(extension);
+        return bytes.isEmpty() ? Optional.empty() : findById(snapshot, new BinaryReader(bytes).readInt());
     }
 
     private static ResourceGroup decodeObject(CatalogObject object) {

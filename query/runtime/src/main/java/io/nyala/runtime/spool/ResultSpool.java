@@ -28,6 +28,7 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
     private static final long MAX_MEMORY_BYTES = 16 << 20;
 
     private static final long MAX_UNWRITTEN_BYTES = 1 << 20;
+    private static final String SIZE_HINT = "Add a LIMIT, or store the result with CREATE TABLE AS.";
     private static final CompletableFuture<Void> WRITABLE = CompletableFuture.completedFuture(null);
 
     /** @param unwrittenBytes null once they are in the file, from when on checksum is valid */
@@ -37,6 +38,7 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
     private final SpoolDirectory directory;
     private final Executor writeExecutor;
     private final SpoolFile file;
+    private final long groupLimitBytes;
 
     @GuardedBy("this")
     private final List<Batch> memoryBatches = new ArrayList<>();
@@ -62,7 +64,8 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
     @GuardedBy("this")
     private boolean isClosed;
 
-    ResultSpool(SpoolDirectory directory, Executor writeExecutor) {
+    ResultSpool(SpoolDirectory directory, Executor writeExecutor, long groupLimitBytes) {
+        this.groupLimitBytes = groupLimitBytes;
         this.writeExecutor = writeExecutor;
         this.file = directory.createFile();
         this.directory = directory;
@@ -175,7 +178,13 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
             throw new NyalaException(
                             SqlState.PROGRAM_LIMIT_EXCEEDED,
                             "the result exceeds the limit of %d GiB".formatted(MAX_RESULT_BYTES >> 30))
-                    .withHint("Add a LIMIT, or store the result with CREATE TABLE AS.");
+                    .withHint(SIZE_HINT);
+        } else if (fileBytes + bytes.size() > groupLimitBytes) {
+            throw new NyalaException(
+                            SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+                            "the result exceeds max_temporary_bytes of the query's resource group, %d MB"
+                                    .formatted(groupLimitBytes >> 20))
+                    .withHint(SIZE_HINT);
         }
         file.reserveLength(fileBytes + bytes.size());
         extents.add(new Extent(fileBytes, bytes.size(), 0, bytes));

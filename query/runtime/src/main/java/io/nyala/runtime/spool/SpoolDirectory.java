@@ -39,7 +39,12 @@ public final class SpoolDirectory {
     }
 
     public ResultSpool createSpool() {
-        return new ResultSpool(this, writeExecutor);
+        return createSpool(Long.MAX_VALUE);
+    }
+
+    /** @param groupLimitBytes max_temporary_bytes of the query's resource group */
+    public ResultSpool createSpool(long groupLimitBytes) {
+        return new ResultSpool(this, writeExecutor, groupLimitBytes);
     }
 
     /** Does no I/O. */

@@ -39,7 +39,7 @@ class SpoolCorruptionTest {
     @Test
     void aChangedByteFailsAResult() throws IOException {
         Queue<Runnable> writes = new ArrayDeque<>();
-        try (ResultSpool spool = new ResultSpool(createDirectory(), writes::add)) {
+        try (ResultSpool spool = new ResultSpool(createDirectory(), writes::add, Long.MAX_VALUE)) {
             spool.broadcastBatch(Batch.fromRows(List.of(DataType.TEXT), List.of(List.of("x".repeat(2000)))));
             writes.remove().run();
             corruptOpenFile();

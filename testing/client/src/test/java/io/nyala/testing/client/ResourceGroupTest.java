@@ -73,6 +73,22 @@ class ResourceGroupTest extends ClientTestBase {
     }
 
     @Test
+    void aNewRoleHasItsCreatorsGroupUnlessAMembershipHasOne() throws SQLException {
+        executeForGroup("ALTER ROLE @ CREATEROLE");
+        try (Connection user = logIn(1)) {
+            query(user, expandName("CREATE USER @_new PASSWORD 'secret'"));
+        }
+        try (Connection newUser = openConnection(1, Map.of("user", expandName("@_new"), "password", "secret"))) {
+            executeForGroup("ALTER RESOURCE GROUP @ SET (max_statement_time = '50ms')");
+            assertFails(newUser, "SELECT pg_sleep(20)", "57014");
+
+            executeForGroup(
+                    "CREATE RESOURCE GROUP @_other; CREATE ROLE @_other; ALTER ROLE @_other RESOURCE GROUP @_other; GRANT @_other TO @_new");
+            assertThat(query(newUser, "SELECT pg_sleep(0.1)")).hasSize(1);
+        }
+    }
+
+    @Test
     void aScanAboveTheLimitIsRefusedBeforeItRuns() throws SQLException {
         executeForGroup("""
                 CREATE TABLE t PARTITIONED BY (part) AS SELECT id % 7 AS code, md5(id::text) AS hash, id % 10 AS part FROM generate_series(1, 50000) id;
@@ -98,6 +114,11 @@ class ResourceGroupTest extends ClientTestBase {
                             user, "SELECT md5(id::text) FROM generate_series(1, 2000000) id ORDER BY 1 OFFSET 1999999"))
                     .hasFieldOrPropertyWithValue("SQLState", "53400")
                     .hasMessageContaining("spill files");
+            assertFails(
+                            user,
+                            "DECLARE large CURSOR WITH HOLD FOR SELECT repeat(md5(id::text), 4) FROM generate_series(1, 400000) id",
+                            "53400")
+                    .hasMessageContaining("the result");
             query(user, "CREATE TEMPORARY TABLE hashes AS SELECT 'first' AS hash");
             assertFails(user, "INSERT INTO hashes SELECT md5(id::text) FROM generate_series(1, 80000) id", "53400");
             assertThat(query(user, "TABLE hashes")).containsExactly("first");

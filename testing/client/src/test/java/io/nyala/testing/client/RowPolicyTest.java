@@ -118,32 +118,36 @@ class RowPolicyTest extends ClientTestBase {
     }
 
     /** Whether the search for a new key skips a file depends on the bounds of the keys in it. */
-@ParameterizedTest
-@ValueSource(strings = {
-"GRANT INSERT ON cards TO PUBLIC",
-"GRANT INSERT, SELECT (tenant) ON cards TO PUBLIC",
-"GRANT ALL ON cards TO PUBLIC; CREATE POLICY own ON cards USING (tenant = 0); ALTER TABLE cards ENABLE ROW LEVEL SECURITY"})
-void keyCheckRevealsNoBoundOfHiddenKeys(String grantSql) throws SQLException {
-execute(
-"CREATE TABLE cards (number bigint PRIMARY KEY, tenant int)",
-"INSERT INTO cards SELECT 2 * n * n, 1 FROM generate_series(1::bigint, 50000) n",
-grantSql,
-"CREATE RESOURCE GROUP " + readerName,
-"ALTER ROLE " + readerName + " RESOURCE GROUP " + readerName);
-query(reader, "SET disabled_optimizer_rules = 'check_benefits'");
-for (String limit : List.of("1 TB", "5 kB")) {
-execute("ALTER RESOURCE GROUP " + readerName + " SET (max_scanned_bytes = '" + limit + "')");
-for (String clause : List.of("", " ON CONFLICT DO NOTHING")) {
-assertThat(executeAndRollBack("INSERT INTO cards VALUES (4999999999, 0)" + clause))
-.isIn("00000", limit.equals("5 kB") ? "53400" : "00000")
-.isEqualTo(executeAndRollBack("INSERT INTO cards VALUES (5000000001, 0)" + clause));
-}
-}
-assertThat(query(reader, "SELECT scanned_byte_count FROM system.queries WHERE text LIKE 'INSERT%'")).hasSize(8).containsOnly("0");
-}
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "GRANT INSERT ON cards TO PUBLIC",
+                "GRANT INSERT, SELECT (tenant) ON cards TO PUBLIC",
+                "GRANT ALL ON cards TO PUBLIC; CREATE POLICY own ON cards USING (tenant = 0); ALTER TABLE cards ENABLE ROW LEVEL SECURITY"
+            })
+    void keyCheckRevealsNoBoundOfHiddenKeys(String grantSql) throws SQLException {
+        execute(
+                "CREATE TABLE cards (number bigint PRIMARY KEY, tenant int)",
+                "INSERT INTO cards SELECT 2 * n * n, 1 FROM generate_series(1::bigint, 50000) n",
+                grantSql,
+                "CREATE RESOURCE GROUP " + readerName,
+                "ALTER ROLE " + readerName + " RESOURCE GROUP " + readerName);
+        query(reader, "SET disabled_optimizer_rules = 'check_benefits'");
+        for (String limit : List.of("1 TB", "5 kB")) {
+            execute("ALTER RESOURCE GROUP " + readerName + " SET (max_scanned_bytes = '" + limit + "')");
+            for (String clause : List.of("", " ON CONFLICT DO NOTHING")) {
+                assertThat(executeAndRollBack("INSERT INTO cards VALUES (4999999999, 0)" + clause))
+                        .isIn("00000", limit.equals("5 kB") ? "53400" : "00000")
+                        .isEqualTo(executeAndRollBack("INSERT INTO cards VALUES (5000000001, 0)" + clause));
+            }
+        }
+        assertThat(query(reader, "SELECT scanned_byte_count FROM system.queries WHERE text LIKE 'INSERT%'"))
+                .hasSize(8)
+                .containsOnly("0");
+    }
 
-@Test
-void indexTreatsAHiddenKeyLikeAnAbsentOne() throws SQLException {
+    @Test
+    void indexTreatsAHiddenKeyLikeAnAbsentOne() throws SQLException {
         execute(
                 "INSERT INTO t SELECT n, n % 2, md5(n::text) FROM generate_series(7, 20000) n",
                 "CREATE INDEX ON t (code)", "ALTER POLICY even ON t USING (id < 100)");
@@ -290,19 +294,19 @@ void indexTreatsAHiddenKeyLikeAnAbsentOne() throws SQLException {
     }
 
     /** Returns the SQLSTATE of sql. */
-private String executeAndRollBack(String sql) throws SQLException {
-query(reader, "BEGIN");
-try {
-query(reader, sql);
-return "00000";
-} catch (SQLException e) {
-return e.getSQLState();
-} finally {
-query(reader, "ROLLBACK");
-}
-}
+    private String executeAndRollBack(String sql) throws SQLException {
+        query(reader, "BEGIN");
+        try {
+            query(reader, sql);
+            return "00000";
+        } catch (SQLException e) {
+            return e.getSQLState();
+        } finally {
+            query(reader, "ROLLBACK");
+        }
+    }
 
-private void assertTotal(String expectedTotal) throws SQLException {
+    private void assertTotal(String expectedTotal) throws SQLException {
         for (int runIndex = 0; runIndex < 5; runIndex++) {
             assertThat(query(reader, "EXECUTE total")).containsExactly(expectedTotal);
         }

@@ -136,22 +136,25 @@ class ParquetTreeTest extends LakeTestBase {
     }
 
     @Test
-void errorOfAFileQuotesNoHiddenValue() throws Exception {
-Path file = writeParquet(directory.resolve("k=secret/a.parquet"),
-"SELECT id, TIMESTAMP_NS '2026-01-01 00:00:00.123456789' AS seen FROM range(2) r(id)");
-execute(formatCreate("e"));
-execute("CREATE ROLE reader; GRANT USAGE ON SCHEMA " + schemaName + " TO reader; GRANT SELECT ON e TO reader");
-execute("ALTER TABLE e ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON e USING (id = 1); SET ROLE reader");
-assertFails("TABLE e", "22000").hasMessageNotContainingAny("secret", "123456789");
+    void errorOfAFileQuotesNoHiddenValue() throws Exception {
+        Path file = writeParquet(
+                directory.resolve("k=secret/a.parquet"),
+                "SELECT id, TIMESTAMP_NS '2026-01-01 00:00:00.123456789' AS seen FROM range(2) r(id)");
+        execute(formatCreate("e"));
+        execute("CREATE ROLE reader; GRANT USAGE ON SCHEMA " + schemaName + " TO reader; GRANT SELECT ON e TO reader");
+        execute("ALTER TABLE e ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON e USING (id = 1); SET ROLE reader");
+        assertFails("TABLE e", "22000").hasMessageNotContainingAny("secret", "123456789");
 
-execute("RESET ROLE; ALTER TABLE e DISABLE ROW LEVEL SECURITY; REVOKE SELECT ON e FROM reader");
-execute("GRANT SELECT (id) ON e TO reader; SET ROLE reader");
-Files.delete(file);
-assertFails("SELECT id FROM e", "58P01").hasMessageNotContaining("secret").hasMessageContaining("REFRESH TABLE");
-}
+        execute("RESET ROLE; ALTER TABLE e DISABLE ROW LEVEL SECURITY; REVOKE SELECT ON e FROM reader");
+        execute("GRANT SELECT (id) ON e TO reader; SET ROLE reader");
+        Files.delete(file);
+        assertFails("SELECT id FROM e", "58P01")
+                .hasMessageNotContaining("secret")
+                .hasMessageContaining("REFRESH TABLE");
+    }
 
-@Test
-void tableIsReadOnlyAndItsFilesOutliveIt() throws Exception {
+    @Test
+    void tableIsReadOnlyAndItsFilesOutliveIt() throws Exception {
         Path file = writeParquet(directory.resolve("k=1/a.parquet"), "SELECT 1 AS id, 2 AS n");
         execute(formatCreate("e"));
         for (String sql : List.of(

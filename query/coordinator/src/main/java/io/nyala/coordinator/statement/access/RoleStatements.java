@@ -15,6 +15,7 @@ import io.nyala.metadata.authorization.ExternalIdentity;
 import io.nyala.metadata.authorization.RoleAttributes;
 import io.nyala.metadata.format.Feature;
 import io.nyala.parser.ast.Statement;
+import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.runtime.setting.RoleLimit;
 import io.nyala.runtime.setting.RoleSettings;
 import io.nyala.runtime.setting.Setting;
@@ -36,10 +37,16 @@ public final class RoleStatements {
         if (Role.isReservedName(create.name())) {
             throw new NyalaException(SqlState.RESERVED_NAME, "role name \"" + create.name() + "\" is reserved");
         }
+        ResourceGroup creatorGroup = catalog.getRole().superuser()
+                ? ResourceGroup.NONE
+                : ResourceGroup.resolveForRole(
+                        catalog.getSnapshot(), catalog.getSessionRole().id());
         Role role = applyOptions(
-                new Role(context.allocateObjectId(), create.name(), false, false, null, List.of()),
+                creatorGroup.storeAsCreatorGroup(
+                        new Role(context.allocateObjectId(), create.name(), false, false, null, List.of())),
                 create.options(),
                 context);
+
         context.addChange(new Change.CreateRole(RoleAttributes.readFrom(role)
                 .withAdministrator(catalog.getRole().id(), !catalog.getRole().superuser())
                 .applyTo(role)));
