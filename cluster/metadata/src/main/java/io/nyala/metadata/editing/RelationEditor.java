@@ -10,7 +10,7 @@ import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.manifest.ManifestList;
-import io.nyala.metadata.object.MaterializedViews;
+import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.RelationHeader;
 import io.nyala.metadata.relation.Schema;

@@ -13,7 +13,7 @@ import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.execution.pipeline.RowLimitException;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.ScanTableIds;
-import io.nyala.metadata.object.MaterializedViews;
+import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableHistory;
 import io.nyala.optimizer.KeyQuery;

@@ -13,7 +13,7 @@ import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.metadata.authorization.RowSecurity;
 import io.nyala.metadata.column.Column;
-import io.nyala.metadata.object.MaterializedViews;
+import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;

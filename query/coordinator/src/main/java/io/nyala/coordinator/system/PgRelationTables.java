@@ -5,7 +5,7 @@ import io.nyala.coordinator.system.CatalogRelation.Attribute;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
-import io.nyala.metadata.object.MaterializedViews;
+import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.table.PrimaryKey;

@@ -155,14 +155,13 @@ public final class KeyQueryPlanner {
         double scanNanos = targets.stream()
                 .mapToDouble(target -> state.planCost().estimatePlan(target.scan()))
                 .sum();
-        double minRatio = operator == ComparisonOperator.EQUAL
-                        && targets.stream().anyMatch(target -> hasIndex(join.right(), target))
-                ? MIN_INDEXED_SCAN_COST_RATIO
-                : MIN_SCAN_COST_RATIO;
+        boolean isIndexed = operator == ComparisonOperator.EQUAL
+                && targets.stream().anyMatch(target -> hasIndex(join.right(), target));
+        double minRatio = isIndexed ? MIN_INDEXED_SCAN_COST_RATIO : MIN_SCAN_COST_RATIO;
         if (targets.isEmpty()
                 || !context.acceptsRewrite(scanNanos >= minRatio * QUERY_NANOS
                         && scanNanos >= minRatio * (QUERY_NANOS + state.estimateStatementCost(join.right()))
-                        && maySelect(join))) {
+                        && (isIndexed || maySelect(join)))) {
             return;
         }
         Estimate build = state.estimator().estimateNode(join.right());

@@ -12,7 +12,7 @@ import io.nyala.coordinator.system.Comments;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.access.Role;
-import io.nyala.metadata.object.MaterializedViews;
+import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.ViewMetadata;

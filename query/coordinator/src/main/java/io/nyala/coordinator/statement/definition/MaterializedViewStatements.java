@@ -18,7 +18,7 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.format.Feature;
-import io.nyala.metadata.object.MaterializedViews;
+import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewDefinition;

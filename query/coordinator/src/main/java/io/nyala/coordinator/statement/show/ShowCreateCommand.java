@@ -10,7 +10,7 @@ import io.nyala.coordinator.system.CatalogView;
 import io.nyala.external.table.ExternalDefinition;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.column.Column;
-import io.nyala.metadata.object.MaterializedViews;
+import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewMetadata;

@@ -33,6 +33,9 @@ class IndexTest extends DerivedDataTestBase {
         }
         assertThat(execute("EXPLAIN SELECT i FROM parcels WHERE code = 2200000 * 7919::bigint % 2200013 + 7919"))
                 .doesNotContain("Scan");
+        assertThat(execute(
+                        "EXPLAIN ANALYZE SELECT i FROM (VALUES (7919), (-1)) v (code) LEFT JOIN parcels USING (code)"))
+                .contains("files with a key: 1,");
         execute("CREATE TABLE changes AS SELECT 16 * 7919::bigint * i AS code FROM generate_series(1, 3) i");
         assertThat(execute("EXPLAIN ANALYZE SELECT i FROM parcels JOIN changes USING (code)"))
                 .contains("files with a key: 1,");

@@ -1,4 +1,4 @@
-package io.nyala.metadata.object;
+package io.nyala.metadata.materialized;
 
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
@@ -6,6 +6,9 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.CatalogObjects;
+import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewDefinition;
