@@ -36,6 +36,9 @@ One file per design decision: the problem, every option with its figures, and wh
 - [A label skips a transaction only while its effect stands](load-label-effects.md)
 - [Bounding the time of a write](write-deadline.md)
 - [DELETE, UPDATE and MERGE](row-modifications.md)
+- [Deletion vectors](deletion-vectors.md)
+- [Primary keys and upserts](primary-keys.md)
+- [Streaming appends](streaming-appends.md)
 - [Reading earlier versions, and UNDROP](undo.md)
 - [Temporary tables](temporary-tables.md)
 - [Suspected defects of commits that did not show](commit-leads-without-a-defect.md)

@@ -20,7 +20,7 @@ Deletion vectors and external tables both break that assumption, and a missed pl
 
 ## Deletion vectors and external files
 
-Neither exists yet. These are the changes that they need here:
+These were the planned changes. [deletion-vectors.md](deletion-vectors.md) says why shared files are found by a search after all.
 
 - `ManifestFiles` lists the content file of an entry under the content's id, and its vector as a further file with its own replica set. It lists nothing for an external entry.
 - When a new entry takes over content, the retired entry must record that, and `streamFreedFileIds` must omit the content. Retirements are purged in version order,

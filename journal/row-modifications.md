@@ -10,7 +10,7 @@ rows. Its counts per file say which files to rewrite, and the rewrite must produ
 
 | Option | Decision, by reasoning |
 |---|---|
-| Deletion vectors | Rejected: every scan, every cache key and every count from the metadata would pay for a rare statement |
+| Deletion vectors | Rejected: every scan, every cache key and every count from the metadata would pay for a rare statement. [Added later](deletion-vectors.md) |
 | Evaluate the query once, and keep its rows on the coordinator | Required for `random()`, `LIMIT` and `RETURNING`, and used up to 250,000 rows, where it saves up to two evaluations of the source |
 | Evaluate it again in each step | Used above that. The threshold is not tuned. It is applied with a `LIMIT`, so a wrong estimate cannot overflow the spool |
 | No join: apply the condition to each row again | Used when the statement has no source and no subquery |

@@ -55,7 +55,5 @@ A round with a mergeable partition still compares the stored hash of each of the
 
 ## Not done
 
-- Writers are not slowed when compaction falls behind. A coordinator could count the writes with small files in the partitions of a commit, and delay it above a
-  threshold. It must not do so while early merges are off, or when the files are locked or damaged.
 - One thread per worker runs all early merges, which bounds the rate for one partition. That bound was not measured, and nothing was run on a fleet.
 - Writes that are spread over many partitions leave up to 63 files in each until a round merges them.
