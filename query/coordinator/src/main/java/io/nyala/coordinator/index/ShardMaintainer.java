@@ -112,7 +112,17 @@ final class ShardMaintainer {
             if (sources == null) {
                 sources = server.catalog.getSources(content.layout, table, manifest);
                 sources.fileIndexesBySource().forEach((source, fileIndex) -> {
-                    if (!content.coveredSources.contains(source)) {
+                    if (!content.coveredSources.contains(source)
+                            && (!IndexCluster.IS_PER_WORKER
+                                    || server.cluster
+                                            .metadata()
+                                            .getSnapshot()
+                                            .getReplicaSet(manifest.getReplicaSetId(fileIndex))
+                                            .workerNames()
+                                            .contains(server.cluster
+                                                    .transport()
+                                                    .getLocalIdentity()
+                                                    .name()))) {
                         filesByMissingSource.put(source, manifest.getFile(fileIndex));
                     }
                 });
