@@ -45,9 +45,6 @@ public record IndexClient(IndexServer server, IndexLayout layout) implements Tab
     @Override
     public List<Candidates> findCandidates(TableMetadata table, List<Manifest> manifests, FlatVector keys) {
 
-        if (IndexCluster.IS_PER_WORKER) {
-            return askAllWorkers(table, manifests, keys);
-        }
         int bitCount = server.cluster.getShardBitCount(
                 server.cluster.metadata().getSnapshot().findTable(table.getId()).orElse(table));
         List<CompletableFuture<IndexLookupResponse>> responses = new ArrayList<>();
@@ -181,33 +178,5 @@ public record IndexClient(IndexServer server, IndexLayout layout) implements Tab
                     .computeIfAbsent(manifest.getFileIndexes(index), _ -> new BitSet())
                     .set(manifest.getBlocks(index));
         }
-    }
-
-    private List<Candidates> askAllWorkers(TableMetadata table, List<Manifest> manifests, FlatVector keys) {
-        IndexShardId shard = IndexCluster.createShardId(layout, 0, 0);
-        List<Long> hashes = IntStream.range(0, keys.size())
-                .mapToObj(row -> IndexLayout.hashKey(keys, row))
-                .toList();
-        List<CompletableFuture<IndexLookupResponse>> responses = server.cluster.listOwners(shard).stream()
-                .map(owner -> lookUpHashes(new Target(owner, shard), hashes, table, manifests)
-                        .exceptionally(_ -> NO_RESPONSE))
-                .toList();
-        List<Candidates> candidates = new ArrayList<>();
-        for (Manifest manifest : manifests) {
-            candidates.add(new Candidates(new BitSet(), new HashMap<>()));
-            candidates.getLast().uncoveredFiles().set(0, manifest.getFileCount());
-        }
-        for (CompletableFuture<IndexLookupResponse> future : responses) {
-            IndexLookupResponse response = Futures.awaitResult(future);
-            for (int index = 0; index < manifests.size() && isComplete(response); index++) {
-                candidates.get(index).uncoveredFiles().and(getUncoveredFiles(response.getManifests(index)));
-                addCandidates(
-                        response.getManifests(index).toBuilder()
-                                .clearUncoveredFiles()
-                                .build(),
-                        candidates.get(index));
-            }
-        }
-        return candidates;
     }
 }

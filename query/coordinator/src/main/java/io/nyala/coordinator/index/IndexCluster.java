@@ -19,9 +19,6 @@ public record IndexCluster(RpcTransport transport, MembershipService membership,
     static final int POSTINGS_MESSAGE = 171;
     static final int LOOKUP_MESSAGE = 172;
 
-    /** An experiment: each worker indexes only its own files, and a lookup asks all. See journal/indexes.md. */
-    static final boolean IS_PER_WORKER = Boolean.getBoolean("nyala.indexPerWorker");
-
     private static final long MIN_ROWS_PER_SHARD = 1 << 20;
 
     /** Returns the binary logarithm of the number of shards, which is at most that of the workers. */
@@ -30,7 +27,7 @@ public record IndexCluster(RpcTransport transport, MembershipService membership,
                 table.getStatistics().rowCount() / MIN_ROWS_PER_SHARD,
                 1,
                 Math.max(1, membership.getView().getWorkers().size()));
-        return IS_PER_WORKER ? 0 : Integer.numberOfTrailingZeros(Integer.highestOneBit(shardCount));
+        return Integer.numberOfTrailingZeros(Integer.highestOneBit(shardCount));
     }
 
     static IndexShardId createShardId(IndexLayout layout, int bitCount, int prefix) {
@@ -55,9 +52,6 @@ public record IndexCluster(RpcTransport transport, MembershipService membership,
      * with its disk. If both are dead, a third is added.
      */
     List<WorkerInfo> listOwners(IndexShardId shard) {
-        if (IS_PER_WORKER) {
-            return membership.getView().getWorkers();
-        }
         long seed = HashCommon.murmurHash3(
                 shard.getIndexDigest().asReadOnlyByteBuffer().getLong()
                         + (1L << shard.getBitCount())

@@ -112,17 +112,7 @@ final class ShardMaintainer {
             if (sources == null) {
                 sources = server.catalog.getSources(content.layout, table, manifest);
                 sources.fileIndexesBySource().forEach((source, fileIndex) -> {
-                    if (!content.coveredSources.contains(source)
-                            && (!IndexCluster.IS_PER_WORKER
-                                    || server.cluster
-                                            .metadata()
-                                            .getSnapshot()
-                                            .getReplicaSet(manifest.getReplicaSetId(fileIndex))
-                                            .workerNames()
-                                            .contains(server.cluster
-                                                    .transport()
-                                                    .getLocalIdentity()
-                                                    .name()))) {
+                    if (!content.coveredSources.contains(source)) {
                         filesByMissingSource.put(source, manifest.getFile(fileIndex));
                     }
                 });
