@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class AdvisorService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AdvisorService.class);
     private static final int PROPOSAL_MESSAGE = 173;
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
     private static final Duration CLEANUP_INTERVAL = Duration.ofMinutes(1);
     /** The definition is part of every start message. */
     private static final int MAX_DEFINITION_BYTES = 8 << 10;
@@ -53,7 +53,7 @@ final class AdvisorService implements AutoCloseable {
                 .scheduleRepeating(CLEANUP_INTERVAL, () -> runInBackground(this::dropObsoleteRollups));
         environment.transport().registerHandler(PROPOSAL_MESSAGE, message -> {
             RollupProposal proposal = Payloads.parse(RollupProposal.parser(), message.getPayload());
-            message.respond(RollupProposal.getDefaultInstance());
+
             runInBackground(() -> handleProposal(proposal));
         });
     }
@@ -73,7 +73,7 @@ final class AdvisorService implements AutoCloseable {
             findRemoteAdvisor()
                     .ifPresentOrElse(
                             worker -> worker.getConnection(environment.transport(), Lane.CONTROL)
-                                    .request(PROPOSAL_MESSAGE, proposal, RollupProposal.parser(), REQUEST_TIMEOUT),
+                                    .send(PROPOSAL_MESSAGE, proposal),
                             () -> runInBackground(() -> handleProposal(proposal)));
         }
     }

@@ -27,6 +27,9 @@ public final class IndexCatalog {
     /** A smaller table is scanned faster than its index is asked. pandas indexes every table that it writes. */
     public static final long MIN_ROW_COUNT = 5000;
 
+    /** The owner of a shard has an entry in its heap for each file of the table. */
+    public static final long MAX_FILE_COUNT = 250_000;
+
     private static final int MAX_LAYOUT_COUNT = 5000;
     private static final int BYTES_PER_FILE = 150;
 
@@ -49,7 +52,8 @@ public final class IndexCatalog {
             return null;
         }
         TableMetadata table = snapshot.findTable(object.parentId()).orElseThrow();
-        if (table.getStatistics().rowCount() < MIN_ROW_COUNT) {
+        if (table.getStatistics().rowCount() < MIN_ROW_COUNT
+                || table.getStatistics().fileCount() > MAX_FILE_COUNT) {
             return null;
         }
         Column column = table.getColumns().stream()

@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Fills one shard with the postings of all files of its table, which it fetches from their holders. Confined to one thread. */
 final class ShardMaintainer {
@@ -51,6 +52,9 @@ final class ShardMaintainer {
     private Map<BlobId, ManifestSources> sourcesByManifest = Map.of();
     /** The sources that no run has, the least recently requested first. */
     private final Map<IndexSource, DataFile> filesByMissingSource = new LinkedHashMap<>();
+
+    /** Those that have been missing since the first round. Under steady loads, some later ones always are. */
+    private @Nullable Set<IndexSource> pendingSources;
 
     private long lossCount;
     private int roundCount;
@@ -89,6 +93,8 @@ final class ShardMaintainer {
     }
 
     private DerivedStatus describeShard() {
+        pendingSources = pendingSources == null ? new HashSet<>(filesByMissingSource.keySet()) : pendingSources;
+        pendingSources.retainAll(filesByMissingSource.keySet());
         int sourceCount = sourcesByManifest.values().stream()
                 .mapToInt(sources -> sources.fileIndexesBySource().size())
                 .sum();
@@ -96,9 +102,7 @@ final class ShardMaintainer {
                 .setFileCount(sourceCount)
                 .setCoveredFileCount(sourceCount - filesByMissingSource.size())
                 .setPendingFileCount(
-                        System.nanoTime() - progressNanos < PROGRESS_TIMEOUT.toNanos()
-                                ? filesByMissingSource.size()
-                                : 0)
+                        System.nanoTime() - progressNanos < PROGRESS_TIMEOUT.toNanos() ? pendingSources.size() : 0)
                 .setSizeBytes(content.set.getSizeBytes())
                 .build();
     }

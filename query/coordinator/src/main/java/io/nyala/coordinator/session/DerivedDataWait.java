@@ -7,6 +7,7 @@ import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.runtime.proto.DerivedStatus;
 import io.nyala.runtime.proto.DerivedStatusResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,9 @@ import java.util.concurrent.TimeUnit;
 final class DerivedDataWait {
     private static final long MIN_POLL_MILLIS = 5;
     private static final long MAX_POLL_MILLIS = 500;
+
+    /** A worker that answers, but still lacks the commit after this time, is not waited for. */
+    private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(60);
 
     private DerivedDataWait() {}
 
@@ -32,13 +36,15 @@ final class DerivedDataWait {
 
     /** The commit of metadataVersion has succeeded, so a cancellation or a timeout only ends the wait. */
     static void waitUntilBuilt(Session session, List<CatalogObject> objects, long metadataVersion) {
+        long startNanos = System.nanoTime();
         try {
             for (long delayMillis = MIN_POLL_MILLIS;
                     !objects.isEmpty();
                     delayMillis = Math.min(2 * delayMillis, MAX_POLL_MILLIS)) {
                 DerivedStatusResponse response = session.getCancellation()
                         .awaitResult(session.getServices().derivedData().collectStatuses());
-                if (response.getMetadataVersion() >= metadataVersion
+                if ((response.getMetadataVersion() >= metadataVersion
+                                || System.nanoTime() - startNanos > METADATA_TIMEOUT.toNanos())
                         && objects.stream()
                                 .allMatch(object -> getStatus(response, object).getPendingFileCount() == 0)) {
                     objects.forEach(object -> reportCoverage(session, object, getStatus(response, object)));
@@ -59,7 +65,8 @@ final class DerivedDataWait {
     }
 
     private static void reportCoverage(Session session, CatalogObject object, DerivedStatus status) {
-        if (status.getCoveredFileCount() < status.getFileCount()) {
+        if (status.getCoveredFileCount() < status.getFileCount()
+                && !status.getError().isEmpty()) {
             session.sendNotice(Notice.ofInformation(
                     "%s covers %d%% of its files, and queries scan the others; system.%s has the reason"
                             .formatted(

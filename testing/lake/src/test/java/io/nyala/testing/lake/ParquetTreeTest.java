@@ -32,19 +32,22 @@ class ParquetTreeTest extends LakeTestBase {
     }
 
     @Test
-void rollupCoversTheFilesThatQueriesRead() throws Exception {
-writeParquet(directory, SHIPMENTS, "PARTITION_BY day");
-execute(formatCreate("e"));
-execute("CREATE ROLLUP totals AS SELECT code, sum(price) FROM e GROUP BY 1");
-String query = "SELECT code, sum(price) FROM e GROUP BY 1 ORDER BY 1";
-Await.waitUntil("all files are covered", () -> queryRows("EXPLAIN ANALYZE " + query).toString().contains("rollup files=3"));
-FileTrees.deleteTree(directory);
-writeParquet(directory, SHIPMENTS + " WHERE i % 3 = 0", "PARTITION_BY day");
-execute("REFRESH TABLE e");
-assertThat(queryRows(query)).isEqualTo(queryDuckDb("WITH e AS (FROM '%s/*/*.parquet') %s".formatted(directory, query)));
-}
+    void rollupCoversTheFilesThatQueriesRead() throws Exception {
+        writeParquet(directory, SHIPMENTS, "PARTITION_BY day");
+        execute(formatCreate("e"));
+        execute("CREATE ROLLUP totals AS SELECT code, sum(price) FROM e GROUP BY 1");
+        String query = "SELECT code, sum(price) FROM e GROUP BY 1 ORDER BY 1";
+        Await.waitUntil(
+                "all files are covered",
+                () -> queryRows("EXPLAIN ANALYZE " + query).toString().contains("rollup files=3"));
+        FileTrees.deleteTree(directory);
+        writeParquet(directory, SHIPMENTS + " WHERE i % 3 = 0", "PARTITION_BY day");
+        execute("REFRESH TABLE e");
+        assertThat(queryRows(query))
+                .isEqualTo(queryDuckDb("WITH e AS (FROM '%s/*/*.parquet') %s".formatted(directory, query)));
+    }
 
-@Test
+    @Test
     void answersLikeDuckDbAndPrunes() throws Exception {
         writeParquet(directory, SHIPMENTS, "PARTITION_BY day", "ROW_GROUP_SIZE 30000");
         execute(formatCreate("e"));

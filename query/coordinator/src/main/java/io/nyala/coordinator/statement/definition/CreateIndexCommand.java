@@ -46,6 +46,9 @@ public record CreateIndexCommand(Statement.CreateIndex create) implements Comman
             sendNotice(context, "no index was created: a temporary or external table cannot have one");
         } else if (!catalog.getSnapshot().hasFeature(Feature.INDEXES)) {
             sendNotice(context, "no index was created: not all nodes have been upgraded");
+        } else if (table.getStatistics().fileCount() > IndexCatalog.MAX_FILE_COUNT) {
+            sendNotice(
+                    context, "no index was created: the table has more than " + IndexCatalog.MAX_FILE_COUNT + " files");
         } else if (columns.isEmpty()) {
             sendNotice(
                     context,

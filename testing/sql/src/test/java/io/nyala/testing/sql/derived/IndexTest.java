@@ -3,10 +3,13 @@ package io.nyala.testing.sql.derived;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.LocalCluster;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 class IndexTest extends DerivedDataTestBase {
@@ -70,6 +73,23 @@ class IndexTest extends DerivedDataTestBase {
         execute("COMMIT; ALTER TABLE facts DROP code");
         Await.waitUntil(
                 "the derived files are deleted", () -> listDerivedFiles().isEmpty());
+    }
+
+    @Test
+    void creationEndsDuringSteadyLoads() throws Exception {
+        FutureTask<String> creation =
+                new FutureTask<>(() -> readNotice("SET statement_timeout = '60s'; CREATE INDEX ON facts (code)"));
+        Thread.startVirtualThread(creation);
+        try (Connection loader = cluster.openConnection(1)) {
+            for (int part = 10; !creation.isDone(); part++) {
+                LocalCluster.executeSql(
+                        loader,
+                        "INSERT INTO %s.facts (code, part) VALUES ('code 7919', %d)".formatted(schemaName, part));
+            }
+        }
+        assertThat(creation.get()).doesNotContain("continues in the background");
+        execute("SET disabled_optimizer_rules = check_benefits");
+        checkResult(LOOKUP);
     }
 
     @Test
