@@ -68,6 +68,10 @@ final class FirstReads {
         return firstReadsByTableId.containsKey(tableId);
     }
 
+    boolean hasReadAnyRows() {
+        return !firstReadsByTableId.isEmpty();
+    }
+
     /** Throws if the transaction has read table both before and after the replacement of one of its columns. */
     void checkNotReread(TableMetadata table) {
         if (rereadersByTableId.containsKey(table.getId())) {

@@ -67,6 +67,11 @@ public final class ReadSet {
         reads.recordRead(statement, committedSnapshot, relationId, readsRows);
     }
 
+    /** Whether the commit has a key to verify, or a further change would be checked against an earlier read of rows. */
+    public boolean hasConditions() {
+        return !entries.isEmpty() || reads.hasReadAnyRows();
+    }
+
     /** See FirstReads.checkUsedColumns. */
     public void checkUsedColumns(
             MetadataSnapshot committedSnapshot, MetadataSnapshot changedSnapshot, ChangedRows rows) {

@@ -6,10 +6,10 @@ import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
-import io.nyala.coordinator.client.InternalChannel;
 import io.nyala.coordinator.transaction.InsertBuffer;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
+import io.nyala.metadata.access.Role;
 import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.runtime.setting.Setting;
 import java.util.ArrayList;
@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 
 /**
  * The rows of several sessions, which an internal session writes and commits as one transaction. AppendBatcher's monitor guards
@@ -35,6 +34,7 @@ final class AppendBatch {
 
     private final SessionServices services;
     private final long creationNanos = System.nanoTime();
+    private final Role role;
     private final ResourceGroup resourceGroup;
     private final InsertBuffer rows;
     private final List<ClientChannel> channels = new ArrayList<>();
@@ -47,7 +47,8 @@ final class AppendBatch {
     private long byteCount;
 
     /** @param template supplies the table, and none of its rows */
-    AppendBatch(SessionServices services, ResourceGroup resourceGroup, InsertBuffer template) {
+    AppendBatch(SessionServices services, Role role, ResourceGroup resourceGroup, InsertBuffer template) {
+        this.role = role;
         this.resourceGroup = resourceGroup;
         this.services = services;
         rows = new InsertBuffer(template.getTable(), template.getCommittedSnapshot(), template.getConflictAction());
@@ -83,7 +84,8 @@ final class AppendBatch {
     }
 
     private OptionalLong tryCommit() {
-        try (ProtocolSession client = MaintenanceTransaction.openSession(services, new MemberChannels())) {
+        try (ProtocolSession client =
+                MaintenanceTransaction.openSession(services, role, new MemberChannels(channels, this::beginSending))) {
             Session session = client.getSession();
             session.setResourceGroup(resourceGroup);
             session.getSettings().setValue(Setting.LOCK_TIMEOUT, LOCK_TIMEOUT, false);
@@ -109,35 +111,9 @@ final class AppendBatch {
         }
     }
 
-    /** Counts as connected only while every member's client is. */
-    private final class MemberChannels extends InternalChannel {
-        /** The committer calls this immediately before it sends the commit. */
-        @Override
-        public void verifyAfterDelay() {
-            if (!state.compareAndSet(State.PREPARING, State.SENDING)) {
-                throw new NyalaException(SqlState.QUERY_CANCELED, "a statement of the batch was cancelled");
-            }
-            verifyConcurrently(ClientChannel::verifyAfterDelay);
-        }
-
-        @Override
-        public void verifyConnection() {
-            verifyConcurrently(ClientChannel::verifyConnection);
-        }
-
-        private void verifyConcurrently(Consumer<ClientChannel> verification) {
-            Futures.awaitResult(CompletableFuture.allOf(channels.stream()
-                    .map(channel ->
-                            CompletableFuture.runAsync(() -> verification.accept(channel), Thread::startVirtualThread))
-                    .toArray(CompletableFuture[]::new)));
-        }
-
-        @Override
-        public long getConnectedNanos() {
-            return channels.stream()
-                    .mapToLong(ClientChannel::getConnectedNanos)
-                    .reduce((left, right) -> left - right < 0 ? left : right)
-                    .orElseThrow();
+    private void beginSending() {
+        if (!state.compareAndSet(State.PREPARING, State.SENDING)) {
+            throw new NyalaException(SqlState.QUERY_CANCELED, "a statement of the batch was cancelled");
         }
     }
 }

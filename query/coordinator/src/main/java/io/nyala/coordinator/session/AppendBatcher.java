@@ -3,6 +3,7 @@ package io.nyala.coordinator.session;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.coordinator.transaction.InsertBuffer;
 import io.nyala.coordinator.transaction.Transaction;
+import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.relation.RelationHeader;
@@ -39,8 +40,12 @@ public final class AppendBatcher {
             List<Column> columns,
             Extensions extensions,
             Set<Integer> assignedColumnIds,
+            Role role,
             ResourceGroup resourceGroup) {
-        static Target of(InsertBuffer buffer, ResourceGroup resourceGroup) {
+        static Target of(InsertBuffer buffer, Session session) {
+            // An upsert reads and changes rows as of the commit, so that must verify its role's privileges and
+            // policies.
+            int roleId = buffer.getConflictAction() == null ? Role.ADMINISTRATOR_ID : session.getRoleId();
             TableMetadata table = buffer.getTable();
             return new Target(
                     table.getHeader(),
@@ -48,7 +53,8 @@ public final class AppendBatcher {
                     table.getColumns(),
                     table.getExtensions(),
                     buffer.getAssignedColumnIds(),
-                    resourceGroup);
+                    buffer.getCommittedSnapshot().findRole(roleId).orElseThrow(),
+                    session.getResourceGroup());
         }
     }
 
@@ -70,7 +76,7 @@ public final class AppendBatcher {
             soleCommit.run();
             return;
         }
-        Target target = Target.of(buffer, context.getSession().getResourceGroup());
+        Target target = Target.of(buffer, context.getSession());
         AppendBatch batch = joinBatch(target, context.getSession(), buffer);
         if (batch == null) {
             runCommit(target, soleCommit);
@@ -86,6 +92,7 @@ public final class AppendBatcher {
                 transaction.getPendingChanges().getInsertBuffers().values();
         if (buffers.size() != 1
                 || !transaction.getPendingChanges().getChanges().isEmpty()
+                || transaction.getPendingChanges().hasConditions()
                 || transaction.getOpenWrites().getCount() > 0
                 || transaction.getLabels().hasLabel()) {
             return null;
@@ -93,14 +100,21 @@ public final class AppendBatcher {
         InsertBuffer buffer = buffers.iterator().next();
         boolean limitsLockWait = session.getSettings().getMillis(Setting.LOCK_TIMEOUT) > 0
                 && PrimaryKey.of(buffer.getTable()).isDefined();
-        boolean choosesVectors = buffer.getConflictAction() != null
-                && !session.getSettings().getValue(Setting.DELETION_VECTORS).equals("auto");
         return buffer.getByteCount() > MAX_APPEND_BYTES
-                        || choosesVectors
+                        || (buffer.getConflictAction() != null && !hasDefaultUpsertSettings(session, buffer))
                         || buffer.getTable().isTemporary()
                         || limitsLockWait
                 ? null
                 : buffer;
+    }
+
+    /** The session of a batch has the login role of its members, and none of their settings. */
+    private static boolean hasDefaultUpsertSettings(Session session, InsertBuffer buffer) {
+        return session.getSettings().getValue(Setting.DELETION_VECTORS).equals("auto")
+                && buffer.getCommittedSnapshot()
+                        .findRole(session.getRoleId())
+                        .filter(role -> role.name().equals(session.getSettings().getRoleName()))
+                        .isPresent();
     }
 
     /** Returns null, and counts the caller as running, if no commit to target is running. */
@@ -111,7 +125,7 @@ public final class AppendBatcher {
             return null;
         }
         AppendBatch batch = queue.nextBatch == null
-                ? new AppendBatch(session.getServices(), target.resourceGroup, buffer)
+                ? new AppendBatch(session.getServices(), target.role, target.resourceGroup, buffer)
                 : queue.nextBatch;
         if (queue.nextBatch == null) {
             queue.nextBatch = batch;

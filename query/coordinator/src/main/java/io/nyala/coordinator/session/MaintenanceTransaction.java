@@ -13,20 +13,20 @@ import java.util.function.Function;
 public final class MaintenanceTransaction {
     private MaintenanceTransaction() {}
 
-    static ProtocolSession openSession(SessionServices services, ClientChannel channel) {
-        Role administrator = services.metadata()
-                .getSnapshot()
-                .findRole(Role.ADMINISTRATOR_ID)
-                .orElseThrow();
+    static ProtocolSession openSession(SessionServices services, Role role, ClientChannel channel) {
         Function<Statement, Command> commandFactory = _ -> {
             throw new IllegalStateException("a maintenance transaction runs no SQL");
         };
-        return new ProtocolSession(services, commandFactory, administrator, Map.of(), channel);
+        return new ProtocolSession(services, commandFactory, role, Map.of(), channel);
     }
 
     /** Commits what statement adds to its context. */
     public static void runStatement(SessionServices services, Consumer<StatementContext> statement) {
-        try (ProtocolSession client = openSession(services, new InternalChannel())) {
+        Role administrator = services.metadata()
+                .getSnapshot()
+                .findRole(Role.ADMINISTRATOR_ID)
+                .orElseThrow();
+        try (ProtocolSession client = openSession(services, administrator, new InternalChannel())) {
             StatementContext context = new StatementContext(client.getSession(), "", Parameters.NONE);
             try {
                 statement.accept(context);

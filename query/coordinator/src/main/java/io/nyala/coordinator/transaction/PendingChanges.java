@@ -91,6 +91,11 @@ public final class PendingChanges {
         readSet.recordRead(statement, committedSnapshot, tableId, readsRows);
     }
 
+    /** See ReadSet.hasConditions. */
+    public boolean hasConditions() {
+        return readSet.hasConditions();
+    }
+
     public void checkUsedColumns(MetadataSnapshot committedSnapshot, ChangedRows rows) {
         readSet.checkUsedColumns(committedSnapshot, applyChanges(committedSnapshot), rows);
     }
