@@ -53,6 +53,8 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Several disks per worker](several-disks.md)
 - [Cold reads](cold-reads.md)
 - [Scan files](scan-files.md)
+- [External tables](external-tables.md)
+- [The cache of external files](external-cache.md)
 - [A backup that restores](backup.md)
 - [File bounds in the manifests](file-bounds.md)
 - [SORT BY](sorted-tables.md)
@@ -69,6 +71,8 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Trees of other systems](foreign-trees.md)
 - [Text that resembles CSV with a header](text-misreads.md)
 - [Exported numerics](exported-numerics.md)
+- [Iceberg export](iceberg-export.md)
+- [JSON lines and ORC](json-and-orc.md)
 
 ## SQL
 
@@ -82,6 +86,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Number templates, interval literals and IN lists](templates-and-literals.md)
 - [Time zone data](time-zone-data.md)
 - [Syntax and functions from other engines](other-dialects.md)
+- [SQL functions and pivots](sql-functions.md)
 - [Binding views once, and security barriers](view-bindings.md)
 
 ## Planning

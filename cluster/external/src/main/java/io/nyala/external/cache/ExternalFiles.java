@@ -89,11 +89,20 @@ public final class ExternalFiles implements ExternalFileAccess {
         Caches current = caches;
         CachedFooter cached = current == null ? null : current.footers.getIfPresent(key);
         return (cached == null ? loadFooter(key, account) : CompletableFuture.completedFuture(cached))
-                .thenApply(loaded -> new OpenFile(
+                .thenApply(loaded -> checkRowCount(loaded, file))
+.thenApply(loaded -> new OpenFile(
                         new CachedInput(getCaches().extents, loaded.object, loaded.objectId, account), loaded.footer));
     }
 
-    /** Concurrent callers share one load. */
+    /** The row count of an Iceberg file comes from its manifest. A scan would omit any further rows. */
+private static CachedFooter checkRowCount(CachedFooter loaded, DataFile file) {
+if (loaded.footer.getRowCount() != file.rowCount()) {
+throw new NyalaException(SqlState.DATA_EXCEPTION, "external file \"%s\" has %d rows, but its manifest says %d".formatted(loaded.object.url(), loaded.footer.getRowCount(), file.rowCount()));
+}
+return loaded;
+}
+
+/** Concurrent callers share one load. */
     private CompletableFuture<CachedFooter> loadFooter(FooterKey key, ReadAccount account) {
         CompletableFuture<CachedFooter> load = pendingLoads.computeIfAbsent(
                 key,

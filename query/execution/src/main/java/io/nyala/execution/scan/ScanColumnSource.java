@@ -1,5 +1,7 @@
 package io.nyala.execution.scan;
 
+import io.nyala.storage.importing.ValueValidator;
+import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.manifest.ExternalSource;
 import io.nyala.parquet.ParquetInput;
@@ -37,6 +39,8 @@ final class ScanColumnSource {
 
     private @Nullable Object constantValue;
     private long formerReadByteCount;
+/** Whether an external file stores the column as another type, such as binary for text, so that its values may not fit. */
+private boolean validatesText;
 
     /** The index in the file of the open row group's first row. */
     private long firstRowIndex;
@@ -82,6 +86,7 @@ final class ScanColumnSource {
             }
             reader = new ColumnReader(selected, type, ReadOptions.requiresExactValues(options));
             readerColumn = stored;
+validatesText = ReadOptions.requiresExactValues(options) && !selected.getType().equals(type) && type.containsKind(kind -> kind.isCharacter() || kind.isJson());
         }
     }
 
@@ -133,9 +138,14 @@ final class ScanColumnSource {
             Arrays.setAll(rowIndexes, index -> firstRowIndex + firstRow + selectedRows[index]);
             return new LongVector(rowIndexes, null, selectedCount);
         }
-        return constant == null
-                ? getReader().readRows(firstRow, selectedRows, selectedCount)
-                : new ConstantVector(constant, selectedCount);
+        if (constant != null) {
+return new ConstantVector(constant, selectedCount);
+}
+Vector values = getReader().readRows(firstRow, selectedRows, selectedCount);
+if (validatesText) {
+ValueValidator.validateValues(new Column(column.tableColumnId(), column.column().name(), type, false), values.toFlat());
+}
+return values;
     }
 
     long getReadByteCount() {

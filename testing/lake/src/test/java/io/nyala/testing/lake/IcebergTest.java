@@ -224,6 +224,8 @@ class IcebergTest extends LakeTestBase {
         execute(formatCreate("t"));
         assertThat(queryRows("SELECT id, label, region FROM t WHERE region = 'west'"))
                 .containsExactly("1|a|west");
+addFile(table, writeParquet(directory.resolve("hive/b.parquet"), "SELECT id::int AS id FROM range(2) r(id)"));
+assertFails("REFRESH TABLE t; TABLE t", "22000").hasMessageContaining("b.parquet\" has 2 rows");
     }
 
     @Test

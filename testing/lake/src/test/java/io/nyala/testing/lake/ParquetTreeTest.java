@@ -235,6 +235,15 @@ class ParquetTreeTest extends LakeTestBase {
     }
 
     @Test
+void binaryColumnIsTextOnlyIfItIsValid() throws Exception {
+writeParquet(directory.resolve("a.parquet"), "FROM (VALUES (1, 'Oslo'::blob), (2, '\\xC5bo'::blob)) v(id, city)");
+execute(formatCreate("e (id int, city text)") + "; " + formatCreate("f (id int, city varchar(2))"));
+assertThat(queryRows("SELECT city FROM e WHERE id = 1")).containsExactly("Oslo");
+assertFails("CREATE TABLE copied AS TABLE e", "22021").hasMessageContaining("city");
+assertFails("SELECT city FROM f WHERE id = 1", "22001");
+}
+
+@Test
     void declaredColumnsMustHoldTheValues() throws Exception {
         execute(formatCreate("empty (id int, k text) PARTITIONED BY (k)"));
         writeParquet(
