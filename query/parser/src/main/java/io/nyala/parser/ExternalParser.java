@@ -23,7 +23,7 @@ final class ExternalParser {
         if (tokens.acceptSequence("refresh", "schema")) {
             return new Statement.External.RefreshSchema(tokens.readIdentifier());
         } else if (tokens.acceptSequence("refresh", "table")) {
-            return new Statement.External.RefreshTable(tokens.readQualifiedName());
+            return new Statement.External.RefreshTable(tokens.readQualifiedName(), tokens.acceptToken("full"));
         } else if (tokens.acceptSequence("alter", "external")) {
             tokens.expectTokens("table");
             QualifiedName name = tokens.readQualifiedName();

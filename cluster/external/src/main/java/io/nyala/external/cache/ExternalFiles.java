@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.common.Futures;
 import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.external.store.ObjectInfo;
 import io.nyala.external.store.ObjectStores;
 import io.nyala.external.store.ObjectUrl;
@@ -90,19 +91,22 @@ public final class ExternalFiles implements ExternalFileAccess {
         CachedFooter cached = current == null ? null : current.footers.getIfPresent(key);
         return (cached == null ? loadFooter(key, account) : CompletableFuture.completedFuture(cached))
                 .thenApply(loaded -> checkRowCount(loaded, file))
-.thenApply(loaded -> new OpenFile(
+                .thenApply(loaded -> new OpenFile(
                         new CachedInput(getCaches().extents, loaded.object, loaded.objectId, account), loaded.footer));
     }
 
     /** The row count of an Iceberg file comes from its manifest. A scan would omit any further rows. */
-private static CachedFooter checkRowCount(CachedFooter loaded, DataFile file) {
-if (loaded.footer.getRowCount() != file.rowCount()) {
-throw new NyalaException(SqlState.DATA_EXCEPTION, "external file \"%s\" has %d rows, but its manifest says %d".formatted(loaded.object.url(), loaded.footer.getRowCount(), file.rowCount()));
-}
-return loaded;
-}
+    private static CachedFooter checkRowCount(CachedFooter loaded, DataFile file) {
+        if (loaded.footer.getRowCount() != file.rowCount()) {
+            throw new NyalaException(
+                    SqlState.DATA_EXCEPTION,
+                    "external file \"%s\" has %d rows, but its manifest says %d"
+                            .formatted(loaded.object.url(), loaded.footer.getRowCount(), file.rowCount()));
+        }
+        return loaded;
+    }
 
-/** Concurrent callers share one load. */
+    /** Concurrent callers share one load. */
     private CompletableFuture<CachedFooter> loadFooter(FooterKey key, ReadAccount account) {
         CompletableFuture<CachedFooter> load = pendingLoads.computeIfAbsent(
                 key,

@@ -88,8 +88,9 @@ final class IcebergFiles {
     private static @Nullable Object findBound(@Nullable Map<Integer, ByteBuffer> bounds, Types.NestedField column) {
         ByteBuffer bound = findMetric(bounds, column);
         // Format version 3 can promote a date, whose bounds count days, to a timestamp.
-boolean isTimestamp = column.type() instanceof Types.TimestampType || column.type() instanceof Types.TimestampNanoType;
-if (bound == null || (isTimestamp && bound.remaining() < Long.BYTES)) {
+        boolean isTimestamp =
+                column.type() instanceof Types.TimestampType || column.type() instanceof Types.TimestampNanoType;
+        if (bound == null || (isTimestamp && bound.remaining() < Long.BYTES)) {
             return null;
         }
         return IcebergTypes.convertValue(

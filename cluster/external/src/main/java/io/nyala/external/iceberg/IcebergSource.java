@@ -2,6 +2,7 @@ package io.nyala.external.iceberg;
 
 import com.google.protobuf.ByteString;
 import io.nyala.common.ThreadPools;
+import io.nyala.external.cache.ExternalFiles;
 import io.nyala.external.store.ObjectInfo;
 import io.nyala.external.store.ObjectUrl;
 import io.nyala.external.table.AddedFile;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -97,13 +99,19 @@ public final class IcebergSource implements TableSource {
     private final ExternalDefinition definition;
     private final org.apache.iceberg.TableMetadata metadata;
     private final NameMapping nameMapping;
+    private final boolean verifiesVersions;
     private final Map<Integer, Types.NestedField> fieldsByColumnId = new LinkedHashMap<>();
 
     /** The new columns whose field the table's present files may contain. */
     private final Set<Integer> replacedColumnIds = new HashSet<>();
 
-    /** Blocks while it loads the table's metadata. */
-    public IcebergSource(RefreshContext context, ExternalDefinition definition) {
+    /**
+     * Blocks while it loads the table's metadata.
+     *
+     * @param verifiesVersions whether to ask the store for the version of each file that the table has already
+     */
+    public IcebergSource(RefreshContext context, ExternalDefinition definition, boolean verifiesVersions) {
+        this.verifiesVersions = verifiesVersions;
         this.context = context;
         this.definition = definition;
         metadata = IcebergCatalogs.loadMetadata(context.getStores(), definition);
@@ -166,7 +174,8 @@ public final class IcebergSource implements TableSource {
                 computeDigest(List.of(snapshot, metadata.currentSchemaId(), mapping)),
                 metadata.lastColumnId(),
                 columnIdsByFieldId);
-        if (state.equals(State.readState(table))) {
+        Set<Long> changedIds = verifiesVersions ? findChangedFileIds(table) : Set.of();
+        if (changedIds.isEmpty() && state.equals(State.readState(table))) {
             return new Difference(List.of(), List.of(), state.encodeState());
         }
         List<Integer> boundColumnIds = BoundColumns.chooseColumnIds(
@@ -176,6 +185,7 @@ public final class IcebergSource implements TableSource {
                         .filter(Objects::nonNull)
                         .toList());
         Map<EntryKey, Deque<DataFile>> unmatchedFiles = table.streamFiles()
+                .filter(file -> !changedIds.contains(file.fileId()))
                 .collect(Collectors.groupingBy(
                         IcebergSource::getKey, Collectors.toCollection(() -> new ArrayDeque<>(1))));
         DeletedRows deletedRows = new DeletedRows(context, metadata, nameMapping);
@@ -189,12 +199,24 @@ public final class IcebergSource implements TableSource {
                     .forEach(file -> file.ifPresent(addedFiles::add));
         });
         return new Difference(
-                unmatchedFiles.values().stream()
-                        .flatMap(Deque::stream)
-                        .map(DataFile::fileId)
+                Stream.concat(
+                                changedIds.stream(),
+                                unmatchedFiles.values().stream()
+                                        .flatMap(Deque::stream)
+                                        .map(DataFile::fileId))
                         .toList(),
                 addedFiles,
                 state.encodeState());
+    }
+
+    private Set<Long> findChangedFileIds(TableMetadata table) {
+        Set<Long> changedIds = ConcurrentHashMap.newKeySet();
+        context.mapConcurrently(table.streamFiles().toList(), file -> {
+            ObjectInfo object = ExternalFiles.describeObject(file.externalSource(), file.sizeBytes());
+            return context.getStores().findObject(object.url()).equals(Optional.of(object))
+                    || changedIds.add(file.fileId());
+        });
+        return changedIds;
     }
 
     /** Removes the entry of task from unmatchedFiles if it is current. A file that predates a column need not map it. */

@@ -17,6 +17,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -44,9 +45,10 @@ record FileSystemStore(List<ObjectUrl> allowedUrls) implements ObjectStore {
                             }
 
                             @Override
-                            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
-                                objects.add(describeFile(
-                                        new ObjectUrl("", path.toString().substring(1)), attributes));
+                            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes)
+                                    throws IOException {
+                                describeFile(new ObjectUrl("", path.toString().substring(1)), attributes)
+                                        .ifPresent(objects::add);
                                 return objects.size() > SourceTree.MAX_FILE_COUNT
                                         ? FileVisitResult.TERMINATE
                                         : FileVisitResult.CONTINUE;
@@ -72,7 +74,7 @@ record FileSystemStore(List<ObjectUrl> allowedUrls) implements ObjectStore {
         try {
             BasicFileAttributes attributes =
                     Files.readAttributes(resolveLinks(getPath(url)), BasicFileAttributes.class);
-            return attributes.isRegularFile() ? Optional.of(describeFile(url, attributes)) : Optional.empty();
+            return attributes.isRegularFile() ? describeFile(url, attributes) : Optional.empty();
         } catch (NoSuchFileException _) {
             return Optional.empty();
         } catch (IOException e) {
@@ -114,9 +116,19 @@ record FileSystemStore(List<ObjectUrl> allowedUrls) implements ObjectStore {
         return Path.of("/", url.key());
     }
 
-    private static ObjectInfo describeFile(ObjectUrl url, BasicFileAttributes attributes) {
-        return new ObjectInfo(
-                url, attributes.size(), attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS));
+    /** The version is the change time, since cp -p and rsync restore the modification time of a file that they overwrite. */
+    private static Optional<ObjectInfo> describeFile(ObjectUrl url, BasicFileAttributes attributes) throws IOException {
+        try {
+            return Optional.of(new ObjectInfo(
+                    url,
+                    attributes.size(),
+                    ((FileTime) Files.getAttribute(getPath(url), "unix:ctime")).to(TimeUnit.NANOSECONDS)));
+        } catch (NoSuchFileException e) {
+            if (attributes.isSymbolicLink()) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     /** IO_ERROR would be taken for a failure of the worker's own disk. */

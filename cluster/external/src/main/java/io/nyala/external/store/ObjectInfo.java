@@ -20,7 +20,7 @@ public record ObjectInfo(ObjectUrl url, long sizeBytes, long version) {
         return new NyalaException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "external file \"" + url + "\" has changed since it was listed")
-                .withHint("Run REFRESH TABLE.");
+                .withHint("Run REFRESH TABLE, or for an Iceberg table REFRESH TABLE ... FULL.");
     }
 
     NyalaException createVanishedError() {

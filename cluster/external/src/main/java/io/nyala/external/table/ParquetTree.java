@@ -139,7 +139,16 @@ public final class ParquetTree implements TableSource {
                         .toList(),
                 context.mapConcurrently(
                         listNewObjects(table),
-                        object -> readFooter(object, footer -> describeFile(object, footer, layout, statistics))),
+                        object -> readFooter(object, footer -> {
+                            try {
+                                return describeFile(object, footer, layout, statistics);
+                            } catch (NyalaException e) {
+                                throw e.getHint() != null
+                                        ? e
+                                        : e.withHint(
+                                                "Move the file out of the tree, or create the table again with types that fit all files.");
+                            }
+                        })),
                 ByteString.EMPTY);
     }
 

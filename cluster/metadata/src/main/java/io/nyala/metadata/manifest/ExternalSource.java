@@ -10,7 +10,7 @@ import java.util.TreeMap;
 /**
  * The content of DataFile.externalSource.
  *
- * @param version a hash of the object's entity tag, or of a file's modification time
+ * @param version a hash of the object's entity tag, or a file's change time
  * @param revision a hash of all else that determines the entry's rows, such as the delete files that apply to it
  * @param defaultsByColumnId the boxed value of a column if the file lacks it, where that is not NULL
  */

@@ -1,6 +1,5 @@
 package io.nyala.execution.scan;
 
-import io.nyala.storage.importing.ValueValidator;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.manifest.ExternalSource;
@@ -12,6 +11,7 @@ import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.SystemColumns;
+import io.nyala.storage.importing.ValueValidator;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
@@ -39,8 +39,8 @@ final class ScanColumnSource {
 
     private @Nullable Object constantValue;
     private long formerReadByteCount;
-/** Whether an external file stores the column as another type, such as binary for text, so that its values may not fit. */
-private boolean validatesText;
+    /** Whether an external file stores the column as another type, such as binary for text, so that its values may not fit. */
+    private boolean validatesText;
 
     /** The index in the file of the open row group's first row. */
     private long firstRowIndex;
@@ -86,7 +86,9 @@ private boolean validatesText;
             }
             reader = new ColumnReader(selected, type, ReadOptions.requiresExactValues(options));
             readerColumn = stored;
-validatesText = ReadOptions.requiresExactValues(options) && !selected.getType().equals(type) && type.containsKind(kind -> kind.isCharacter() || kind.isJson());
+            validatesText = ReadOptions.requiresExactValues(options)
+                    && !selected.getType().equals(type)
+                    && type.containsKind(kind -> kind.isCharacter() || kind.isJson());
         }
     }
 
@@ -139,13 +141,14 @@ validatesText = ReadOptions.requiresExactValues(options) && !selected.getType().
             return new LongVector(rowIndexes, null, selectedCount);
         }
         if (constant != null) {
-return new ConstantVector(constant, selectedCount);
-}
-Vector values = getReader().readRows(firstRow, selectedRows, selectedCount);
-if (validatesText) {
-ValueValidator.validateValues(new Column(column.tableColumnId(), column.column().name(), type, false), values.toFlat());
-}
-return values;
+            return new ConstantVector(constant, selectedCount);
+        }
+        Vector values = getReader().readRows(firstRow, selectedRows, selectedCount);
+        if (validatesText) {
+            ValueValidator.validateValues(
+                    new Column(column.tableColumnId(), column.column().name(), type, false), values.toFlat());
+        }
+        return values;
     }
 
     long getReadByteCount() {

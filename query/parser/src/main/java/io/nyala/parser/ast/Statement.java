@@ -46,7 +46,7 @@ public sealed interface Statement {
         record AlterTable(QualifiedName name, @Nullable String location, Map<String, String> options)
                 implements External {}
 
-        record RefreshTable(QualifiedName name) implements External {}
+        record RefreshTable(QualifiedName name, boolean isFull) implements External {}
 
         record CreateSchema(
                 String name, boolean ifNotExists, String catalogName, String namespace, Map<String, String> options)

@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -136,6 +137,11 @@ class IcebergTest extends LakeTestBase {
         Table table = createTable("t", SCHEMA, BY_REGION, 3);
         DataFile firstFile = appendRow(table, 1, "a", "north");
         execute(formatCreate("t"));
+        Files.setLastModifiedTime(Path.of(firstFile.location()), FileTime.fromMillis(0));
+        String fileIds = "SELECT file_id FROM system.files WHERE schema_name = '" + schemaName + "'";
+        List<String> formerIds = queryRows(fileIds);
+        execute("REFRESH TABLE t FULL");
+        assertThat(queryRows(fileIds)).hasSize(1).isNotEqualTo(formerIds);
         table.updateSpec()
                 .removeField("region")
                 .addField(Expressions.truncate("id", 10))
@@ -224,8 +230,8 @@ class IcebergTest extends LakeTestBase {
         execute(formatCreate("t"));
         assertThat(queryRows("SELECT id, label, region FROM t WHERE region = 'west'"))
                 .containsExactly("1|a|west");
-addFile(table, writeParquet(directory.resolve("hive/b.parquet"), "SELECT id::int AS id FROM range(2) r(id)"));
-assertFails("REFRESH TABLE t; TABLE t", "22000").hasMessageContaining("b.parquet\" has 2 rows");
+        addFile(table, writeParquet(directory.resolve("hive/b.parquet"), "SELECT id::int AS id FROM range(2) r(id)"));
+        assertFails("REFRESH TABLE t; TABLE t", "22000").hasMessageContaining("b.parquet\" has 2 rows");
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.nyala.testing.harness.Await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -142,7 +143,9 @@ class ParquetTreeTest extends LakeTestBase {
         execute(formatCreate("e"));
         assertThat(queryRows("TABLE e")).containsExactly("1");
         long sizeBytes = Files.size(file);
+        FileTime modifiedTime = Files.getLastModifiedTime(file);
         assertThat(writeParquet(file, "SELECT 2 AS id")).hasSize(sizeBytes);
+        Files.setLastModifiedTime(file, modifiedTime);
         assertFails("TABLE e", "55000").hasMessageContaining(file + "\" has changed");
         execute("REFRESH TABLE e");
         assertThat(queryRows("TABLE e")).containsExactly("2");
@@ -235,15 +238,16 @@ class ParquetTreeTest extends LakeTestBase {
     }
 
     @Test
-void binaryColumnIsTextOnlyIfItIsValid() throws Exception {
-writeParquet(directory.resolve("a.parquet"), "FROM (VALUES (1, 'Oslo'::blob), (2, '\\xC5bo'::blob)) v(id, city)");
-execute(formatCreate("e (id int, city text)") + "; " + formatCreate("f (id int, city varchar(2))"));
-assertThat(queryRows("SELECT city FROM e WHERE id = 1")).containsExactly("Oslo");
-assertFails("CREATE TABLE copied AS TABLE e", "22021").hasMessageContaining("city");
-assertFails("SELECT city FROM f WHERE id = 1", "22001");
-}
+    void binaryColumnIsTextOnlyIfItIsValid() throws Exception {
+        writeParquet(
+                directory.resolve("a.parquet"), "FROM (VALUES (1, 'Oslo'::blob), (2, '\\xC5bo'::blob)) v(id, city)");
+        execute(formatCreate("e (id int, city text)") + "; " + formatCreate("f (id int, city varchar(2))"));
+        assertThat(queryRows("SELECT city FROM e WHERE id = 1")).containsExactly("Oslo");
+        assertFails("CREATE TABLE copied AS TABLE e", "22021").hasMessageContaining("city");
+        assertFails("SELECT city FROM f WHERE id = 1", "22001");
+    }
 
-@Test
+    @Test
     void declaredColumnsMustHoldTheValues() throws Exception {
         execute(formatCreate("empty (id int, k text) PARTITIONED BY (k)"));
         writeParquet(

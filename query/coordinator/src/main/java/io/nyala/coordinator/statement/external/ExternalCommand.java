@@ -30,7 +30,10 @@ public record ExternalCommand(Statement.External statement) implements Command {
             case Statement.External.AlterTable alter ->
                 runAction(context, "ALTER TABLE", () -> alterTable(context, alter));
             case Statement.External.RefreshTable refresh ->
-                runAction(context, "REFRESH TABLE", () -> refreshTable(context, getOwnTable(context, refresh.name())));
+                runAction(
+                        context,
+                        "REFRESH TABLE",
+                        () -> refreshTable(context, getOwnTable(context, refresh.name()), refresh.isFull()));
             case Statement.External.CreateSchema create ->
                 runAction(context, "CREATE SCHEMA", () -> ExternalSchemas.createSchema(context, create));
             case Statement.External.RefreshSchema refresh ->
@@ -38,10 +41,10 @@ public record ExternalCommand(Statement.External statement) implements Command {
         };
     }
 
-    static void refreshTable(StatementContext context, TableMetadata table) {
+    static void refreshTable(StatementContext context, TableMetadata table, boolean isFull) {
         ExternalDefinition definition = ExternalDefinition.of(table);
         try (TableRefresher refresher = new TableRefresher(context, definition)) {
-            if (!refresher.refreshTable(table) && definition.namesMetadataFile()) {
+            if (!refresher.refreshTable(table, isFull) && definition.namesMetadataFile()) {
                 context.getSession()
                         .sendNotice(Notice.ofInformation(
                                 "table \"%s\" names one metadata file; ALTER EXTERNAL TABLE ... SET LOCATION moves it to a later one"
@@ -96,7 +99,7 @@ public record ExternalCommand(Statement.External statement) implements Command {
                 new Change.SetExtension(
                         table.getId(), Extension.TABLE_EXTERNAL_DEFINITION, definition.encodeDefinition())));
         try (TableRefresher refresher = new TableRefresher(context, definition)) {
-            refresher.refreshTable(getOwnTable(context, alter.name()));
+            refresher.refreshTable(getOwnTable(context, alter.name()), false);
         }
     }
 

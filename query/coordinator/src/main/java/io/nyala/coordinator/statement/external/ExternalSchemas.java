@@ -75,7 +75,7 @@ final class ExternalSchemas {
                 .orElseThrow(() ->
                         new NyalaException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not an external schema"));
         for (TableMetadata table : synchronizeNames(context, schema, definition)) {
-            runOrWarn(context, table.getName(), () -> ExternalCommand.refreshTable(context, table));
+            runOrWarn(context, table.getName(), () -> ExternalCommand.refreshTable(context, table, false));
         }
     }
 

@@ -110,7 +110,7 @@ public final class RefreshScheduler implements AutoCloseable {
         try {
             MaintenanceTransaction.runStatement(services, context -> {
                 MetadataSnapshot snapshot = context.getScope().getSnapshot();
-                snapshot.findTable(objectId).ifPresent(table -> ExternalCommand.refreshTable(context, table));
+                snapshot.findTable(objectId).ifPresent(table -> ExternalCommand.refreshTable(context, table, false));
                 ExternalSchemas.findDefinition(snapshot, objectId)
                         .ifPresent(definition -> ExternalSchemas.synchronizeNames(
                                 context, snapshot.findSchema(objectId).orElseThrow(), definition));

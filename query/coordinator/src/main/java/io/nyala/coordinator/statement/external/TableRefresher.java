@@ -61,7 +61,7 @@ final class TableRefresher implements AutoCloseable {
      * @param declaredKey null if the source determines the partition key
      */
     void createTable(QualifiedName name, List<Column> declaredColumns, @Nullable List<String> declaredKey) {
-        TableSource source = runCancellable(this::openSource);
+        TableSource source = runCancellable(() -> openSource(false));
         TableSource.Shape shape = runCancellable(() -> source instanceof ParquetTree tree && !declaredColumns.isEmpty()
                 ? new TableSource.Shape(declaredColumns, tree.findPartitionKey(declaredColumns))
                 : source.describeShape(null));
@@ -78,8 +78,8 @@ final class TableRefresher implements AutoCloseable {
     }
 
     /** Returns whether it has added any change. */
-    boolean refreshTable(TableMetadata table) {
-        TableSource source = runCancellable(this::openSource);
+    boolean refreshTable(TableMetadata table, boolean isFull) {
+        TableSource source = runCancellable(() -> openSource(isFull));
         List<Change> changes = ColumnChanges.listChanges(
                 table, runCancellable(() -> source.describeShape(table)).columns());
         if (!changes.isEmpty()) {
@@ -145,9 +145,9 @@ final class TableRefresher implements AutoCloseable {
         return List.of(addition, context.awaitResult(writer.finishWrite(tableId)));
     }
 
-    private TableSource openSource() {
+    private TableSource openSource(boolean isFull) {
         return definition.isIceberg()
-                ? new IcebergSource(refresh, definition)
+                ? new IcebergSource(refresh, definition, isFull)
                 : new ParquetTree(refresh, definition, this::inferShape, ExactText::parseValue);
     }
 
