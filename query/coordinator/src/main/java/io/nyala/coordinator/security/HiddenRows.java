@@ -11,6 +11,7 @@ import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.metadata.table.PrimaryKey;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -35,20 +36,32 @@ public final class HiddenRows {
                 });
     }
 
+    /** Whether some role may be able to write one of columnIds without reading all its values. */
+    public static boolean hasRestrictedWriter(MetadataSnapshot snapshot, TableMetadata table, List<Integer> columnIds) {
+        return RowSecurity.readFrom(table).isEnabled()
+                || snapshot.getGrants(table.getId()).stream()
+                        .anyMatch(grant -> permitsOnlyWrites(snapshot, table, grant, columnIds))
+                || ColumnGrant.listGrants(table).stream()
+                        .anyMatch(entry -> columnIds.contains(entry.columnId())
+                                && permitsOnlyWrites(snapshot, table, entry.grant(), List.of(entry.columnId())));
+    }
+
     private static Stream<Grant> streamGrants(MetadataSnapshot snapshot, Relation relation) {
         return Stream.concat(
                 snapshot.getGrants(relation.getId()).stream(),
                 ColumnGrant.listGrants(relation).stream().map(ColumnGrant::grant));
     }
 
-    /** Whether some role may write keys of table without reading them all. */
     private static boolean hasHiddenKeys(MetadataSnapshot snapshot, TableMetadata table) {
         PrimaryKey key = PrimaryKey.of(table);
-        return key.isDefined()
-                && streamGrants(snapshot, table)
-                        .filter(grant -> grant.privilege() == Privilege.INSERT || grant.privilege() == Privilege.UPDATE)
-                        .anyMatch(grant -> isSuperuser(snapshot, grant.granteeId())
-                                || !ColumnGrant.canReadAllValues(snapshot, grant.granteeId(), table, key.columnIds()));
+        return key.isDefined() && hasRestrictedWriter(snapshot, table, key.columnIds());
+    }
+
+    private static boolean permitsOnlyWrites(
+            MetadataSnapshot snapshot, TableMetadata table, Grant grant, List<Integer> columnIds) {
+        return (grant.privilege() == Privilege.INSERT || grant.privilege() == Privilege.UPDATE)
+                && (isSuperuser(snapshot, grant.granteeId())
+                        || !ColumnGrant.canReadAllValues(snapshot, grant.granteeId(), table, columnIds));
     }
 
     private static boolean isSuperuser(MetadataSnapshot snapshot, int roleId) {

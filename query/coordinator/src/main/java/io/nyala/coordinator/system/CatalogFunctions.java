@@ -104,7 +104,7 @@ record CatalogFunctions(CatalogView catalog) {
                         .orElse(null);
             case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->
                 catalog.findAnyRelation(oid)
-                        .map(relation -> relation.getStatistics().sizeBytes())
+                        .map(relation -> relation.getVisibleSizeBytes(catalog))
                         .orElse(null);
             case "pg_database_size" -> getDatabaseSize();
             case "pg_terminate_backend" -> catalog.getVisibleQueries().terminateBackend((int) oid);
@@ -170,7 +170,11 @@ record CatalogFunctions(CatalogView catalog) {
 
     private String setValue(String name, @Nullable String text, boolean isLocal) {
         SessionSettings settings = catalog.getEnvironment().settings();
-        if (SessionSettings.isCustomName(name)) {
+        if (!catalog.canChangeSettings()) {
+            throw new NyalaException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "the query of a materialized view cannot set parameter \"" + name + "\"");
+        } else if (SessionSettings.isCustomName(name)) {
             settings.setCustomValue(name, text, isLocal);
         } else if (STATEMENT_ONLY_SETTINGS.contains(Setting.getByName(name))) {
             throw new NyalaException(
@@ -198,7 +202,8 @@ record CatalogFunctions(CatalogView catalog) {
         return catalog.getSnapshot()
                 .getTables()
                 .filter(CatalogView::isUserRelation)
-                .mapToLong(table -> table.getStatistics().sizeBytes())
+                .mapToLong(table ->
+                        CatalogRelation.of(catalog.getSnapshot(), table).getVisibleSizeBytes(catalog))
                 .sum();
     }
 

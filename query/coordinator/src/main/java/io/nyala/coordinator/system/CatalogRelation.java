@@ -5,8 +5,11 @@ import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.security.HiddenRows;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.metadata.authorization.RowSecurity;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.materialized.MaterializedViews;
@@ -78,6 +81,18 @@ public record CatalogRelation(
 
     TableStatistics getStatistics() {
         return stored instanceof TableMetadata table ? table.getStatistics() : new TableStatistics(0, 0, 0, Map.of());
+    }
+
+    /** A compressed size shows whether a written value repeats a part of a hidden one, so such a table has a nominal size. */
+    long getVisibleSizeBytes(CatalogView catalog) {
+        List<Integer> columnIds = columns.stream().map(Column::id).toList();
+        return stored instanceof TableMetadata table
+                        && !ColumnGrant.canReadAllValues(
+                                catalog.getSnapshot(), catalog.getRole().id(), table, columnIds)
+                        && HiddenRows.hasRestrictedWriter(catalog.getSnapshot(), table, columnIds)
+                        && !catalog.hasRole(Role.MONITOR.id())
+                ? getStatistics().rowCount() * columns.size() * Long.BYTES
+                : getStatistics().sizeBytes();
     }
 
     /** Returns the query of a view as the session of catalog would write it, and null for a table. */

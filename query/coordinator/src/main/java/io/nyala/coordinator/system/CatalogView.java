@@ -53,6 +53,7 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     private final Role role;
     private final List<String> searchPath;
     private final Environment environment;
+    private final boolean canChangeSettings;
 
     /** What system tables and catalog functions read besides the snapshot. */
     public record Environment(
@@ -65,10 +66,16 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
 
     /** Throws if the session's user no longer exists, or is no longer a member of the role that it has set. */
     public CatalogView(MetadataSnapshot snapshot, int sessionRoleId, Environment environment) {
-        this(snapshot, sessionRoleId, environment.settings().getValue(Setting.ROLE), environment);
+        this(snapshot, sessionRoleId, environment.settings().getValue(Setting.ROLE), environment, true);
     }
 
-    private CatalogView(MetadataSnapshot snapshot, int sessionRoleId, String roleName, Environment environment) {
+    private CatalogView(
+            MetadataSnapshot snapshot,
+            int sessionRoleId,
+            String roleName,
+            Environment environment,
+            boolean canChangeSettings) {
+        this.canChangeSettings = canChangeSettings;
         this.snapshot = snapshot;
         this.environment = environment;
         sessionRole = snapshot.findRole(sessionRoleId)
@@ -80,9 +87,13 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
         searchPath = environment.settings().getSearchPath(role.name());
     }
 
-    /** Returns the catalog of a session that has logged in as roleId. */
+    /** Returns the catalog of a session that has logged in as roleId. That role's expressions cannot change this session's settings. */
     public CatalogView withRole(int roleId) {
-        return new CatalogView(snapshot, roleId, Setting.ROLE.getDefaultValue(), environment);
+        return new CatalogView(snapshot, roleId, Setting.ROLE.getDefaultValue(), environment, false);
+    }
+
+    boolean canChangeSettings() {
+        return canChangeSettings;
     }
 
     @Override

@@ -70,11 +70,10 @@ final class PgRelationTables {
                         "reltuples float4",
                         relation ->
                                 Double.valueOf((float) relation.getStatistics().rowCount()))
-                .addColumns(
+                .addLookups(
                         "relpages int4",
-                        relation -> Math.min(
-                                Integer.MAX_VALUE,
-                                Math.ceilDiv(relation.getStatistics().sizeBytes(), PAGE_BYTES)))
+                        (catalog, relation) -> Math.min(
+                                Integer.MAX_VALUE, Math.ceilDiv(relation.getVisibleSizeBytes(catalog), PAGE_BYTES)))
                 .addLookups(
                         "relacl text[]",
                         (catalog, relation) -> new AccessLists(catalog)

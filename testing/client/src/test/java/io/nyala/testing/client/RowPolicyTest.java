@@ -10,8 +10,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,6 +146,45 @@ class RowPolicyTest extends ClientTestBase {
         assertThat(query(reader, "SELECT scanned_byte_count FROM system.queries WHERE text LIKE 'INSERT%'"))
                 .hasSize(8)
                 .containsOnly("0");
+    }
+
+    /** A file is smaller if a new value repeats a part of a hidden one. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "GRANT SELECT (id), UPDATE (note) ON notes TO PUBLIC",
+                "GRANT ALL ON notes TO PUBLIC; CREATE POLICY own ON notes USING (id = 1); ALTER TABLE notes ENABLE ROW LEVEL SECURITY"
+            })
+    void tableSizeDoesNotDependOnHiddenValues(String grantSql) throws SQLException {
+        execute(
+                "CREATE TABLE notes AS SELECT n AS id, 'an ordinary note about parcel ' || md5(n::text) AS note FROM generate_series(1, 20) n",
+                grantSql);
+        String sizeSql = "SELECT pg_table_size('notes')";
+        Set<List<String>> ownerSizes = new HashSet<>();
+        Set<List<String>> readerSizes = new HashSet<>();
+
+        for (String guess : List.of("2", "absent")) {
+            query(reader, "UPDATE notes SET note = md5('" + guess + "') WHERE id = 1");
+            readerSizes.add(query(reader, sizeSql));
+            ownerSizes.add(query(sizeSql));
+        }
+
+        assertThat(ownerSizes).hasSize(2);
+        assertThat(readerSizes).hasSize(1);
+    }
+
+    @Test
+    void refreshBySuperuserGivesTheOwnerOfAMaterializedViewNothing() throws SQLException {
+        execute("GRANT CREATE ON SCHEMA " + schemaName + " TO PUBLIC");
+        query(reader, "CREATE MATERIALIZED VIEW copied AS SELECT id FROM t WITH NO DATA");
+        query(
+                reader,
+                "CREATE MATERIALIZED VIEW setter AS SELECT set_config('search_path', 'other', false) WITH NO DATA");
+
+        execute("REFRESH MATERIALIZED VIEW copied");
+        assertThat(query(reader, "SELECT sum(id) FROM copied")).containsExactly("12");
+        assertFails("REFRESH MATERIALIZED VIEW setter", "42501");
+        assertThat(query("SELECT current_schema()")).containsExactly(schemaName);
     }
 
     @Test
