@@ -3,6 +3,7 @@ package io.nyala.coordinator.system;
 import io.nyala.common.Futures;
 import io.nyala.coordinator.derived.AutomaticRollups;
 import io.nyala.coordinator.derived.RollupQuery;
+import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.object.CatalogObject;
@@ -17,6 +18,14 @@ import org.jspecify.annotations.Nullable;
 /** system.rollups and system.indexes. They list those of the tables of which the role may read every row. */
 final class DerivedDataTables {
     private record Row(CatalogObject object, TableMetadata table, DerivedStatus status) {
+        String getColumnName() {
+            return table.getColumns().stream()
+                    .filter(column -> column.id() == object.columnIds().getFirst())
+                    .findFirst()
+                    .orElseThrow()
+                    .name();
+        }
+
         boolean isAutomatic() {
             return AutomaticRollups.isAutomatic(object);
         }
@@ -45,14 +54,30 @@ final class DerivedDataTables {
                                                 .getId())
                         .addColumns("is_automatic bool", Row::isAutomatic),
                 defineTable("indexes", "index_name", ObjectKind.INDEX)
-                        .addColumns(
-                                "column_name text",
-                                row -> row.table.getColumns().stream()
-                                        .filter(column -> column.id()
-                                                == row.object.columnIds().getFirst())
-                                        .findFirst()
-                                        .orElseThrow()
-                                        .name()));
+                        .addColumns("column_name text", Row::getColumnName));
+    }
+
+    /** Definitions are public, as in PostgreSQL. */
+    static SystemTable<?> definePgIndexes() {
+        return SystemTable.ofSmall(
+                        "pg_indexes",
+                        catalog -> streamObjects(
+                                catalog.getSnapshot(), ObjectKind.INDEX, DerivedStatusResponse.getDefaultInstance()))
+                .addLookups(
+                        "schemaname name",
+                        (catalog, row) -> catalog.getSnapshot().getSchemaName(row.table))
+                .addColumns("tablename name", row -> row.table.getName())
+                .addColumns("indexname name", row -> row.object.name())
+                .addNulls("tablespace name")
+                .addLookups(
+                        "indexdef text",
+                        (catalog, row) -> "CREATE INDEX %s ON %s.%s (%s)"
+                                .formatted(
+                                        SqlQuoting.quoteIdentifier(row.object.name()),
+                                        SqlQuoting.quoteIdentifier(
+                                                catalog.getSnapshot().getSchemaName(row.table)),
+                                        SqlQuoting.quoteIdentifier(row.table.getName()),
+                                        SqlQuoting.quoteIdentifier(row.getColumnName())));
     }
 
     private static SystemTable<Row> defineTable(String tableName, String nameColumn, ObjectKind kind) {
@@ -82,12 +107,7 @@ final class DerivedDataTables {
         MetadataSnapshot snapshot = catalog.getSnapshot();
         DerivedStatusResponse statuses =
                 Futures.awaitResult(catalog.getEnvironment().derivedData().collectStatuses());
-        return snapshot.getObjects().getObjectsById().values().stream()
-                .filter(object -> object.kind() == kind)
-                .map(object -> new Row(
-                        object,
-                        snapshot.findTable(object.parentId()).orElseThrow(),
-                        statuses.getStatusesByObjectIdOrDefault(object.id(), DerivedStatus.getDefaultInstance())))
+        return streamObjects(snapshot, kind, statuses)
                 .filter(row -> snapshot.hasPrivilege(catalog.getRole().id(), row.table.getId(), Privilege.SELECT)
                         && !catalog.isRestrictedByPolicies(row.table));
     }
@@ -103,5 +123,15 @@ final class DerivedDataTables {
         return row.isAutomatic()
                 ? AutomaticRollups.formatDefinition(row.object, row.table)
                 : RollupQuery.decodeQuery(row.object.definition()).text();
+    }
+
+    private static Stream<Row> streamObjects(
+            MetadataSnapshot snapshot, ObjectKind kind, DerivedStatusResponse statuses) {
+        return snapshot.getObjects().getObjectsById().values().stream()
+                .filter(object -> object.kind() == kind)
+                .map(object -> new Row(
+                        object,
+                        snapshot.findTable(object.parentId()).orElseThrow(),
+                        statuses.getStatusesByObjectIdOrDefault(object.id(), DerivedStatus.getDefaultInstance())));
     }
 }

@@ -24,7 +24,7 @@ final class PgEmptyTables {
                         "indexrelid indrelid oid, indnatts indnkeyatts int2, indkey indoption int2[], "
                                 + "indisunique indnullsnotdistinct indisprimary indisexclusion indimmediate indisclustered bool, "
                                 + "indisvalid indisready indislive indisreplident bool, indcollation indclass oid[], indexprs indpred text"),
-                ofEmpty("pg_indexes", "schemaname tablename indexname tablespace name, indexdef text"),
+                DerivedDataTables.definePgIndexes(),
                 ofEmpty("pg_inherits", "inhrelid inhparent oid, inhseqno int4, inhdetachpending bool"),
                 ofEmpty(
                         "pg_partitioned_table",

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -18,9 +21,19 @@ class IndexTest extends DerivedDataTestBase {
     @Test
     void lookupReadsOneBlockOfOneFile() throws Exception {
         // Enough rows for two shards, and for two sources in one file.
-        execute("""
-                CREATE TABLE parcels PARTITIONED BY (part) AS
-                SELECT i, i * 7919::bigint % 2200013 AS code, least(i % 16, 3) AS part FROM generate_series(1, 2200000) i""");
+        Path importDirectory = Files.createDirectories(
+                cluster.getImportDirectory(cluster.getWorkerNames().getFirst()));
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duckDb.createStatement()) {
+            statement.execute("SET threads = 1");
+            statement.execute("""
+        COPY (SELECT i, i * 7919 %% 2200013 AS code, least(i %% 16, 3) AS part FROM range(1, 2200001) r (i))
+        TO '%s/parcels' (FORMAT parquet, PARTITION_BY part)""".formatted(importDirectory));
+        }
+        execute(
+                "CREATE TABLE parcels (i bigint, code bigint, part int) PARTITIONED BY (part); ALTER TABLE parcels IMPORT FILES FROM 'parcels'");
+        assertThat(execute("SELECT max(row_count) > 1 << 20 FROM system.files WHERE table_name = 'parcels'"))
+                .isEqualTo("[[t]]");
         execute("CREATE INDEX ON parcels (code)");
         assertThat(execute("SELECT table_name, index_name, column_name, coverage, size_bytes > 0 FROM system.indexes"))
                 .isEqualTo("[[parcels, parcels_code_idx, code, 1, t]]");
@@ -33,6 +46,9 @@ class IndexTest extends DerivedDataTestBase {
                             "row_index",
                             "Index parcels_code_idx: files with a key: 1, files not covered: 0");
             assertThat(readCounter(sql, "rows pruned by statistics")).isGreaterThan(100_000);
+            execute("BEGIN; INSERT INTO parcels VALUES (0, %d, 9)".formatted(id * 7919 % 2_200_013));
+            assertThat(execute(sql + " ORDER BY 1")).isEqualTo("[[0], [" + id + "]]");
+            execute("ROLLBACK");
         }
         assertThat(execute("EXPLAIN SELECT i FROM parcels WHERE code = 2200000 * 7919::bigint % 2200013 + 7919"))
                 .doesNotContain("Scan");
@@ -105,6 +121,8 @@ class IndexTest extends DerivedDataTestBase {
                 .contains("no index was created");
         assertThat(execute("SELECT index_name FROM system.indexes ORDER BY 1"))
                 .isEqualTo("[[by_id], [facts_code_idx], [facts_code_idx1]]");
+        assertThat(execute("SELECT indexdef FROM pg_indexes WHERE indexname = 'by_id'"))
+                .isEqualTo("[[CREATE INDEX by_id ON %s.facts (id)]]", schemaName);
         assertFails("CREATE UNIQUE INDEX ON facts (id)", "0A000", "unique");
         execute("DROP INDEX by_id, %s.facts_code_idx; DROP INDEX IF EXISTS by_id".formatted(schemaName));
         assertFails("DROP INDEX by_id", "42704", "does not exist");
