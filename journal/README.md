@@ -96,6 +96,8 @@ One file per design decision: the problem, every option with its figures, and wh
 - [What each optimizer rule gains](optimizer-rules.md)
 - [Joins of two large tables: file bounds or hash buckets](join-routing.md)
 - [Key queries, and plans that backfired](key-queries.md)
+- [Plans that survive wrong estimates](adaptive-joins.md)
+- [Frequent keys of a shuffled join](frequent-keys.md)
 - [The as-of join](as-of-join.md)
 - [The query cache](query-cache.md)
 
@@ -114,6 +116,8 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Frozen tables, one-word sums and the partitioner](aggregation-tables.md)
 - [A top-N of groups without its shuffle](top-groups.md)
 - [Duplicate keys in a join's build side](join-duplicates.md)
+- [The market suite, and the operators that it exposed](market-suite.md)
+- [Encoding a large result](result-encoding.md)
 
 ## Scheduling and admission
 

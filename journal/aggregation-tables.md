@@ -76,3 +76,24 @@ Not built:
 - States beside keys, which we estimate at 5 ns.
 - Reuse of batches. They are immutable and may be retained, so this needs an ownership rule in every operator.
 - Sub-partitions at the sender. With 250 receivers and 64 partitions each, a sender has about 100 rows for each.
+
+## Later: the size of final tables
+
+A partition merged its queue early, at half the size of its table. With nearly distinct keys that saved no memory, and rehashing took 19 to 23% of a query.
+Now only the first partition merges promptly. Its group count tells the others when a merge would save memory, and how large their tables will be. Above 98,000 groups a
+partition is split again, into tables that fit the cache. On 24 million rows, two keys went from 3,271 to 2,217 processor ms, and six keys from 8,437 to 5,158.
+With 500,000 groups the collector's share fell from 10 to 2%, but the total did not change (2,524 and 2,611).
+
+## Later: admitting only recurring keys
+
+Most keys of a frozen table occur once. A variant filled a second table only with the keys that a direct-mapped array of recent hashes had seen. It was removed.
+Four workers, 24 million rows with a Zipf key, at load averages of 52 to 67:
+
+| Groups in the table | Rows sent, millions | Processor ms, beside the unchanged code |
+|---|--:|--:|
+| 32,000, unchanged | 12.2 | |
+| 8,000 | 12.5 | 1,723 / 1,479 |
+| 20,000 | 11.4 | 2,405 / 2,388 |
+| 40,000 | 10.6 | 2,540 / 2,019 |
+
+With 8,000 groups the lookup's share of a distinct count fell from 18 to 10%, yet the total stayed the same.

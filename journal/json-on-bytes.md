@@ -36,3 +36,18 @@ Still above 2.5 times DuckDB's time:
 **Checks.** `FunctionDifferentialTest.randomJsonDocumentsMatch` compares random and corrupted documents with PostgreSQL; 20,000 and 10,000 of them matched once.
 One difference is older than this change: for an empty path PostgreSQL keeps the white space before a number. With twice the samples, the test of
 casts also showed that PostgreSQL reads `'100%_'` as an interval, which Nyala refuses.
+
+**Later: kernels for the boxed functions.** Processor ms for 1.2 million rows, including the scan, and for arrays a `string_to_array` that takes about 330 ms.
+The runs before had a load average of 67, and those after of 18, when the unchanged array-to-text cast took the same time.
+
+| | Before | After | DuckDB |
+|---|--:|--:|--:|
+| `array_remove` | 1,500 | 423 | 403 |
+| `array_position` | 1,295 | 371 | 305 |
+| Slice | 942 | 274 | 429 |
+| `\|\|` of arrays | 1,254 | 519 | 505 |
+| `to_json` of an array | 1,642 | 506 | 499 |
+| `json_build_object` | 1,108 | 176 | 132 |
+| `initcap`, beside DuckDB's `upper` | 984 | 346 | 247 |
+
+Still above 2.5 times: an array as text (3.9), and the exact `numeric` functions (3.1 to 9.2). `gen_random_uuid` was not measured again.

@@ -177,7 +177,7 @@ SELECT payload::json -> 'client' ->> 'system', count(*), max(payload::json ->> '
 WHERE (payload::json -> 'client' ->> 'version')::integer > 4 GROUP BY 1 ORDER BY 1;
 
 -- name: result_numbers
-SELECT sale_id, customer_id, quantity, price, weight FROM sales WHERE store_id < 200;
+SELECT sale_id, customer_id, quantity, price, weight FROM sales WHERE store_id < 200 ORDER BY 1;
 
 -- name: result_text
-SELECT review_id, author, posted_at, body FROM reviews WHERE rating = 2;
+SELECT review_id, author, posted_at, body FROM reviews WHERE rating = 2 ORDER BY 1;

@@ -1,5 +1,9 @@
 package io.nyala.function.cast;
 
+import static java.util.Objects.requireNonNull;
+import java.math.RoundingMode;
+import io.nyala.function.text.ArrayColumnText;
+import java.math.BigDecimal;
 import io.nyala.common.NyalaException;
 import io.nyala.function.EvaluationBudget;
 import io.nyala.function.EvaluationContext;
@@ -121,10 +125,22 @@ public final class CastKernels {
                     ? arguments[0]
                     : boxedKernel.evaluateRows(arguments, rowCount);
         }
-        if (target.equals(DataType.TEXT) && ColumnText.hasDirectFormat(source) && source.kind() != TypeKind.BOOLEAN) {
+        if (target.equals(DataType.TEXT) && (ArrayColumnText.supportsType(source) || (ColumnText.hasDirectFormat(source) && source.kind() != TypeKind.BOOLEAN))) {
             return (arguments, _) -> ColumnText.formatVector(source, arguments[0], context);
         }
         return boxedKernel;
+    }
+
+    /** Binds round(value::numeric, scale) of a double and a constant scale of at most 18. */
+    public static ScalarKernel bindRoundedCast(CallSite site) {
+        int scale = ((Long) requireNonNull(site.findLiteral(1))).intValue();
+        DataType narrowType = DataType.ofNumeric(DataType.MAX_LONG_PRECISION, scale);
+        return addFallback(
+                (arguments, rowCount) -> {
+                    FlatVector scaled = scaleDoubles((DoubleVector) arguments[0], narrowType, rowCount);
+                    return scaled == null ? null : DecimalKernels.boxNarrowValues(scaled, scale, rowCount);
+                },
+                new RowKernel(site, true, row -> ((BigDecimal) ValueCasts.castValue(row.getValue(0), DataType.DOUBLE, DataType.NUMERIC, true, site.context())).setScale(scale, RoundingMode.HALF_UP)));
     }
 
     /** Binds a cast that gives NULL for a data exception. Only a batch that fails is converted row by row. */

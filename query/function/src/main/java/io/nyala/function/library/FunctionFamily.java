@@ -35,7 +35,7 @@ public enum FunctionFamily {
     ARITHMETIC("Arithmetic", "+ - * / $round_quotient % mod abs @ & | # ~ << >>"),
     ROUNDING(
             "Rounding",
-            "round trunc floor ceil ceiling sign scale min_scale trim_scale $with_scale $mask_scale $fit_numeric width_bucket"),
+            "round $round_double trunc floor ceil ceiling sign scale min_scale trim_scale $with_scale $mask_scale $fit_numeric width_bucket"),
     MATH("Mathematics", "sqrt |/ cbrt ||/ exp ln log log10 power pow ^ pi random div factorial gcd lcm"),
     TRIGONOMETRY("Trigonometry", """
             degrees radians sin cos tan cot asin acos atan atan2 sind cosd tand cotd asind acosd atand atan2d sinh cosh \

@@ -1,5 +1,6 @@
 package io.nyala.function.text;
 
+import io.nyala.vector.ListVector;
 import io.nyala.function.EvaluationBudget;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.column.LongWriter;
@@ -62,6 +63,9 @@ public final class ColumnText {
                 && type.kind() == TypeKind.NUMERIC
                 && hasOnlyNarrowNumbers(objects)) {
             return formatNarrowNumbers(objects);
+        }
+        if (ArrayColumnText.supportsType(type)) {
+            return ArrayColumnText.formatArrays(type, (ListVector) values, context);
         }
         BytesVectorBuilder builder = new BytesVectorBuilder(DataType.TEXT, values.size());
         for (int row = 0; row < values.size(); row++) {
