@@ -1,9 +1,7 @@
 package io.nyala.function.cast;
 
 import static java.util.Objects.requireNonNull;
-import java.math.RoundingMode;
-import io.nyala.function.text.ArrayColumnText;
-import java.math.BigDecimal;
+
 import io.nyala.common.NyalaException;
 import io.nyala.function.EvaluationBudget;
 import io.nyala.function.EvaluationContext;
@@ -19,6 +17,7 @@ import io.nyala.function.kernel.RowKernel;
 import io.nyala.function.kernel.ScalarKernel;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
+import io.nyala.function.text.ArrayColumnText;
 import io.nyala.function.text.ColumnText;
 import io.nyala.function.text.JsonValidator;
 import io.nyala.function.text.JsonbNormalizer;
@@ -31,6 +30,8 @@ import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -125,7 +126,9 @@ public final class CastKernels {
                     ? arguments[0]
                     : boxedKernel.evaluateRows(arguments, rowCount);
         }
-        if (target.equals(DataType.TEXT) && (ArrayColumnText.supportsType(source) || (ColumnText.hasDirectFormat(source) && source.kind() != TypeKind.BOOLEAN))) {
+        if (target.equals(DataType.TEXT)
+                && (ArrayColumnText.supportsType(source)
+                        || (ColumnText.hasDirectFormat(source) && source.kind() != TypeKind.BOOLEAN))) {
             return (arguments, _) -> ColumnText.formatVector(source, arguments[0], context);
         }
         return boxedKernel;
@@ -140,7 +143,12 @@ public final class CastKernels {
                     FlatVector scaled = scaleDoubles((DoubleVector) arguments[0], narrowType, rowCount);
                     return scaled == null ? null : DecimalKernels.boxNarrowValues(scaled, scale, rowCount);
                 },
-                new RowKernel(site, true, row -> ((BigDecimal) ValueCasts.castValue(row.getValue(0), DataType.DOUBLE, DataType.NUMERIC, true, site.context())).setScale(scale, RoundingMode.HALF_UP)));
+                new RowKernel(
+                        site,
+                        true,
+                        row -> ((BigDecimal) ValueCasts.castValue(
+                                        row.getValue(0), DataType.DOUBLE, DataType.NUMERIC, true, site.context()))
+                                .setScale(scale, RoundingMode.HALF_UP)));
     }
 
     /** Binds a cast that gives NULL for a data exception. Only a batch that fails is converted row by row. */

@@ -38,14 +38,23 @@ final class CallFusion {
     private static Call fuseRounding(Call call) {
         List<Expression> arguments = call.arguments();
         Expression scale = arguments.size() > 1 ? arguments.get(1) : new Literal(0L, DataType.INTEGER);
-        if (!(scale instanceof Literal(Long decimalCount, var _)) || decimalCount < 0 || decimalCount > DataType.MAX_LONG_PRECISION) {
+        if (!(scale instanceof Literal(Long decimalCount, var _))
+                || decimalCount < 0
+                || decimalCount > DataType.MAX_LONG_PRECISION) {
             return call;
         }
-        if (arguments.getFirst() instanceof Call quotient && quotient.name().equals("/")
-                && quotient.arguments().stream().allMatch(operand -> operand.type().isFixedNumeric())) {
-            return new Call("$round_quotient", List.of(quotient.arguments().get(0), quotient.arguments().get(1), scale), call.type());
+        if (arguments.getFirst() instanceof Call quotient
+                && quotient.name().equals("/")
+                && quotient.arguments().stream()
+                        .allMatch(operand -> operand.type().isFixedNumeric())) {
+            return new Call(
+                    "$round_quotient",
+                    List.of(quotient.arguments().get(0), quotient.arguments().get(1), scale),
+                    call.type());
         }
-        if (arguments.getFirst() instanceof Expression.Cast cast && cast.type().equals(DataType.NUMERIC) && cast.operand().type().kind() == TypeKind.DOUBLE) {
+        if (arguments.getFirst() instanceof Expression.Cast cast
+                && cast.type().equals(DataType.NUMERIC)
+                && cast.operand().type().kind() == TypeKind.DOUBLE) {
             return new Call("$round_double", List.of(cast.operand(), scale), call.type());
         }
         return call;

@@ -1,13 +1,15 @@
 package io.nyala.function.text;
 
-import io.nyala.vector.type.DataType;
-import io.nyala.function.EvaluationContext;
-import io.nyala.function.EvaluationBudget;
-import io.nyala.vector.BytesVector;
 import static java.util.Objects.requireNonNull;
+
+import io.nyala.function.EvaluationBudget;
+import io.nyala.function.EvaluationContext;
 import io.nyala.function.column.TextColumnWriter;
-import io.nyala.vector.type.TypeKind;
+import io.nyala.vector.BytesVector;
 import io.nyala.vector.ListVector;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
+
 /** Casts vectors of text arrays to text. Only an array with an element that may need quotes is boxed. */
 public final class ArrayColumnText {
     private ArrayColumnText() {}
@@ -45,7 +47,9 @@ public final class ArrayColumnText {
         for (int index = firstIndex; index < endIndex; index++) {
             int start = elements.starts()[index];
             int length = elements.lengths()[index];
-            if (elements.isNull(index) || length == 0 || (length == 4 && (data[start + 3] | ' ') == 'l' && (data[start + 1] | ' ') == 'u')) {
+            if (elements.isNull(index)
+                    || length == 0
+                    || (length == 4 && (data[start + 3] | ' ') == 'l' && (data[start + 1] | ' ') == 'u')) {
                 return false; // The last case includes the word NULL.
             }
             EvaluationBudget.checkCancellation(length);

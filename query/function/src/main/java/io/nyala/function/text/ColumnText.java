@@ -1,6 +1,5 @@
 package io.nyala.function.text;
 
-import io.nyala.vector.ListVector;
 import io.nyala.function.EvaluationBudget;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.column.LongWriter;
@@ -11,6 +10,7 @@ import io.nyala.vector.BytesVector;
 import io.nyala.vector.BytesVectorBuilder;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.ListVector;
 import io.nyala.vector.ObjectVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;

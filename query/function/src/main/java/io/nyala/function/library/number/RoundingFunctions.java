@@ -1,9 +1,9 @@
 package io.nyala.function.library.number;
 
-import io.nyala.function.cast.CastKernels;
 import static io.nyala.common.SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET;
 
 import io.nyala.common.NyalaException;
+import io.nyala.function.cast.CastKernels;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
@@ -51,7 +51,10 @@ public final class RoundingFunctions {
                 .markFallback()
                 .markInfallible()
                 .bindKernel(_ -> RoundingFunctions::roundDoubles);
-        FUNCTIONS.declareStable("$round_double(float8, int4) numeric", "round(value::numeric, n) for a constant n.").markInternal().bindKernel(CastKernels::bindRoundedCast);
+        FUNCTIONS
+                .declareStable("$round_double(float8, int4) numeric", "round(value::numeric, n) for a constant n.")
+                .markInternal()
+                .bindKernel(CastKernels::bindRoundedCast);
         declareRounding("trunc(numeric, int4?) numeric", "Rounds toward zero to n decimals.", RoundingMode.DOWN);
         declareRounding("floor(numeric) numeric", "Rounds down.", RoundingMode.FLOOR);
         declareRounding("ceil ceiling(numeric) numeric", "Rounds up.", RoundingMode.CEILING);
