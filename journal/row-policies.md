@@ -22,6 +22,8 @@ to one table, and `UPDATE t SET a = (SELECT max(a) FROM t)` must not get the `SE
 
 **Scalar subqueries.** `region = (SELECT ...)` fails for a second row, and only if some row of the table reaches it, so the barrier forbade pruning: a lookup took 200 ms. Raising the error unconditionally would break
 policies that reach the subquery for no row. The coordinator now runs such a subquery first, and plans again with pruning if it returns at most one row. That applies to views too.
+Planning twice left a lookup at 1.49 to 1.61 times the owner's time. The first plan now assumes a single row, and is replaced only if the subquery returns more: 1.29 to 1.33, and 1.46 just after a restart
+(five medians of 400 alternating lookups each, at load averages of 105 to 145).
 
 **Figures** are in `docs/row-security.md`. The first comparison was with the owner's unfiltered query, and showed up to 2.4 times. That is the cost of the condition: the owner pays nearly the same with it in `WHERE`.
 

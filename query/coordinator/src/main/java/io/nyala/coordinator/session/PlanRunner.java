@@ -41,6 +41,7 @@ import io.nyala.vector.type.DataType;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -85,12 +86,21 @@ public final class PlanRunner implements SourceQuery.Runner {
             readTableIds.add(tableId);
             statement.recordRead(planScope.committedSnapshot(), tableId, true);
         }
+        // runPlan verifies the assumption that these subqueries cannot fail.
+        PlanNode assumedRoot = SecurityBarriers.countBarriers(root) == 0
+                ? root
+                : ViewBarriers.permitPruning(root, planScope.evaluationContext(), PlanRunner::canRunFirst);
+        return optimizePlan(planScope, assumedRoot, resultColumns, root);
+    }
+
+    private Plan optimizePlan(
+            SnapshotScope planScope, PlanNode root, List<Expression.Column> resultColumns, PlanNode analyzedRoot) {
         PlanningContext context = createPlanningContext(planScope);
         AdaptivePlanner planner = new AdaptivePlanner(root, resultColumns, context);
         PlannedQuery query = prepared != null && prepared.recordPlanning()
                 ? session.getServices().preparedPlans().planQuery(session.getRoleId(), root, resultColumns, context)
                 : QueryPlanner.planQuery(root, resultColumns, context);
-        return new Plan(planScope, query, root, planner);
+        return new Plan(planScope, query, analyzedRoot, planner);
     }
 
     @Override
@@ -135,30 +145,36 @@ public final class PlanRunner implements SourceQuery.Runner {
                 record.setPlanFingerprint(fingerprint);
             }
         });
-        QueryResult result = runAdaptively(barrierCount == 0 ? plan : permitPruning(plan), options);
+        QueryResult result = runAdaptively(barrierCount == 0 ? plan : verifyPruning(plan), options);
         derivedData.sendProposals(() -> statement.getTrackedQuery().getInfo().getCpuNanos());
         return result;
     }
 
-    /** Plans again if the scalar subqueries that keep a security barrier from pruning cannot fail on this snapshot. */
-    @SuppressWarnings("ReferenceEquality")
-    private Plan permitPruning(Plan plan) {
+    /** Plans again, without pruning below its security barrier, if a scalar subquery can fail on this snapshot. */
+    private Plan verifyPruning(Plan plan) {
         AdaptivePlanner planner = plan.planner();
         if (planner == null) {
             return plan;
         }
+        IdentityHashMap<PlanNode, Boolean> isSingleRowBySubquery = new IdentityHashMap<>();
         PlanNode root = ViewBarriers.permitPruning(
-                plan.analyzedRoot(), plan.scope().evaluationContext(), subquery -> returnsAtMostOneRow(subquery, plan));
-        return root == plan.analyzedRoot() ? plan : createPlan(plan.scope(), root, planner.getResultColumns());
+                plan.analyzedRoot(),
+                plan.scope().evaluationContext(),
+                subquery -> canRunFirst(subquery)
+                        && isSingleRowBySubquery.computeIfAbsent(subquery, _ -> returnsAtMostOneRow(subquery, plan)));
+        return isSingleRowBySubquery.values().stream().anyMatch(isSingleRow -> !isSingleRow)
+                ? optimizePlan(plan.scope(), root, planner.getResultColumns(), root)
+                : plan;
     }
 
-    /** Runs subquery, unless the statement could see other rows of it. */
+    /** Whether a query of its own sees the same rows of subquery as the statement. */
+    private static boolean canRunFirst(PlanNode subquery) {
+        return PlanProperties.isSelfContained(subquery)
+                && PlanProperties.isDeterministic(subquery)
+                && !PlanTraversal.containsNode(subquery, PlanNode.VirtualScan.class::isInstance);
+    }
+
     private boolean returnsAtMostOneRow(PlanNode subquery, Plan plan) {
-        if (!PlanProperties.isSelfContained(subquery)
-                || !PlanProperties.isDeterministic(subquery)
-                || PlanTraversal.containsNode(subquery, PlanNode.VirtualScan.class::isInstance)) {
-            return false;
-        }
         PlannedQuery query = QueryPlanner.planQuery(
                 new PlanNode.Limit(subquery, 0, 2), subquery.getOutputColumns(), createPlanningContext(plan.scope()));
         List<List<Object>> rows = fetchRows(query, plan);
