@@ -78,3 +78,19 @@ From the start of the process to the first answer took 2.1 to 2.5 s at a load av
 the 12,000 cached classes, 0.45 s to load the metadata and replay its log, and 0.75 s for one round of the warm-up.
 `-XX:-AOTReplayTraining` saved 0.3 s of CPU and no time. `start-node` adds its own JVM, about 0.8 s with the cache and no
 faster without it. The 13 s measured earlier with both services down did not recur; the machine's load was then 200.
+
+## A warm-up that reaches the kernels
+
+The first 15 s had become slower than in `6e1d1183`. A log of class loading showed that routed joins, rank filters and the new top group filter were in neither the AOT cache nor the warm-up, whose tables are too small for them.
+The warm-up also repeated the same queries with the query cache on. Now three rounds in four bypass the cache, two force distributed plans, and from the ninth the table has 120,000 more rows in random order. The training run uses the same settings.
+
+The first 20 s of a slice of three workers at scale 10 and 70 queries/s, after all 40 rounds. The builds ran side by side on a machine with a load average of 30 to 95, and the second also had a few minutes of unrelated commits.
+
+| | Before | After |
+|---|---|---|
+| p99, ms | 1,472, 659, 947, 1,906, 3,244, 1,601 | 208, 233, 1,825, 310, 352, 271 |
+| Query thread, % | 20, 14, 15, 19, 22, 19 | 11, 12, 21, 14, 16, 15 |
+| Duration of the rounds, s, in the first four runs | 5 to 11 | 20 to 30 |
+
+**With one round, as in a local cluster, one pair of runs showed no gain:** 427 against 439 ms. So the regression of `baseline` is neither explained nor shown to be fixed. A worker that gets queries at once, as in a rolling restart, also stops before the large rounds.
+C2 still takes 30 to 54% of the processor in those 20 s.

@@ -53,3 +53,19 @@ Removing one partition from a million files in 489 manifests, after a collection
 
 A million connections take 2.3 GB of live heap. The module's tests may use 6 GB, and CI runs the first seed of the fence. The second restarts all workers, and exhausted 3 GB and 6 GB. It passed with 12 GB.
 The query attempts at that size first failed in the model of execution, which let the error of an oversized backup scan escape instead of failing the scan. Three seeds passed after that fix.
+
+## A narrow query's cost
+
+One psql session sent 10,000 counts over one of four partitions, after as many for warming up. Both clusters ran `e7a30de8` with C1 code only, alternately on a quiet machine with 32 cores. Every answer was right.
+The first run of 250 workers timed out while stopping, after its figures.
+
+| ms | 32 workers | 250 workers | Growth of the median |
+|---|---|---|--:|
+| Processor time of all workers per query, less their idle time | 3.76, 3.77, 3.93 | 5.45, 5.72, 5.78 | 52% |
+| That of the coordinator | 2.29, 2.12, 2.14 | 2.89, 2.80, 3.03 | 35% |
+| Latency | 3.25, 2.95, 3.03 | 4.35, 4.15, 4.12 | 37% |
+| An idle worker, per second | 10.6, 7.5, 7.3 | 7.5, 6.6, 6.9 | None |
+
+**The aim of at most 50% is just missed.** No code on the query's path visits all workers. The subtracted idle time is 7 ms per query at 250 workers, and queries raise it, since a load above 0 and the query history cause broadcasts. That was not isolated.
+
+The five witnesses answer a poll for every query of the cluster. By the fleet's price of a packet, that fills their processors at a few thousand queries a second; it has not been measured.

@@ -22,6 +22,7 @@ The fault showed only when the simulation's rate was halved to shorten it.
 | Slowest query | 3.0 to 11.2 s | 0.2 to 1.7 s |
 | Failed reads of other coordinators | 1 | 0 |
 
+On the fleet, the same fault then had a p99 of 1.03 s, and no read failed on another worker. A third of the queries on the rack's own sessions failed. Those answers were not checked.
 If the health service is in the lossy rack, every worker seems late, and it flags none.
 
 ## The other failures
@@ -33,4 +34,4 @@ One run each of `d4c8738c`, on a slice at scale 1 and 60 queries/s, with C1 code
 | A worker is lost every 20 s, and one has a slow disk | 12 | 267 | 2,305 |
 | A rolling upgrade from `6e1d1183` | 10 | 695 | 1,358 |
 
-**Slow disks are not tested by that,** since a slice reads from the page cache. The load figure omits disk waits. Adding them would steer files away gradually, but a load of 50 also stops the reports that flag a blocked worker at once, so it was not done.
+**Slow disks are not tested by that,** since a slice reads from the page cache.

@@ -50,7 +50,7 @@ shared machine, uniform and unique keys took 6 and 11% more processor time than 
 ## Limits and next steps
 
 - It has not run on more than a few workers. The planner's condition for many, three states per reported row, is an estimate.
-- The shuffle is still sized for all states, so at scale 10 it opens 250 times 250 nearly empty streams.
+- The shuffle is still sized for all states, so at scale 10 it opens 250 times 250 nearly empty streams. [Relays](exchange-relays.md) now merge them.
 - A worker cannot give up early on uniform keys, because the frequent keys leave a frozen table last. The partial step could tell it.
 - An input whose states exceed a quarter of the memory limit is not filtered at all.
 - Peers wait at least 500 ms for a slow worker's bounds, which delays its backup scans and its detection by as much.
