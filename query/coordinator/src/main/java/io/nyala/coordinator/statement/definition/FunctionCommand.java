@@ -171,8 +171,7 @@ public record FunctionCommand(Routine statement) implements Command {
                                         MaterializedViews.streamQueries(
                                                 snapshot.getObjects(),
                                                 id -> snapshot.findRelation(id).orElseThrow()))
-                                .filter(relation ->
-                                        relation instanceof ViewMetadata view && isCaller.test(view.getDefinition()))
+                                .map(relation -> MaterializedViews.findQuery(snapshot.getObjects(), relation)).filter(Objects::nonNull).filter(view -> isCaller.test(view.getDefinition()))
                                 .map(view -> "view \"" + view.getName() + "\""),
                         RowPolicy.listAllPolicies(snapshot).stream()
                                 .filter(policy -> Stream.of(policy.usingCondition(), policy.checkCondition())
