@@ -162,12 +162,16 @@ final class ClusterTables {
                 .addColumns("size_bytes int8", row -> row.file().sizeBytes())
                 .addLookups(
                         "replica_count int4",
-                        (catalog, row) -> getReplicaNames(catalog, row).size())
+                        (catalog, row) -> row.file().isExternal()
+                                ? null
+                                : getReplicaNames(catalog, row).size())
                 .addLookups(
                         "live_replica_count int4",
-                        (catalog, row) -> getReplicaNames(catalog, row).stream()
-                                .filter(name -> isReplicaLive(catalog.getEnvironment(), name, row.file()))
-                                .count())
+                        (catalog, row) -> row.file().isExternal()
+                                ? null
+                                : getReplicaNames(catalog, row).stream()
+                                        .filter(name -> isReplicaLive(catalog.getEnvironment(), name, row.file()))
+                                        .count())
                 .addLookups("replicas text[]", ClusterTables::getReplicaNames)
                 .addColumns(
                         "deleted_row_count int8",

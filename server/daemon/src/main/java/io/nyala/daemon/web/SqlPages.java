@@ -25,7 +25,7 @@ record SqlPages(LocalSession session) {
             count(*) AS table_count
             FROM (SELECT live_replica_count, count(*) AS file_count, sum(size_bytes) AS size_bytes
                   FROM system.files %s GROUP BY live_replica_count, schema_name, table_name) AS totals
-            GROUP BY 1 ORDER BY 1""";
+            WHERE live_replica_count IS NOT NULL GROUP BY 1 ORDER BY 1""";
     private static final String LIST_TABLES_AT_RISK = """
             SELECT schema_name, table_name, min(live_replica_count) AS live_replica_count, count(*) AS file_count,
             sum(size_bytes)::bigint AS size_bytes, count(*) OVER () AS total_count

@@ -79,6 +79,10 @@ class ParquetTreeTest extends LakeTestBase {
         String version = queryRows("SELECT metadata_version()").getFirst();
         String fileIds = "SELECT file_id FROM system.files WHERE schema_name = '" + schemaName + "' ORDER BY 1";
         List<String> initialIds = queryRows(fileIds);
+        // A restore waits for the files with too few replicas, and the web page reports them as lost.
+        assertThat(queryRows("SELECT DISTINCT replica_count, live_replica_count FROM system.files WHERE schema_name = '"
+                        + schemaName + "'"))
+                .containsExactly("null|null");
         execute("REFRESH TABLE e");
         assertThat(queryRows(fileIds)).isEqualTo(initialIds);
 

@@ -25,7 +25,6 @@ import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewDefinition;
-import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.parser.ast.Statement.Routine;
 import io.nyala.parser.ast.TypeName;
 import io.nyala.vector.type.DataType;
@@ -171,7 +170,9 @@ public record FunctionCommand(Routine statement) implements Command {
                                         MaterializedViews.streamQueries(
                                                 snapshot.getObjects(),
                                                 id -> snapshot.findRelation(id).orElseThrow()))
-                                .map(relation -> MaterializedViews.findQuery(snapshot.getObjects(), relation)).filter(Objects::nonNull).filter(view -> isCaller.test(view.getDefinition()))
+                                .map(relation -> MaterializedViews.findQuery(snapshot.getObjects(), relation))
+                                .filter(Objects::nonNull)
+                                .filter(view -> isCaller.test(view.getDefinition()))
                                 .map(view -> "view \"" + view.getName() + "\""),
                         RowPolicy.listAllPolicies(snapshot).stream()
                                 .filter(policy -> Stream.of(policy.usingCondition(), policy.checkCondition())
