@@ -100,6 +100,10 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Frequent keys of a shuffled join](frequent-keys.md)
 - [The as-of join](as-of-join.md)
 - [The query cache](query-cache.md)
+- [Rollups](rollups.md)
+- [Automatic rollups](automatic-rollups.md)
+- [Indexes](indexes.md)
+- [Materialized views](materialized-views.md)
 
 ## Operators and memory
 
