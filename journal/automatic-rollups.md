@@ -9,6 +9,7 @@
 | Which files | All; those that are read | A file is covered after its second scan on a worker. Covering all replicas of 730 days would cost as much as thousands of dashboards before the first gain. The same mechanism serves external tables |
 | What the catalog stores | SQL text; the encoded definition | The encoding, valid for one release. There is no printer from plans to SQL, and an invalid rollup is simply proposed again. It lists no columns, so it never blocks `DROP COLUMN` |
 
+The general estimator gives `date_trunc('day', at)` as many values as `at`, so the most common shape got no rollup at first. Such keys are now estimated from the column's range.
 The scheduler and admission treat such a scan as uncovered, since it may be.
 
 **Cost without repeats.** The worst case is the smallest eligible query: 1.2 million rows, with a new constant inside its aggregate each time. On four workers with a load average of 50, three alternating runs gave

@@ -5,6 +5,8 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
 import io.nyala.metadata.ScanTableIds;
+import io.nyala.metadata.statistics.ColumnStatistics;
+import io.nyala.metadata.statistics.TableStatistics;
 import io.nyala.optimizer.DerivedData;
 import io.nyala.optimizer.Rollup;
 import io.nyala.optimizer.estimate.Estimate;
@@ -22,10 +24,12 @@ import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.SystemColumns;
 import io.nyala.plan.rollup.RollupDefinition;
+import io.nyala.plan.rollup.TimeBucket;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -133,10 +137,37 @@ public final class UseRollups implements OptimizerRule {
         double selectivity = source.rowCount()
                 / (double) Math.max(1, files.getTable().getStatistics().rowCount());
         double rowCount = Math.max(1, (double) files.getRowCount() / Math.max(1, files.getFileCount()));
-        double groupCount = source.columns()
-                .estimateGroupCount(
-                        Plans.filterList(definition.keys(), key -> Predicates.usesAny(key, storedColumns)),
-                        rowCount * selectivity);
+        List<Expression> otherKeys = new ArrayList<>();
+        double groupCount = 1;
+        for (Expression key : Plans.filterList(definition.keys(), key -> Predicates.usesAny(key, storedColumns))) {
+            OptionalDouble bucketCount =
+                    estimateBucketsPerFile(key, columns, files.getTable().getStatistics());
+            groupCount *= bucketCount.orElse(1);
+            if (bucketCount.isEmpty()) {
+                otherKeys.add(key);
+            }
+        }
+        groupCount *= source.columns().estimateGroupCount(otherKeys, rowCount * selectivity);
         return Math.max(1, rowCount / Math.max(1, groupCount));
+    }
+
+    /** Estimates a key that truncates a timestamp column, assuming that the files divide its range. */
+    private static OptionalDouble estimateBucketsPerFile(
+            Expression key, List<ScanColumn> columns, TableStatistics table) {
+        TimeBucket bucket = TimeBucket.findBucket(key);
+        for (ScanColumn column : columns) {
+            ColumnStatistics statistics = table.columnsById().get(column.tableColumnId());
+            if (bucket != null
+                    && bucket.operand().equals(column.column())
+                    && statistics != null
+                    && statistics.minimum() instanceof Long minimum
+                    && statistics.maximum() instanceof Long maximum) {
+                return OptionalDouble.of(1
+                        + ((double) maximum - minimum)
+                                / bucket.estimateMicros()
+                                / (double) Math.max(1, table.fileCount()));
+            }
+        }
+        return OptionalDouble.empty();
     }
 }

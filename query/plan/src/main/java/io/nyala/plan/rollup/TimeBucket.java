@@ -55,6 +55,13 @@ public record TimeBucket(Expression key, Expression operand, String unit) {
                 : findBucket(expression);
     }
 
+    public double estimateMicros() {
+        ChronoUnit chronoUnit =
+                unit.equals("quarter") ? ChronoUnit.MONTHS : ChronoUnit.valueOf(unit.toUpperCase(Locale.ROOT) + "S");
+        return (unit.equals("quarter") ? 3e6 : 1e6)
+                * (double) chronoUnit.getDuration().toSeconds();
+    }
+
     /** Whether a change of the zone's offset within a bucket can give its start another local date than its rows. */
     public boolean isShortAndZoned() {
         return isZoned() && dividesUnit("hour");

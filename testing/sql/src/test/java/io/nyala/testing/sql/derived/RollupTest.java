@@ -183,6 +183,19 @@ class RollupTest extends DerivedDataTestBase {
     }
 
     @Test
+    void daysOfDistinctTimesGetAnAutomaticRollup() throws SQLException {
+        execute(
+                "CREATE TABLE readings AS SELECT timestamptz '2025-01-01' + i * interval '1 second' AS at, i FROM generate_series(1, 1100000) i");
+        AtomicInteger queryCount = new AtomicInteger();
+        Await.waitUntil("an automatic rollup exists", () -> {
+            execute("SET query_cache = on; SELECT date_trunc('day', at), max(i::text) || %d FROM readings GROUP BY 1"
+                    .formatted(queryCount.incrementAndGet()));
+            execute("SET query_cache_tag = '%d'".formatted(queryCount.get()));
+            return execute("SELECT count(*) FROM system.rollups").equals("[[1]]");
+        });
+    }
+
+    @Test
     void preparedStatementFollowsCreationAndSetting() throws SQLException {
         execute("PREPARE totals AS " + TOTALS);
         String executions = "EXECUTE totals;".repeat(4);
