@@ -54,6 +54,9 @@ the whole table each second. The table grew from 6 to 13.2 million rows, and its
 | 10 | 35,961 | 2.37 | 203 | 94 | 109 |
 
 The mean is 60,033 rows/s. The searched partitions grew from 3 to 10 million rows, and each statement scans them, which probably explains most of the decline.
+At a fixed 20,000 rows/s, in statements of 10,000, a second run of 10 minutes had a median of 0.28 to 0.35 s per minute and a maximum of 1.18 s, counted from when a statement was due.
+The table had 59 to 218 data files, and the query took 52 to 69 ms, at a load average of 88 to 149.
+
 One insert of a random key into an unsorted partition of 30 million rows took 0.17 to 0.35 s.
 
 120 pgbench sessions, single rows into one partition, 12 or 15 s, at a load average of 30 to 50:

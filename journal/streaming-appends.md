@@ -29,6 +29,17 @@ In each run the table's count equalled the acknowledged inserts, and at most 52 
 
 An insert then takes about 100 ms, which is two rounds of a batch: it waits for the running one and then for its own.
 
+On 16 cores of an idle machine, with 4 GiB per worker, three runs each on a new cluster:
+
+| | Inserts/s | Files at the end |
+|---|---|---|
+| Before, first 10 s | 451 to 467 | 945 to 2,156 |
+| Now, first 10 s | 2,615 to 2,908 | |
+| Now, from 30 to 40 s | 7,370 to 7,945, and still rising | 8 to 177 |
+
+An insert takes 33 ms there, and about half of the cores are idle, so the rounds bound the rate. Opening the next batch's write while the current one commits
+would take one of the two catalog commits out of a round. The same sessions upserted 753 to 791 single rows a second into one partition.
+
 The metadata topic needed no change: it already encodes a delta once, and sends several versions in one paced round.
 
 ## Producers
