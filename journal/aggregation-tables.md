@@ -83,6 +83,7 @@ A partition merged its queue early, at half the size of its table. With nearly d
 Now only the first partition merges promptly. Its group count tells the others when a merge would save memory, and how large their tables will be. Above 98,000 groups a
 partition is split again, into tables that fit the cache. On 24 million rows, two keys went from 3,271 to 2,217 processor ms, and six keys from 8,437 to 5,158.
 With 500,000 groups the collector's share fell from 10 to 2%, but the total did not change (2,524 and 2,611).
+On eight threads, as the least of six alternating runs at a load average of 63, that query went from 2,108 ms in `c0823c96` to 1,862, and a top-N of uniform keys from 1,582 to 1,497.
 
 ## Later: admitting only recurring keys
 

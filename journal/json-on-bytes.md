@@ -50,4 +50,5 @@ The runs before had a load average of 67, and those after of 18, when the unchan
 | `json_build_object` | 1,108 | 176 | 132 |
 | `initcap`, beside DuckDB's `upper` | 984 | 346 | 247 |
 
-Still above 2.5 times: an array as text (3.9), and the exact `numeric` functions (3.1 to 9.2). `gen_random_uuid` was not measured again.
+Afterwards, an array as text went from 2,052 to 476 ms (DuckDB 552), and `round` of a double cast to `numeric` from 1,184 to 307 (286), as the least of six runs.
+Still above 2.5 times: the other exact `numeric` functions (up to 9.2). `gen_random_uuid` was not measured again.

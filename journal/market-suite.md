@@ -6,7 +6,6 @@ kinds: skewed keys, misleading filters, windows, sorts and large results. The ch
 **Method.** 24 million fact rows in Snappy files that DuckDB wrote. Both engines and the client shared four cores of a 32-core virtual machine. A script outside the repository
 ran the suite's SQL through psycopg and DuckDB 1.5.1, with `query_cache = off`, and took the least of two runs after one warm-up. Processor time excludes the JIT compiler.
 Load averages reached 128, so elapsed times are indicative only. The answers equal DuckDB's; the two `result_` queries were not compared.
-`bin/benchmark synthetic --suite market` runs the same SQL, but has completed only at the size of `MarketTest`.
 
 | Nyala / DuckDB | Processor time, geometric mean | Worst | Elapsed, geometric mean | Worst |
 |---|--:|--:|--:|--:|
@@ -16,6 +15,13 @@ Load averages reached 128, so elapsed times are indicative only. The answers equ
 
 The difference includes unrelated changes between the two builds. The worst query on one worker, `correlated_filters`, is a regression from 0.93: it pays for two
 [stopped attempts](adaptive-joins.md).
+
+The repository's command compares with DuckDB 2.0, which is faster on many of these joins. One run at `3d3468b3`, on the same loaded machine, gave 0.69 of its elapsed time
+as a geometric mean, and 1.78 at worst, for `result_numbers`. All answers matched.
+
+```sh
+taskset -c 12-15 bin/benchmark synthetic --suite market --workers 1 --warm-up-passes 1 --passes 1
+```
 
 | Change | Query | Processor ms before | After |
 |---|---|--:|--:|
