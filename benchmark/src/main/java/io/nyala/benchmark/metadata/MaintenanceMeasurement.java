@@ -1,5 +1,7 @@
 package io.nyala.benchmark.metadata;
 
+import io.nyala.storage.references.FileIndex;
+import java.lang.ref.Reference;
 import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.LocalReplicas;
@@ -57,11 +59,8 @@ record MaintenanceMeasurement(ClusterServices services, RunLength length, Figure
 
     /** Returns the local files. */
     private List<StoredFile> measureIndex(Runnable fileAppender) {
-        long baseHeapBytes = GrowthMeasurement.measureLiveHeap();
         double buildMillis = measureMillis(this::updateIndex);
-        double heapMebibytes = (double) (GrowthMeasurement.measureLiveHeap() - baseHeapBytes) / (1 << 20);
-        figures.addFigure(
-                prefix + "file index: first pass, heap", "%.0f ms, %.1f MB".formatted(buildMillis, heapMebibytes));
+figures.addFigure(prefix + "file index: first pass, heap", "%.0f ms, %.1f MB".formatted(buildMillis, (double) measureIndexBytes() / (1 << 20)));
         List<Double> updateTimes = new ArrayList<>();
         List<Double> localTimes = new ArrayList<>();
         List<Double> setTimes = new ArrayList<>();
@@ -80,7 +79,16 @@ record MaintenanceMeasurement(ClusterServices services, RunLength length, Figure
         return files;
     }
 
-    private IndexedFiles updateIndex() {
+    /** Measures what dropping a second index frees, since the other nodes' heaps change during a first pass. */
+private long measureIndexBytes() {
+List<IndexedFiles> holder = new ArrayList<>(List.of(new FileIndex(services.getLocalName()).getFiles(services.metadata().getSnapshot())));
+long heapBytes = GrowthMeasurement.measureLiveHeap();
+holder.clear();
+Reference.reachabilityFence(holder);
+return heapBytes - GrowthMeasurement.measureLiveHeap();
+}
+
+private IndexedFiles updateIndex() {
         return services.fileIndex().getFiles(services.metadata().getSnapshot());
     }
 
