@@ -151,7 +151,12 @@ public final class DiskSet {
                 .orElseThrow();
     }
 
-    public long getUsableBytes() {
+    /** Returns the mean of DiskQueue.sampleBacklog. Does not block. */
+public double sampleReadBacklog() {
+return streamOnlineDisks().mapToInt(disk -> disk.getReadQueue().sampleBacklog()).average().orElse(0);
+}
+
+public long getUsableBytes() {
         return streamOnlineDisks().mapToLong(Disk::getUsableBytes).sum();
     }
 

@@ -17,7 +17,9 @@ import java.util.concurrent.Executor;
  * its own queue and threads, so one that hangs delays no other. Thread-safe.
  */
 public final class DiskQueue {
-    private record Request<T>(ReadAccount account, Callable<T> read, CompletableFuture<T> future) {}
+    private static final int MAX_BACKLOG = 3;
+
+private record Request<T>(ReadAccount account, Callable<T> read, CompletableFuture<T> future) {}
 
     private final Executor executor;
     private final int minDepth;
@@ -30,6 +32,9 @@ public final class DiskQueue {
 
     @GuardedBy("this")
     private final DepthLimit depthLimit;
+
+@GuardedBy("this")
+private boolean hasCompletedRead;
 
     public DiskQueue() {
         this(false);
@@ -83,7 +88,17 @@ public final class DiskQueue {
         Futures.awaitResult(submitRead(ReadAccount.MAINTENANCE, 0, () -> true));
     }
 
-    /** Fails the futures of all waiting and running reads, for a disk that hangs. Running reads keep their slots. */
+    /**
+     * Returns how many queries wait behind another, up to MAX_BACKLOG. It is 0 unless a read has ended since the last call, because
+     * a disk that hangs must not pass for a busy one. For one consumer.
+     */
+public synchronized int sampleBacklog() {
+int backlog = hasCompletedRead ? Math.max(0, waitingRequests.countWaitingQueries(MAX_BACKLOG + 1) - 1) : 0;
+hasCompletedRead = false;
+return backlog;
+}
+
+/** Fails the futures of all waiting and running reads, for a disk that hangs. Running reads keep their slots. */
     public void failPendingReads(IOException error) {
         List<Request<?>> requests;
         synchronized (this) {
@@ -141,5 +156,6 @@ public final class DiskQueue {
     private synchronized void releaseSlot(Request<?> request, long elapsedNanos) {
         depthLimit.recordRead(elapsedNanos, runningRequests.size());
         runningRequests.remove(request);
+hasCompletedRead = true;
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.storage.read;
 
+import java.util.stream.Stream;
 import io.nyala.common.share.ShareOwner;
 import io.nyala.common.share.ShareUsage;
 import java.util.ArrayDeque;
@@ -105,7 +106,16 @@ final class ReadOrder<T> {
         return lane == shortLane;
     }
 
-    @Nullable
+    /** Returns the number of queries with waiting requests, up to maxCount. */
+int countWaitingQueries(int maxCount) {
+return (int) Stream.of(shortLane, longLane)
+.flatMap(lane -> lane.queuesByOwner.values().stream())
+.flatMap(role -> role.requestsByAccount.keySet().stream())
+.limit(maxCount)
+.count();
+}
+
+@Nullable
     T pollRequest() {
         Lane chosenLane = null;
         for (Lane lane : lanes) {

@@ -1,5 +1,6 @@
 package io.nyala.runtime.admission;
 
+import java.util.function.DoubleSupplier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.MonotonicClock;
 import io.nyala.health.MembershipView;
@@ -22,6 +23,7 @@ public final class LoadMeter {
     private final int processorCount;
     private final LongAdder demandNanos = new LongAdder();
     private final LongAdder longQueryDemandNanos = new LongAdder();
+private volatile DoubleSupplier diskBacklog = () -> 0;
 
     @GuardedBy("this")
     private long lastReadNanos;
@@ -44,13 +46,18 @@ public final class LoadMeter {
         (totalCpuNanos < LONG_QUERY_CPU_NANOS ? demandNanos : longQueryDemandNanos).add(nanos);
     }
 
-    /** Returns the load, including the demand since the previous call. */
+    /** The queries that wait for each disk count like long ones per processor, since short queries overtake them too. */
+public void setDiskBacklog(DoubleSupplier queriesPerDisk) {
+diskBacklog = queriesPerDisk;
+}
+
+/** Returns the load, including the demand since the previous call. */
     public synchronized int readLoad() {
         long nowNanos = clock.getNanos();
         double loadPerNano = LOAD_PER_QUERY / processorCount / (double) Math.max(1, nowNanos - lastReadNanos);
         lastReadNanos = nowNanos;
         double reading = loadPerNano * (double) demandNanos.sumThenReset()
-                + Math.min(loadPerNano * (double) longQueryDemandNanos.sumThenReset(), LoadLevels.MAX_OF_LONG_QUERIES);
+                + Math.min(loadPerNano * (double) longQueryDemandNanos.sumThenReset() + LOAD_PER_QUERY * diskBacklog.getAsDouble(), LoadLevels.MAX_OF_LONG_QUERIES);
         load += READING_WEIGHT * (Math.min(reading, 100_000) - load);
         return (int) load;
     }

@@ -1,5 +1,6 @@
 package io.nyala.runtime.attempt;
 
+import java.util.function.DoubleSupplier;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -204,7 +205,12 @@ public final class QueryRunner {
                 resources.getSpillLimitBytes() == 0 ? Long.MAX_VALUE : resources.getSpillLimitBytes());
     }
 
-    /** Takes in the peers' loads, whose changes call no listener, and returns this worker's. Runs with each load report. */
+    /** As LoadMeter.setDiskBacklog. */
+public void setDiskBacklog(DoubleSupplier queriesPerDisk) {
+loadMeter.setDiskBacklog(queriesPerDisk);
+}
+
+/** Takes in the peers' loads, whose changes call no listener, and returns this worker's. Runs with each load report. */
     private int updateLoads() {
         if (System.nanoTime() - lastViewNanos >= MIN_VIEW_INTERVAL_NANOS) {
             lastViewNanos = System.nanoTime();
