@@ -157,7 +157,8 @@ final class BalancePlanner {
                         && !skippedTargetNames.contains(target.getKey())
                         && !busyTargetNames.contains(target.getKey()))
                 .sorted(Map.Entry.comparingByValue())
-                .flatMap(target -> findMoveToTarget(snapshot, view, target, bytesByWorker, bytesBySetId).stream())
+                .flatMap(target -> findMoveToTarget(snapshot, view, target, bytesByWorker, bytesBySetId).stream().map(move -> new Move(move.set(), move.workerNames(), move.split(),
+Math.max(0, (long) (BALANCE_THRESHOLD * meanBytes) - target.getValue() - bytesBySetId.get(move.set().id())))))
                 .findFirst();
     }
 
@@ -219,6 +220,6 @@ final class BalancePlanner {
             unsplittableSetIds.add(set.id());
             return findMoveToTarget(snapshot, view, target, bytesByWorker, bytesBySetId);
         }
-        return Optional.of(new Move(set, oversizedMove.workerNames(), split));
+        return Optional.of(new Move(set, oversizedMove.workerNames(), split, 0));
     }
 }

@@ -12,10 +12,11 @@ import java.util.Optional;
  *
  * @param workerNames the set's workers after the move
  * @param split is present if the set is too large to move. It replaces the move, and the next plan moves the new set.
+ * @param laterBytes what further moves of balancing will give to the target
  */
-record Move(ReplicaSet set, List<String> workerNames, Optional<Change.SplitReplicaSet> split) {
+record Move(ReplicaSet set, List<String> workerNames, Optional<Change.SplitReplicaSet> split, long laterBytes) {
     Move(ReplicaSet set, List<String> workerNames) {
-        this(set, workerNames, Optional.empty());
+        this(set, workerNames, Optional.empty(), 0);
     }
 
     List<String> getAddedNames() {

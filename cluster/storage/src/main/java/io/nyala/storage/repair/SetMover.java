@@ -110,7 +110,7 @@ record SetMover(
             List<StoredFile> newFiles = content.files().stream()
                     .filter(file -> copiedFileIds.add(file.getFileId()))
                     .toList();
-            progress.setRemainingBytes(StoredFile.sumBytes(newFiles) * targetNames.size());
+            progress.setRemainingBytes(StoredFile.sumBytes(newFiles) * targetNames.size() + move.laterBytes());
             for (FileState state : FileState.values()) {
                 copyRequiredFiles(selectFiles(newFiles, state), state, targetNames, set);
             }

@@ -14,7 +14,10 @@ record RepairRate(ClusterServices services, long maxBytesPerSecond) {
     /** About a third of a processor on a virtual network that costs 15 ns a byte, and a few percent on a real one. */
     private static final long BYTES_PER_FREE_PROCESSOR = 24L << 20;
 
-    /** Repair goes on under any load. */
+    /** For bursts of queries. It matters only on a worker with few processors. */
+private static final double SPARE_PROCESSORS = 0.25;
+
+/** Repair goes on under any load. */
     private static final double MIN_FREE_SHARE = 0.25;
 
     /** A lower WorkerInfo.load, as from monitoring, counts as idle. */
@@ -36,7 +39,7 @@ record RepairRate(ClusterServices services, long maxBytesPerSecond) {
 
     /** @param load as WorkerInfo.load, where 100 is one runnable query per processor */
     static long computeBytesPerSecond(long maxBytesPerSecond, int processorCount, int load) {
-        double freeProcessors = processorCount * Math.max(MIN_FREE_SHARE, 1 - load / 100.0);
+        double freeProcessors = Math.max(processorCount * MIN_FREE_SHARE, processorCount * (1 - load / 100.0) - SPARE_PROCESSORS);
         return load < MIN_QUERY_LOAD
                 ? maxBytesPerSecond
                 : Math.min(maxBytesPerSecond, (long) (freeProcessors * BYTES_PER_FREE_PROCESSOR));

@@ -9,7 +9,7 @@ class RepairRateTest {
     @ParameterizedTest
     @CsvSource({
         "50, 1, 0, 50",
-        "50, 1, 50, 12",
+        "50, 1, 25, 12",
         "50, 1, 5000, 6",
         "1, 1, 5000, 1",
         "600, 64, 50, 600",
