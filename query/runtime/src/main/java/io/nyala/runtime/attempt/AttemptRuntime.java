@@ -1,5 +1,6 @@
 package io.nyala.runtime.attempt;
 
+import io.nyala.runtime.schedule.DiskPressure;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
 import io.nyala.health.MembershipService;
@@ -179,4 +180,8 @@ public final class AttemptRuntime {
     PeerLatencies getLatencies() {
         return history.latencies();
     }
+
+DiskPressure getDiskPressure() {
+return history.diskPressure();
+}
 }
