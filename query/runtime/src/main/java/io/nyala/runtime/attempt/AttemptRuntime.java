@@ -1,6 +1,5 @@
 package io.nyala.runtime.attempt;
 
-import io.nyala.runtime.schedule.DiskPressure;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
 import io.nyala.health.MembershipService;
@@ -180,8 +179,4 @@ public final class AttemptRuntime {
     PeerLatencies getLatencies() {
         return history.latencies();
     }
-
-DiskPressure getDiskPressure() {
-return history.diskPressure();
-}
 }

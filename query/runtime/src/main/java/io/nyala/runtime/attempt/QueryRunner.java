@@ -207,7 +207,7 @@ public final class QueryRunner {
 
     /** As LoadMeter.setDiskBacklog. */
 public void setDiskBacklog(DoubleSupplier queriesPerDisk) {
-loadMeter.setDiskBacklog(() -> runtime.getDiskPressure().recordBacklog(queriesPerDisk.getAsDouble()));
+loadMeter.setDiskBacklog(queriesPerDisk);
 }
 
 /** Takes in the peers' loads, whose changes call no listener, and returns this worker's. Runs with each load report. */

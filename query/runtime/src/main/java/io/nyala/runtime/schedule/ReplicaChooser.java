@@ -56,10 +56,6 @@ final class ReplicaChooser {
     private static final double TOTAL_WORK_PER_SCAN_WORK = 5;
 
     private static final double MAX_HOLDER_SLOWDOWN = 10;
-
-/** Under DiskPressure, a narrow query too takes the preferred replica, unless that is this much slower than the best. */
-private static final double MAX_PREFERRED_SLOWDOWN = 2;
-
     /** The share of one worker's time that each replica or cached copy of a file should have to give to it. */
     private static final double SHARE_PER_COPY = 0.015;
 
@@ -141,9 +137,9 @@ private static final double MAX_PREFERRED_SLOWDOWN = 2;
             addWork(holder, workNanos);
             return holder;
         }
-        Participant preferred = isWide || input.history().diskPressure().isHigh() ? findPreferredReplica(file) : null;
+        Participant preferred = isWide ? findPreferredReplica(file) : null;
         if (preferred != null
-                && (isWide ? isWithinEvenShare(preferred, best, workNanos) : preferred.slowdown <= MAX_PREFERRED_SLOWDOWN * best.slowdown)
+                && isWithinEvenShare(preferred, best, workNanos)
                 && getReplicaPenalty(preferred, file) == 1) {
             addWork(preferred, workNanos);
             return preferred;

@@ -4,8 +4,8 @@ import io.nyala.common.MonotonicClock;
 
 /** What one coordinator remembers of its earlier queries and views, to place later ones. Thread-safe. */
 public record SchedulingHistory(
-        PeerLatencies latencies, ReturningWorkers returningWorkers, FilePopularity popularity, LoadTrends loadTrends, DiskPressure diskPressure) {
+        PeerLatencies latencies, ReturningWorkers returningWorkers, FilePopularity popularity, LoadTrends loadTrends) {
     public SchedulingHistory(MonotonicClock clock) {
-        this(new PeerLatencies(clock), new ReturningWorkers(clock), new FilePopularity(clock), new LoadTrends(), new DiskPressure(clock));
+        this(new PeerLatencies(clock), new ReturningWorkers(clock), new FilePopularity(clock), new LoadTrends());
     }
 }

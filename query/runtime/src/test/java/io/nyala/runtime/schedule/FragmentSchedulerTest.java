@@ -133,28 +133,6 @@ class FragmentSchedulerTest {
     }
 
     @Test
-void narrowQueriesSpreadOverTheReplicasWhileTheDisksHaveABacklog() {
-assertThat(listScannersOfSingleFiles()).hasSize(1);
-
-history.diskPressure().recordBacklog(1);
-assertThat(listScannersOfSingleFiles()).hasSize(3);
-setWorker(1, WorkerState.SUSPECT, false);
-assertThat(listScannersOfSingleFiles()).containsExactlyInAnyOrder("worker-0", "worker-2");
-
-nowNanos += 11_000_000_000L;
-history.diskPressure().recordBacklog(0);
-assertThat(listScannersOfSingleFiles()).hasSize(1);
-}
-
-private List<String> listScannersOfSingleFiles() {
-return IntStream.range(0, 30)
-.mapToObj(fileId -> createSchedule(List.of(new DataFile(fileId, 1, 10, 0, 0, 0, List.of())), 4_000_000))
-.flatMap(schedule -> getNames(schedule.nodesByFragmentId().get(2)).stream())
-.distinct()
-.toList();
-}
-
-@Test
     void aLateWorkerIsPreferredToASuspectOne() {
         setWorker(1, WorkerState.SUSPECT, false);
         setWorker(3, WorkerState.SUSPECT, false);
