@@ -49,6 +49,8 @@ One file per design decision: the problem, every option with its figures, and wh
 - [A replica counts only when its worker has confirmed it](replica-confirmation.md)
 - [Verifying what a scan reads](replica-verification.md)
 - [Repair time follows bytes](repair-speed.md)
+- [Repair, refill and balancing at 24 TB a worker](repair-at-scale.md)
+- [An index of each worker's files](file-index.md)
 - [One enumeration of stored files](file-references.md)
 - [Several disks per worker](several-disks.md)
 - [Cold reads](cold-reads.md)
@@ -67,6 +69,7 @@ One file per design decision: the problem, every option with its figures, and wh
 
 - [Loads that change nothing](exact-loads.md)
 - [Parsing a load in parallel](parallel-loading.md)
+- [The speed of IMPORT FILES](import-speed.md)
 - [Remembering imported files](import-new-files.md)
 - [Trees of other systems](foreign-trees.md)
 - [Text that resembles CSV with a header](text-misreads.md)

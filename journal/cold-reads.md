@@ -72,6 +72,31 @@ such a read is one call into a shared sink. Disk threads at the priority of quer
 **One directory per disk.** With 12 directories, the scans of 24 files took 1,755 and 1,288 ms, and the busiest disk worked for 1,748 and 1,281 ms.
 So placement is the bound there: files were placed at random, and one disk held five of the 24.
 
+| Change, with 12 directories | Three columns; filter | Lookup beside eight scans: maximum of each round |
+|---|---|---|
+| A round-robin per table, and imports in partition order | 693; 526 ms | 356 ms |
+| A target of 40 ms, from a depth of 2 | 683; 525 ms | 253, 402 ms |
+| A second depth for large reads. A wrong guess, removed | 685; 526 ms | 273, 392, 493 ms |
+| A query that becomes long takes its waiting reads out of the short lane | 677; 514 ms | 252, 250, 269, 268 ms |
+
+A scan requests dozens of reads at once, and its first six had taken turns with each small read of the lookup. The lookup's own 16 seeks take 115 ms on one disk. On the striped array its maximum was then 266 and 363 ms,
+at a load average of 25. Writers do not know the table's id, so a hash of the column names stands for it. Repaired files share one round-robin.
+
+## Disk waits in scheduling
+
+A coordinator cannot know which files are cached, so an estimate of cold bytes would be a guess. Instead the measured backlog of the disk queues counts in a worker's load.
+Three workers had one emulated hard disk each, one of them optionally at 30 MB/s, and each query read one cold file of 2 MB. Queries per second and p99 in ms, in two runs at load averages of 50 to 150:
+
+| | 24 sessions on all workers | One slow disk | 8 sessions on one worker | Its disk is slow |
+|---|---|---|---|---|
+| Before | 99, 334 | 86, 1,060 | 52, 174 | 13, 616 |
+| **Backlog in the load** | 99, 339 | 86, 1,080 | 51, 299 | 23, 610 |
+| Also the preferred replica for narrow queries, up to 4 times the slowdown | 90, 640 | 65, 1,750 | 66, 258 | 48, 600 |
+| Up to 2 times | 80, 665 | 79, 1,570 | 52, 430 | 43, 604 |
+
+The preferred replica helps one busy coordinator, and hurts the usual case. It is in the commit "Prefer one replica for narrow queries under disk pressure", which the next one reverts.
+With one coordinator, the second row moves all queries from one worker to another, hence its p99. Large clusters add noise against that; none was measured.
+
 ## Buffers
 
 Buffers are direct, from Netty's pool, so the kernel copies into them once and the collector never sees them. Checksums are verified when a page is copied out,

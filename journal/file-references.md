@@ -11,7 +11,7 @@ Deletion vectors and external tables both break that assumption, and a missed pl
 | Class | Job |
 |---|---|
 | `ManifestFiles` | The only mapping from a manifest's entries to the files that Nyala stores |
-| `FileReferences` | The passes over a snapshot, for repair, the inventory, deletion, removal and backup. `findFiles` returns a file once, and as live if any reference is |
+| `FileReferences` | The pass over a snapshot, for backups. Repair, the inventory, deletion and removal now use the [file index](file-index.md) |
 | `StoredFile` | Id, size, checksum, replica set and `FileState`. It has no rows, partition or table, so its users cannot depend on the kind of file |
 | `ReplicaReconciler` | Plans, copies, confirms, commits and retries, for a `ReplicaSetStore`: the catalog's sets, or the holder groups of temporary tables |
 

@@ -27,7 +27,7 @@ A duplicate is not deleted if its directory is the same as that of the kept copy
 
 **Fix.** A reported change of a worker's disks makes the open writes ask it again, as after a restart. That commit now fails with 40001, and the sources return.
 Asking every worker whose change count is above 0 would add a round trip to all its later commits. A failure that the probes have not yet
-established, which takes up to about 9 s, is equivalent to one just after the commit.
+established, which takes up to about 9 s, is equivalent to one just after the commit. That matters only for an only replica, so the commit looks up one such file per disk.
 
 ## Tests
 

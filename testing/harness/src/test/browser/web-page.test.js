@@ -80,6 +80,7 @@ test("an administrator sees tables, replicas and plans, with names as text", asy
   await awaitText(page, "public.<b>cargo</b>", "tables");
   await page.getByRole("link", { name: "Replication" }).click();
   await awaitText(page, "Every file has three live replicas", "replication");
+  await awaitText(page, "No repair, balancing or scrub is running", "maintenance");
   await page.getByRole("link", { name: "Queries" }).click();
   await page.getByLabel("Filter").fill("group by part");
   await page.getByRole("link", { name: "GROUP BY part" }).click();

@@ -1,11 +1,11 @@
 package io.nyala.benchmark.metadata;
 
-import io.nyala.storage.references.FileIndex;
-import java.lang.ref.Reference;
+import io.nyala.metadata.state.MetadataState;
 import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.ReplicaDirectory;
+import io.nyala.storage.references.FileIndex;
 import io.nyala.storage.references.IndexedFiles;
 import io.nyala.storage.references.StoredFile;
 import io.nyala.storage.service.StorageService;
@@ -60,7 +60,9 @@ record MaintenanceMeasurement(ClusterServices services, RunLength length, Figure
     /** Returns the local files. */
     private List<StoredFile> measureIndex(Runnable fileAppender) {
         double buildMillis = measureMillis(this::updateIndex);
-figures.addFigure(prefix + "file index: first pass, heap", "%.0f ms, %.1f MB".formatted(buildMillis, (double) measureIndexBytes() / (1 << 20)));
+        figures.addFigure(
+                prefix + "file index: first pass, heap",
+                "%.0f ms, %.1f MB".formatted(buildMillis, (double) measureIndexBytes() / (1 << 20)));
         List<Double> updateTimes = new ArrayList<>();
         List<Double> localTimes = new ArrayList<>();
         List<Double> setTimes = new ArrayList<>();
@@ -80,15 +82,16 @@ figures.addFigure(prefix + "file index: first pass, heap", "%.0f ms, %.1f MB".fo
     }
 
     /** Measures what dropping a second index frees, since the other nodes' heaps change during a first pass. */
-private long measureIndexBytes() {
-List<IndexedFiles> holder = new ArrayList<>(List.of(new FileIndex(services.getLocalName()).getFiles(services.metadata().getSnapshot())));
-long heapBytes = GrowthMeasurement.measureLiveHeap();
-holder.clear();
-Reference.reachabilityFence(holder);
-return heapBytes - GrowthMeasurement.measureLiveHeap();
-}
+    private long measureIndexBytes() {
+        FileIndex index = new FileIndex(services.getLocalName());
+        index.getFiles(services.metadata().getSnapshot());
+        long heapBytes = GrowthMeasurement.measureLiveHeap();
+        index.getFiles(MetadataState.INITIAL);
 
-private IndexedFiles updateIndex() {
+        return heapBytes - GrowthMeasurement.measureLiveHeap();
+    }
+
+    private IndexedFiles updateIndex() {
         return services.fileIndex().getFiles(services.metadata().getSnapshot());
     }
 

@@ -166,7 +166,7 @@ final class WorkerNode implements Node {
             }));
         }
         storage.startWatchdog(coordinator.getQueryRunner().getSpools().getWatchdog());
-coordinator.getQueryRunner().setDiskBacklog(disks::sampleReadBacklog);
+        coordinator.getQueryRunner().setDiskBacklog(disks::sampleReadBacklog);
         QuotaCharge cacheCharge = new QuotaCharge(coordinator.getMemory().caches());
         context.addResource(transport
                 .getControlLoop()

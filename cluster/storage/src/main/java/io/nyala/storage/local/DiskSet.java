@@ -152,11 +152,14 @@ public final class DiskSet {
     }
 
     /** Returns the mean of DiskQueue.sampleBacklog. Does not block. */
-public double sampleReadBacklog() {
-return streamOnlineDisks().mapToInt(disk -> disk.getReadQueue().sampleBacklog()).average().orElse(0);
-}
+    public double sampleReadBacklog() {
+        return streamOnlineDisks()
+                .mapToInt(disk -> disk.getReadQueue().sampleBacklog())
+                .average()
+                .orElse(0);
+    }
 
-public long getUsableBytes() {
+    public long getUsableBytes() {
         return streamOnlineDisks().mapToLong(Disk::getUsableBytes).sum();
     }
 

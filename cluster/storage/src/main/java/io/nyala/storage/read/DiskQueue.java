@@ -19,7 +19,7 @@ import java.util.concurrent.Executor;
 public final class DiskQueue {
     private static final int MAX_BACKLOG = 3;
 
-private record Request<T>(ReadAccount account, Callable<T> read, CompletableFuture<T> future) {}
+    private record Request<T>(ReadAccount account, Callable<T> read, CompletableFuture<T> future) {}
 
     private final Executor executor;
     private final int minDepth;
@@ -33,8 +33,8 @@ private record Request<T>(ReadAccount account, Callable<T> read, CompletableFutu
     @GuardedBy("this")
     private final DepthLimit depthLimit;
 
-@GuardedBy("this")
-private boolean hasCompletedRead;
+    @GuardedBy("this")
+    private boolean hasCompletedRead;
 
     public DiskQueue() {
         this(false);
@@ -92,13 +92,13 @@ private boolean hasCompletedRead;
      * Returns how many queries wait behind another, up to MAX_BACKLOG. It is 0 unless a read has ended since the last call, because
      * a disk that hangs must not pass for a busy one. For one consumer.
      */
-public synchronized int sampleBacklog() {
-int backlog = hasCompletedRead ? Math.max(0, waitingRequests.countWaitingQueries(MAX_BACKLOG + 1) - 1) : 0;
-hasCompletedRead = false;
-return backlog;
-}
+    public synchronized int sampleBacklog() {
+        int backlog = hasCompletedRead ? Math.max(0, waitingRequests.countWaitingQueries(MAX_BACKLOG + 1) - 1) : 0;
+        hasCompletedRead = false;
+        return backlog;
+    }
 
-/** Fails the futures of all waiting and running reads, for a disk that hangs. Running reads keep their slots. */
+    /** Fails the futures of all waiting and running reads, for a disk that hangs. Running reads keep their slots. */
     public void failPendingReads(IOException error) {
         List<Request<?>> requests;
         synchronized (this) {
@@ -156,6 +156,6 @@ return backlog;
     private synchronized void releaseSlot(Request<?> request, long elapsedNanos) {
         depthLimit.recordRead(elapsedNanos, runningRequests.size());
         runningRequests.remove(request);
-hasCompletedRead = true;
+        hasCompletedRead = true;
     }
 }

@@ -1,6 +1,5 @@
 package io.nyala.storage.read;
 
-import java.util.stream.Stream;
 import io.nyala.common.share.ShareOwner;
 import io.nyala.common.share.ShareUsage;
 import java.util.ArrayDeque;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,15 +107,15 @@ final class ReadOrder<T> {
     }
 
     /** Returns the number of queries with waiting requests, up to maxCount. */
-int countWaitingQueries(int maxCount) {
-return (int) Stream.of(shortLane, longLane)
-.flatMap(lane -> lane.queuesByOwner.values().stream())
-.flatMap(role -> role.requestsByAccount.keySet().stream())
-.limit(maxCount)
-.count();
-}
+    int countWaitingQueries(int maxCount) {
+        return (int) Stream.of(shortLane, longLane)
+                .flatMap(lane -> lane.queuesByOwner.values().stream())
+                .flatMap(role -> role.requestsByAccount.keySet().stream())
+                .limit(maxCount)
+                .count();
+    }
 
-@Nullable
+    @Nullable
     T pollRequest() {
         Lane chosenLane = null;
         for (Lane lane : lanes) {

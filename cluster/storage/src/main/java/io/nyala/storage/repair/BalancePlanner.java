@@ -157,8 +157,16 @@ final class BalancePlanner {
                         && !skippedTargetNames.contains(target.getKey())
                         && !busyTargetNames.contains(target.getKey()))
                 .sorted(Map.Entry.comparingByValue())
-                .flatMap(target -> findMoveToTarget(snapshot, view, target, bytesByWorker, bytesBySetId).stream().map(move -> new Move(move.set(), move.workerNames(), move.split(),
-Math.max(0, (long) (BALANCE_THRESHOLD * meanBytes) - target.getValue() - bytesBySetId.get(move.set().id())))))
+                .flatMap(target -> findMoveToTarget(snapshot, view, target, bytesByWorker, bytesBySetId).stream()
+                        .map(move -> new Move(
+                                move.set(),
+                                move.workerNames(),
+                                move.split(),
+                                Math.max(
+                                        0,
+                                        (long) (BALANCE_THRESHOLD * meanBytes)
+                                                - target.getValue()
+                                                - bytesBySetId.get(move.set().id())))))
                 .findFirst();
     }
 

@@ -15,9 +15,9 @@ record RepairRate(ClusterServices services, long maxBytesPerSecond) {
     private static final long BYTES_PER_FREE_PROCESSOR = 24L << 20;
 
     /** For bursts of queries. It matters only on a worker with few processors. */
-private static final double SPARE_PROCESSORS = 0.25;
+    private static final double SPARE_PROCESSORS = 0.25;
 
-/** Repair goes on under any load. */
+    /** Repair goes on under any load. */
     private static final double MIN_FREE_SHARE = 0.25;
 
     /** A lower WorkerInfo.load, as from monitoring, counts as idle. */
@@ -39,7 +39,8 @@ private static final double SPARE_PROCESSORS = 0.25;
 
     /** @param load as WorkerInfo.load, where 100 is one runnable query per processor */
     static long computeBytesPerSecond(long maxBytesPerSecond, int processorCount, int load) {
-        double freeProcessors = Math.max(processorCount * MIN_FREE_SHARE, processorCount * (1 - load / 100.0) - SPARE_PROCESSORS);
+        double freeProcessors =
+                Math.max(processorCount * MIN_FREE_SHARE, processorCount * (1 - load / 100.0) - SPARE_PROCESSORS);
         return load < MIN_QUERY_LOAD
                 ? maxBytesPerSecond
                 : Math.min(maxBytesPerSecond, (long) (freeProcessors * BYTES_PER_FREE_PROCESSOR));

@@ -74,19 +74,19 @@ class DiskQueueTest {
     }
 
     @Test
-void reportsTheQueriesBehindTheFirstAsBacklogOnlyWhileReadsComplete() {
-submitReads("first scan", createLongAccount(), 200);
-startedReads.remove().run();
-assertThat(queue.sampleBacklog()).isZero();
+    void reportsTheQueriesBehindTheFirstAsBacklogOnlyWhileReadsComplete() {
+        submitReads("first scan", createLongAccount(), 200);
+        startedReads.remove().run();
+        assertThat(queue.sampleBacklog()).isZero();
 
-submitReads("second scan", createLongAccount(), 200);
-submitReads("maintenance", ReadAccount.MAINTENANCE, 200);
-startedReads.remove().run();
-assertThat(queue.sampleBacklog()).isOne();
-assertThat(queue.sampleBacklog()).as("without a completed read").isZero();
-}
+        submitReads("second scan", createLongAccount(), 200);
+        submitReads("maintenance", ReadAccount.MAINTENANCE, 200);
+        startedReads.remove().run();
+        assertThat(queue.sampleBacklog()).isOne();
+        assertThat(queue.sampleBacklog()).as("without a completed read").isZero();
+    }
 
-@Test
+    @Test
     void dropsCancelledReads() {
         occupyAllSlots();
         submitReads("cancelled", createAccount(), 3).forEach(future -> future.cancel(false));

@@ -1,6 +1,5 @@
 package io.nyala.runtime.admission;
 
-import java.util.function.DoubleSupplier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.MonotonicClock;
 import io.nyala.health.MembershipView;
@@ -8,6 +7,7 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.runtime.schedule.LoadLevels;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
 
 /** Computes a worker's load figure: the recent mean number of queries per processor that were ready to run, in percent. */
 public final class LoadMeter {
@@ -23,7 +23,7 @@ public final class LoadMeter {
     private final int processorCount;
     private final LongAdder demandNanos = new LongAdder();
     private final LongAdder longQueryDemandNanos = new LongAdder();
-private volatile DoubleSupplier diskBacklog = () -> 0;
+    private volatile DoubleSupplier diskBacklog = () -> 0;
 
     @GuardedBy("this")
     private long lastReadNanos;
@@ -47,17 +47,20 @@ private volatile DoubleSupplier diskBacklog = () -> 0;
     }
 
     /** The queries that wait for each disk count like long ones per processor, since short queries overtake them too. */
-public void setDiskBacklog(DoubleSupplier queriesPerDisk) {
-diskBacklog = queriesPerDisk;
-}
+    public void setDiskBacklog(DoubleSupplier queriesPerDisk) {
+        diskBacklog = queriesPerDisk;
+    }
 
-/** Returns the load, including the demand since the previous call. */
+    /** Returns the load, including the demand since the previous call. */
     public synchronized int readLoad() {
         long nowNanos = clock.getNanos();
         double loadPerNano = LOAD_PER_QUERY / processorCount / (double) Math.max(1, nowNanos - lastReadNanos);
         lastReadNanos = nowNanos;
         double reading = loadPerNano * (double) demandNanos.sumThenReset()
-                + Math.min(loadPerNano * (double) longQueryDemandNanos.sumThenReset() + LOAD_PER_QUERY * diskBacklog.getAsDouble(), LoadLevels.MAX_OF_LONG_QUERIES);
+                + Math.min(
+                        loadPerNano * (double) longQueryDemandNanos.sumThenReset()
+                                + LOAD_PER_QUERY * diskBacklog.getAsDouble(),
+                        LoadLevels.MAX_OF_LONG_QUERIES);
         load += READING_WEIGHT * (Math.min(reading, 100_000) - load);
         return (int) load;
     }

@@ -1,6 +1,5 @@
 package io.nyala.runtime.attempt;
 
-import java.util.function.DoubleSupplier;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -40,6 +39,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.DoubleSupplier;
 
 /** Admits planned statements and runs them on the cluster. It also hosts this worker's fragments of all coordinators. */
 public final class QueryRunner {
@@ -206,11 +206,11 @@ public final class QueryRunner {
     }
 
     /** As LoadMeter.setDiskBacklog. */
-public void setDiskBacklog(DoubleSupplier queriesPerDisk) {
-loadMeter.setDiskBacklog(queriesPerDisk);
-}
+    public void setDiskBacklog(DoubleSupplier queriesPerDisk) {
+        loadMeter.setDiskBacklog(queriesPerDisk);
+    }
 
-/** Takes in the peers' loads, whose changes call no listener, and returns this worker's. Runs with each load report. */
+    /** Takes in the peers' loads, whose changes call no listener, and returns this worker's. Runs with each load report. */
     private int updateLoads() {
         if (System.nanoTime() - lastViewNanos >= MIN_VIEW_INTERVAL_NANOS) {
             lastViewNanos = System.nanoTime();

@@ -49,6 +49,23 @@ class BalancingTest {
     }
 
     @Test
+    void aSlowRepairShowsItsProgressAndTheTimeLeft(@TempDir Path root) throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 1, Map.of("repair-rate", "8k"))) {
+            cluster.query(
+                    "CREATE TABLE notes PARTITIONED BY (day) AS SELECT md5(id::text), id % 100 AS day FROM generate_series(1, 150000) id");
+
+            cluster.nodes().addWorkers(1);
+
+            waitUntil(
+                    "the repair has an estimate",
+                    () -> cluster.query(
+                                    "SELECT node_name, task, detail FROM system.maintenance WHERE seconds_left > 0 AND done_bytes > 0 AND error IS NULL"
+                                            + " AND total_bytes = (SELECT sum(size_bytes) FROM system.files)")
+                            .equals(List.of("worker-1|repair|from worker-1 to worker-1, worker-2")));
+        }
+    }
+
+    @Test
     void workersThatAreAddedToThreeGetExistingFiles(@TempDir Path root) throws Exception {
         try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of("repair-delay", "1s"))) {
             List<String> expectedSums = cluster.createShipments();

@@ -1,0 +1,47 @@
+# The speed of IMPORT FILES
+
+## Problem
+
+An import ran at about 56 MB/s per core, and read all files of a tree three or four times in turn, which no page cache absorbs for a large tree.
+
+## Large files
+
+Six files of 2 million rows and 11 columns, on one worker with four cores: 147 MB each from pyarrow with Snappy, or 85 MB from DuckDB with Zstandard.
+The figures are MB/s per core, from the worker's processor time in the second and third round. The load average was 34 to 46, so sibling threads were busy.
+
+| | Snappy, copy | Snappy, `MOVE` | Zstandard, copy | Zstandard, `MOVE` |
+|---|---|---|---|---|
+| Before | 53 to 67 | 52 to 69 | 37 to 45 | 37 to 45 |
+| Faster inspection | 135 to 147 | 162 to 182 | 100 to 110 | 111 to 118 |
+| And one pass | 146 to 162 | 172 to 178 | 103 to 123 | 123 |
+
+**Inspection.** Each value was compared with four bounds through lambdas, and twice more for the statistics. Now `Extremes` finds a vector's least and greatest value, strings by their
+first eight bytes, and a small dictionary is reduced to its used entries. `DistinctCounter` passes only the values that raise a bucket to the sketch, which stays identical.
+
+**One pass.** A listing may defer its checksums. The holder then hashes the source while it copies it, or after it has linked it, and inspects it from the page cache. The
+coordinator compares the workers' contents afterwards. Each worker says whether it has deferred them, so no feature level is needed. `NEW FILES`, `RECORD_ONLY` and `KEEP_HARD_LINKS` need the checksums first.
+A source is read again, for a copy or before a move takes it, only if its change time has moved or was under 2 s old. Workers that have a file but do not hold it still read it,
+since two files of one name and size might differ.
+
+**The aim of 200 MB/s is not met.** Of the remaining time, decompression has 32%, SHA-256 and CRCs about 10%, the kernel 10%, the sketch's hash 9% and the hash of strings 7%. Load labels depend on the last,
+and stored sketches on the one before. One thread still inspects a whole file.
+
+## Many small tables
+
+Eight workers on four cores and a tmpfs, with C1 code, at a load average of 63, before the changes below:
+
+| | Workers' processor time |
+|---|---|
+| 600 tables of 5 files | 13 ms per table and worker |
+| 16 tables of 2,000 files | 0.8 ms per replica |
+
+Loading `dense` in five minutes on 32 cores allows about 3 ms per table and worker, with nothing for the replicas. The profile of the first row is flat: applying deltas 6%, looking for table formats 6%, staging directories 4%,
+and the rest mostly requests, thread switches and interpreted code. So fsyncs and directories are not the limit. It needs a statement that imports many tables with one request per worker and one commit, which was not built.
+
+Three small changes were not measured: a listing omits the names of all workers if the coordinator knows the same, ancestors are searched once if the path has no symbolic link, and 2,048 inspections
+of hard links are kept instead of 256. `readAttributesIfExists` would save the exceptions of absent paths, 1.5%, but throws for `ENOTDIR`.
+
+## Crashes of a move
+
+A worker on its own ext4 image was stopped at each creating, writing, syncing, renaming and deleting call of a `MOVE` of two files and of its cleanup, by a kill or a power loss, with a commit or a rollback.
+In all 96 cases either the rows were in the table and the sources gone, or the sources were back unchanged and could be imported.
