@@ -55,8 +55,6 @@ public enum Feature {
     AUDIT_LOG(6),
     /** Roles may have the attributes that are stored as extensions. */
     ROLE_ATTRIBUTES(6),
-    /** The catalog may hold functions that are defined in SQL. */
-    SQL_FUNCTIONS(6),
     /** Exchanges may merge their small streams through relays. */
     EXCHANGE_RELAYS(6),
     /** Plans may contain joins that choose their method at run time. */
