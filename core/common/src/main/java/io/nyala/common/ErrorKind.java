@@ -40,7 +40,8 @@ public enum ErrorKind {
     DUPLICATE_NAME(SqlState.DUPLICATE_OBJECT),
     WRONG_CREDENTIALS(SqlState.INVALID_PASSWORD),
     DENIAL(SqlState.INSUFFICIENT_PRIVILEGE),
-    TOO_MANY_ROWS(SqlState.CARDINALITY_VIOLATION),
+    /** What a row's values can cause besides a data exception: a second row of a subquery, a long text, an unsupported unit. */
+    ROW_FAILURE(SqlState.CARDINALITY_VIOLATION, SqlState.PROGRAM_LIMIT_EXCEEDED, SqlState.FEATURE_NOT_SUPPORTED),
     /** The commit may still take effect. */
     UNKNOWN_OUTCOME(SqlState.STATEMENT_COMPLETION_UNKNOWN),
     CANCELLATION(SqlState.QUERY_CANCELED),

@@ -244,7 +244,7 @@ public final class PlanRunner implements SourceQuery.Runner {
         } catch (RowLimitException _) {
             return null;
         } catch (NyalaException e) {
-            if (e.getSqlState().isDataException() || e.hasKind(ErrorKind.TOO_MANY_ROWS)) {
+            if (e.getSqlState().isDataException() || e.hasKind(ErrorKind.ROW_FAILURE)) {
                 return null; // The statement raises the error itself if it reaches that row.
             }
             throw e;

@@ -122,14 +122,19 @@ class AdaptiveJoinTest {
         assertThat(countStoppedAttempts() - earlierCount).isOne();
     }
 
-    /** A sample has no runtime filter, so it divides by the tag 0, whose rows the statement never reads. */
-    @Test
-    void ignoresAnErrorOfASample() throws SQLException {
+    /** A sample has no runtime filter, so it evaluates condition for the tag 0, whose rows the statement never reads. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id / facts.tag_id > 0",
+                "length(repeat('x', CASE facts.tag_id WHEN 0 THEN 2000000000 ELSE id % 2 END)) > 0",
+                "date_part(CASE facts.tag_id WHEN 0 THEN 'timezone' ELSE 'day' END, to_timestamp(id)::timestamp) > 0"
+            })
+    void ignoresAnErrorOfASample(String condition) throws SQLException {
         disableRules("check_benefits,reorder_joins,choose_build_sides,aggregate_eagerly,route_by_bounds");
 
-        assertThat(
-                        executeSql(
-                                "SELECT count(*) FROM facts JOIN tags USING (tag_id) WHERE name LIKE '%none' AND id / facts.tag_id > 0"))
+        assertThat(executeSql(
+                        "SELECT count(*) FROM facts JOIN tags USING (tag_id) WHERE name LIKE '%none' AND " + condition))
                 .containsExactly(List.of("0"));
     }
 
