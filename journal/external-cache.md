@@ -1,0 +1,46 @@
+# The cache of external files
+
+**Problem.** A store takes tens of milliseconds per request. Dashboards should not wait for it, and one large scan must not take their cached data.
+
+| Unit | Outcome |
+|---|---|
+| Whole files, or one sparse file each | Rejected. A scan of all columns would inflate the files that a dashboard reads two columns of |
+| Fixed blocks | Rejected. Large ones download the neighboring columns, and small ones need too large an index |
+| The ranges that scans plan, up to 4 MiB, as one file each | Chosen. Eviction is an unlink, and a restart lists the names |
+
+The rejected ones were not built. Every download streams to the disk and is pinned until its readers finish, so there is one read path and no buffer to charge.
+A range that is not admitted is deleted right after its use.
+
+**Admission** is Caffeine's W-TinyLFU, with one access per query. The first test showed a scan evicting the whole dashboard: Caffeine ignores hits until a cache
+is half full, unless it has an initial capacity. A file's footer is used once and then kept on the heap, so its range may be evicted, and is downloaded again after a restart.
+
+**Assignment.** The chooser of replicas follows small differences of load, which would spread each file over three caches. `CacheHolders` takes the first rendezvous worker
+that has room in its share. After four rounds of TPC-H, three workers held 2.6 GB of 3.2 GB of files.
+
+## Measurements
+
+Cores 20 to 23 of a shared machine with 32 cores. The scripts were not kept in the project.
+
+**Cached.** TPC-H at scale factor 10 as DuckDB wrote it, imported and as `file://` tables, on three workers with 3 GB heaps, without the query cache.
+Each query alternated between both for four rounds, with equal results; the best of the last three counts. The load average was about 75 to 106.
+
+| | Native | External |
+|---|---|---|
+| Elapsed, sum of 22 | 12.38 s | 12.86 s |
+| Processor time | 38.4 s | 40.9 s |
+| The worst, queries 9 and 20 | 1.19 and 0.57 s | 1.47 and 0.74 s |
+
+Their plans were not compared; the missing distinct counts are the first suspect.
+
+**Cold.** 1.1 GB of `lineitem` in MinIO, behind a proxy that delays each request by 20 ms, both on one core. One worker had the other three, and a cache of 1 KiB.
+The store's bandwidth is that of 32 threads which fetch ranges of 8 MiB and discard them. All values are MB/s.
+
+| Load average | Store | `max` of all 16 columns | Query 6 |
+|---|---|---|---|
+| 110, new JVM | 370, 467, 609, 629 | 186, 242, 286, 316 | 186, 203, 200, 252 |
+| 68 | Not measured | 707, 597, 578, 479 | 353, 292, 273, 282 |
+| 86, new JVM | 465, 628, 610, 709 | 224, 290, 442, 448 | 280, 305, 315, 337 |
+| 75 | 531, 683, 744, 708 | 448, 508, 370, 481 | 291, 337, 288, 293 |
+
+In the last row the wide scan reaches 67% of the store, and uses 6.2 s of processor time in 2.4 s on three cores, about 60% of it in query threads. So the processors bound it.
+Query 6 reaches 42%. It lasts 0.8 s, with requests of 0.8 MB in dependent rounds, and its limit was not isolated. Up to 5% of the requests were hedged, because a saturated store is slow for all of them.
