@@ -71,7 +71,7 @@ public final class PartitionPath {
         return real.size() > written.size() && real.containsAll(written);
     }
 
-    private static List<Assignment> listEnclosingAssignments(Path path, boolean isDirectory) {
+    public static List<Assignment> listEnclosingAssignments(Path path, boolean isDirectory) {
         Path file = isDirectory ? path.resolve("file") : path;
         return parseAssignments(
                 extendToTableRoot(file.normalize().toString().replace(File.separatorChar, '/'), "file"));

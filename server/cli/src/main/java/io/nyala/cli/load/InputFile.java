@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -95,7 +96,37 @@ record InputFile(
         if (!areAllFilesCurrent) {
             TableFormats.checkHiveDirectories(files.stream().map(InputFile::name), listing.hiveBasePaths().stream());
         }
-        return removeAliases(files, warnings);
+        List<InputFile> completedFiles = new ArrayList<>();
+        Path realRoot = root.toRealPath();
+        for (InputFile file : removeAliases(files, warnings)) {
+            completedFiles.add(file.addTargetDirectories(realRoot));
+        }
+        return completedFiles;
+    }
+
+    /** Adds to the name the column=value directories that a symbolic link in the tree omits from the path of its target. */
+    private InputFile addTargetDirectories(Path realRoot) throws IOException {
+        Path realPath = path.toRealPath();
+        if (realPath.equals(realRoot.resolve(pathInTree))) {
+            return this;
+        }
+        List<String> writtenNames = PartitionPath.parseAssignments(name).stream()
+                .map(PartitionPath.Assignment::name)
+                .toList();
+        String directories = PartitionPath.listEnclosingAssignments(realPath, false).stream()
+                .filter(assignment -> !writtenNames.contains(assignment.name()))
+                .map(assignment -> PartitionPath.formatAssignment(assignment) + "/")
+                .collect(Collectors.joining());
+        UnaryOperator<String> insertDirectories = text -> new StringBuilder(text)
+                .insert(text.lastIndexOf('/') + 1, directories)
+                .toString();
+        return new InputFile(
+                path,
+                insertDirectories.apply(name),
+                insertDirectories.apply(pathInTree),
+                sizeBytes,
+                format,
+                parquetSchema);
     }
 
     /** Returns the real path if path omits column=value directories of it, as a symbolic link to a partition or "." does. */

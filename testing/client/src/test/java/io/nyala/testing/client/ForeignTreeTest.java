@@ -261,6 +261,15 @@ class ForeignTreeTest extends LoadTestBase {
         assertThat(query("TABLE created")).containsExactly("1|2025|3");
     }
 
+    @Test
+    void readsTheDirectoriesAboveTheTargetOfALinkInTheTree() throws Exception {
+        Path partition = writeId(0, "source/day=7/0.parquet", 1).getParent();
+        Files.createSymbolicLink(
+                Files.createDirectories(getPath(0, "tree/site=2")).resolve("today"), partition);
+        assertLoadSucceeds(getPath(0, "tree"), "--create");
+        assertThat(query("TABLE t")).containsExactly("1|2|7");
+    }
+
     private String formatImport(String path) {
         return "ALTER TABLE t IMPORT FILES FROM '%s/%s'".formatted(schemaName, path);
     }
