@@ -37,7 +37,19 @@ No query failed; 5% of the answers were checked, and none was wrong.
 The slowest heavy query takes 41% less. The overall p99 is unchanged, and the other classes were slower in two runs of three, probably because more heavy queries
 reach the batch lane. A slice has few lookups, so its p99 falls among the heavy queries. The workers were 77% busy, so this slice saturates near 230 queries/s.
 
-**The changes were not timed apart.** Six runs of the first alone, on a shared machine, had p99s from 1.9 to 39 s that followed the machine's load.
+**Changes 1 to 3 were not timed apart.** Six runs of the first alone, on a shared machine, had p99s from 1.9 to 39 s that followed the machine's load.
+
+Changes 4 and 5 (`28cf0e96`) were later timed against their parent in the same way, without writes and with 0.6% of the answers checked. The host withheld 10 to 27 s of processor time from the runs marked *.
+
+| ms | Parent | `28cf0e96` |
+|---|---|---|
+| p99 of all queries | 1,779, 3,073, 5,670* | 3,343*, 2,388, 3,593* |
+| Slowest of 63 heavy queries | 7,997, 8,468, 10,511* | 8,133*, 7,089, 8,193* |
+| Sweep, p50 | 162, 236, 234* | 1,004*, 646, 1,377* |
+| Drill-down, p99 | 454, 653, 2,691* | 3,161*, 1,615, 3,545* |
+
+**That commit makes sweeps three to six times slower near saturation, and gains heavy queries little.** In the model below, change 4 alone hardly affects sweeps, so we suspect change 5, which admits more heavy queries to the batch lane.
+The longer overtaking below addresses that queue, but this slice has not been run with it. If sweeps still suffer, remove `MERGED_INPUT_DIVISOR`.
 
 ## Later changes
 
