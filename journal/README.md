@@ -36,12 +36,12 @@ One file per design decision: the problem, every option with its figures, and wh
 - [A label skips a transaction only while its effect stands](load-label-effects.md)
 - [Bounding the time of a write](write-deadline.md)
 - [DELETE, UPDATE and MERGE](row-modifications.md)
-- [Deletion vectors](deletion-vectors.md)
-- [Primary keys and upserts](primary-keys.md)
-- [Streaming appends](streaming-appends.md)
 - [Reading earlier versions, and UNDROP](undo.md)
 - [Temporary tables](temporary-tables.md)
 - [Suspected defects of commits that did not show](commit-leads-without-a-defect.md)
+- [Deletion vectors](deletion-vectors.md)
+- [Primary keys and upserts](primary-keys.md)
+- [Streaming appends](streaming-appends.md)
 
 ## Files and disks
 
@@ -49,14 +49,10 @@ One file per design decision: the problem, every option with its figures, and wh
 - [A replica counts only when its worker has confirmed it](replica-confirmation.md)
 - [Verifying what a scan reads](replica-verification.md)
 - [Repair time follows bytes](repair-speed.md)
-- [Repair, refill and balancing at 24 TB a worker](repair-at-scale.md)
-- [An index of each worker's files](file-index.md)
 - [One enumeration of stored files](file-references.md)
 - [Several disks per worker](several-disks.md)
 - [Cold reads](cold-reads.md)
 - [Scan files](scan-files.md)
-- [External tables](external-tables.md)
-- [The cache of external files](external-cache.md)
 - [A backup that restores](backup.md)
 - [File bounds in the manifests](file-bounds.md)
 - [SORT BY](sorted-tables.md)
@@ -69,13 +65,10 @@ One file per design decision: the problem, every option with its figures, and wh
 
 - [Loads that change nothing](exact-loads.md)
 - [Parsing a load in parallel](parallel-loading.md)
-- [The speed of IMPORT FILES](import-speed.md)
 - [Remembering imported files](import-new-files.md)
 - [Trees of other systems](foreign-trees.md)
 - [Text that resembles CSV with a header](text-misreads.md)
 - [Exported numerics](exported-numerics.md)
-- [Iceberg export](iceberg-export.md)
-- [JSON lines and ORC](json-and-orc.md)
 
 ## SQL
 
@@ -89,7 +82,6 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Number templates, interval literals and IN lists](templates-and-literals.md)
 - [Time zone data](time-zone-data.md)
 - [Syntax and functions from other engines](other-dialects.md)
-- [SQL functions and pivots](sql-functions.md)
 - [Binding views once, and security barriers](view-bindings.md)
 
 ## Planning
@@ -99,10 +91,9 @@ One file per design decision: the problem, every option with its figures, and wh
 - [What each optimizer rule gains](optimizer-rules.md)
 - [Joins of two large tables: file bounds or hash buckets](join-routing.md)
 - [Key queries, and plans that backfired](key-queries.md)
-- [Plans that survive wrong estimates](adaptive-joins.md)
-- [Frequent keys of a shuffled join](frequent-keys.md)
 - [The as-of join](as-of-join.md)
 - [The query cache](query-cache.md)
+- [Plans that survive wrong estimates](adaptive-joins.md)
 - [Rollups](rollups.md)
 - [Automatic rollups](automatic-rollups.md)
 - [Indexes](indexes.md)
@@ -123,8 +114,8 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Frozen tables, one-word sums and the partitioner](aggregation-tables.md)
 - [A top-N of groups without its shuffle](top-groups.md)
 - [Duplicate keys in a join's build side](join-duplicates.md)
-- [The market suite, and the operators that it exposed](market-suite.md)
 - [Encoding a large result](result-encoding.md)
+- [Frequent keys of a shuffled join](frequent-keys.md)
 
 ## Scheduling and admission
 
@@ -136,12 +127,12 @@ One file per design decision: the problem, every option with its figures, and wh
 - [The cost of a query during a backlog](backlog-cost.md)
 - [Admission without a central queue](admission.md)
 - [Equal shares for roles](fair-shares.md)
-- [Resource groups](resource-groups.md)
 - [The path of a small query on a mostly idle coordinator](small-query-path.md)
 - [Scheduling heavy queries at scale 10](heavy-queries.md)
-- [Relays for the small streams of a wide exchange](exchange-relays.md)
-- [Failures that last](lasting-failures.md)
 - [Which reads an overloaded cluster refuses](shedding-by-cost.md)
+- [Failures that last](lasting-failures.md)
+- [Relays for the small streams of a wide exchange](exchange-relays.md)
+- [Resource groups](resource-groups.md)
 
 ## The JVM
 
@@ -156,10 +147,10 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Logins that leak nothing](logins.md)
 - [A token for the counters of work](metrics-token.md)
 - [Pruning below a security barrier](barrier-pruning.md)
-- [Row policies and column grants](row-policies.md)
-- [An audit record that commits with its change](audit-log.md)
-- [Logins through LDAP and OIDC, and delegated role administration](single-sign-on.md)
 - [A durable query history](durable-query-history.md)
+- [An audit record that commits with its change](audit-log.md)
+- [Row policies and column grants](row-policies.md)
+- [Logins through LDAP and OIDC, and delegated role administration](single-sign-on.md)
 
 ## Measurements
 
@@ -170,6 +161,8 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Web analytics and sensor queries beside DuckDB](untuned-suites.md)
 - [What the correctness fixes cost on the freight workload](cost-of-correctness-fixes.md)
 - [Testing the fleet's scale on one machine](slices.md)
+- [The market suite, and the operators that it exposed](market-suite.md)
+- [Scale 10 on 250 machines](fleet-at-scale-10.md)
 
 ## Testing
 
@@ -195,3 +188,4 @@ One file per design decision: the problem, every option with its figures, and wh
 | `operations` | Backups, repair, removal and upgrades |
 | `runtime` | Memory, timeouts and overload |
 | `security` | Logins, privileges and leaks |
+| `storage` | Replicas and their maintenance |

@@ -13,6 +13,9 @@ Each depends on the width, so a smaller fleet does not answer them.
 rows that the five classes never read. A rehearsal on nine machines tested the scripts. Generating took 67 to 134 s, and importing 522 s. The fleet cost 249 core-hours in 55 minutes.
 All builds ran on the same machines and data, in the order below, with a kill and restart of all nodes between them. Each row is one run of 60 to 100 s.
 
+**Answers.** A random tenth of five runs was checked afterwards: 130/s, the third build's 60/s and 100/s, and its two fault runs. With 2% of the first run, that is 3,768 answers, and none was wrong.
+The other runs are unchecked. The checker computes heavy queries on one thread, so a tenth of a run took up to 45 minutes.
+
 ## Rates
 
 | Build | Queries/s | p50 / p99, ms | Heavy p50 / maximum, s | Failed |
