@@ -60,6 +60,8 @@ One file per design decision: the problem, every option with its figures, and wh
 - [The Parquet writer and its encodings](parquet-writer.md)
 - [Decoding Snappy in Java](snappy-decoder.md)
 - [Sharded compaction that follows changes](sharded-compaction.md)
+- [Repair, refill and balancing at 24 TB a worker](repair-at-scale.md)
+- [An index of each worker's files](file-index.md)
 
 ## Loading and export
 
@@ -69,6 +71,11 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Trees of other systems](foreign-trees.md)
 - [Text that resembles CSV with a header](text-misreads.md)
 - [Exported numerics](exported-numerics.md)
+- [External tables](external-tables.md)
+- [The cache of external files](external-cache.md)
+- [Iceberg export](iceberg-export.md)
+- [JSON lines and ORC](json-and-orc.md)
+- [The speed of IMPORT FILES](import-speed.md)
 
 ## SQL
 
@@ -83,6 +90,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Time zone data](time-zone-data.md)
 - [Syntax and functions from other engines](other-dialects.md)
 - [Binding views once, and security barriers](view-bindings.md)
+- [SQL functions and pivots](sql-functions.md)
 
 ## Planning
 
