@@ -13,7 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 
 /** Compares each result with the expected rows of every committed state that the query may have read. */
@@ -38,9 +41,16 @@ public final class AnswerChecker {
 
     /** Checks each answer with probability share, independently of its class and its latency. */
     RunRecord checkSample(double share) {
-        return run.withQueries(run.queries().parallelStream()
-                .map(query -> isSampled(query, share) ? checkAnswer(query) : query)
-                .toList());
+        // The cost of an answer varies 100,000-fold, so the fixed ranges of a parallel stream leave most threads idle.
+        try (ExecutorService executor =
+                Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+            List<CompletableFuture<QueryOutcome>> outcomes = run.queries().stream()
+                    .map(query -> CompletableFuture.supplyAsync(
+                            () -> isSampled(query, share) ? checkAnswer(query) : query, executor))
+                    .toList();
+            return run.withQueries(
+                    outcomes.stream().map(CompletableFuture::join).toList());
+        }
     }
 
     static boolean isSampled(QueryOutcome query, double share) {
@@ -71,16 +81,21 @@ public final class AnswerChecker {
     }
 
     private long getExpectedDigest(FreightQuery query, int writeCount) {
-        return EXPECTED_DIGESTS.computeIfAbsent(
-                List.of(
-                        run.dataSeed(),
-                        run.scale(),
-                        run.hasAllTables(),
-                        run.sliceShare(),
-                        run.upsertPeriod(),
-                        query.sql(),
-                        writeCount),
-                _ -> computeDigest(query.expectedRows().apply(writeCount)));
+        List<Object> key = List.of(
+                run.dataSeed(),
+                run.scale(),
+                run.hasAllTables(),
+                run.sliceShare(),
+                run.upsertPeriod(),
+                query.sql(),
+                writeCount);
+        // computeIfAbsent would hold a lock for minutes, which a resize of the map makes all other threads wait for.
+        Long digest = EXPECTED_DIGESTS.get(key);
+        if (digest == null) {
+            digest = computeDigest(query.expectedRows().apply(writeCount));
+            EXPECTED_DIGESTS.put(key, digest);
+        }
+        return digest;
     }
 
     private QueryOutcome checkAnswer(QueryOutcome outcome) {

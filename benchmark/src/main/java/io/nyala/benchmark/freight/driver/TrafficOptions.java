@@ -77,7 +77,9 @@ public final class TrafficOptions {
             description = "Checks this share of the answers, drawn at random; default ${DEFAULT-VALUE}")
     public double checkedShare = 1;
 
-    /** Whether writes carry load labels, so that one with an unknown outcome can be repeated. */
+    @Option(
+            names = "--load-labels",
+            description = "Writes carry load labels, and are repeated on another worker if their outcome is unknown")
     public boolean usesLabels;
 
     @Option(
