@@ -80,6 +80,10 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
         return extents.stream().mapToInt(Extent::length).max().orElse(0);
     }
 
+    synchronized long getFileBytes() {
+        return fileBytes;
+    }
+
     public synchronized int getBatchCount() {
         return memoryBatches.size() + extents.size();
     }

@@ -61,6 +61,10 @@ public final class SpoolDirectory {
         return diskBytes.get();
     }
 
+    boolean isHalfFull() {
+        return diskLimit.isExceededBy(2 * diskBytes.get());
+    }
+
     void reserveDisk(long byteCount) {
         if (diskLimit.isExceededBy(diskBytes.addAndGet(byteCount))) {
             releaseDisk(byteCount);

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.statement.write;
 
+import io.nyala.runtime.spool.ReplayableBatches;
 import io.nyala.common.Futures;
 import io.nyala.coordinator.copy.CopyInput;
 import io.nyala.coordinator.copy.CopyReader;
@@ -26,14 +27,17 @@ import java.util.stream.Stream;
 
 /**
  * Writes the input of one COPY. A write starts only when its input is in the spool, and ends when the client falls
- * behind, so a stalled COPY holds neither a permit nor write buffers. An input that fits in the spool is one write that
- * can be retried; a longer one is a series of writes that cannot.
+ * behind, so a stalled COPY holds neither a permit nor write buffers. An input that fits in the spool is one write, whose
+ * retry decodes it again. A longer one is a series of writes, each of which spools its decoded rows for a retry.
  */
 final class CopyWrite implements AutoCloseable {
     static final long SPOOL_BYTES = CopyReader.SPOOL_BYTES;
 
     /** A write continues while its next batch becomes readable within this time. */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Bounds the disk space and the repeated work of a retry. Each write ends at least one file per partition. */
+    private static final long MAX_WRITE_BYTES = 2L << 30;
 
     private static final double MIN_STREAMED_ROW_COUNT = 1e6;
 
@@ -63,7 +67,7 @@ final class CopyWrite implements AutoCloseable {
         context.awaitResult(spool.getBufferedFuture(SPOOL_BYTES));
         OptionalLong sizeBytes = spool.findCompleteSize();
         if (sizeBytes.isPresent()) {
-            return runWrite(this::openReader, (double) sizeBytes.getAsLong() / rowBytes, true);
+            return runWrite(this::openReader, (double) sizeBytes.getAsLong() / rowBytes);
         }
         CopyInput reader = openReader();
         List<NewFile> files = new ArrayList<>();
@@ -71,10 +75,12 @@ final class CopyWrite implements AutoCloseable {
         while (!isReaderExhausted) {
             context.awaitResult(reader.getReadableFuture());
             context.awaitResult(spool.getBufferedFuture(SPOOL_BYTES));
-            WriteResult result = runWrite(
-                    () -> readUntilStall(reader), Math.max(MIN_STREAMED_ROW_COUNT, SPOOL_BYTES / rowBytes), false);
-            files.addAll(result.files());
-            statistics = statistics.mergeStatistics(result.statistics());
+            try (ReplayableBatches batches = new ReplayableBatches(
+                    () -> pollBatch(reader), context.getSession().getServices().runner().getSpools(), MAX_WRITE_BYTES)) {
+                WriteResult result = runWrite(batches, Math.max(MIN_STREAMED_ROW_COUNT, SPOOL_BYTES / rowBytes));
+                files.addAll(result.files());
+                statistics = statistics.mergeStatistics(result.statistics());
+            }
         }
         return new WriteResult(files, statistics);
     }
@@ -86,10 +92,10 @@ final class CopyWrite implements AutoCloseable {
         }
     }
 
-    private WriteResult runWrite(Iterable<Batch> batches, double estimatedRowCount, boolean isRetryable) {
+    private WriteResult runWrite(Iterable<Batch> batches, double estimatedRowCount) {
         return writer.runWrite(
                         writer.planWrite(context.getScope(), batches, estimatedRowCount),
-                        context.getRunner().getRunOptions(isRetryable, false))
+                        context.getRunner().getRunOptions(true, false))
                 .files();
     }
 
@@ -105,13 +111,6 @@ final class CopyWrite implements AutoCloseable {
         for (CopyInput reader = readers.poll(); reader != null; reader = readers.poll()) {
             reader.close();
         }
-    }
-
-    private Iterator<Batch> readUntilStall(CopyInput reader) {
-        return Stream.generate(() -> pollBatch(reader))
-                .takeWhile(Optional::isPresent)
-                .map(Optional::orElseThrow)
-                .iterator();
     }
 
     private Optional<Batch> pollBatch(CopyInput reader) {

@@ -10,6 +10,7 @@ import io.nyala.testing.harness.CommandRun;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -24,7 +25,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -134,7 +138,7 @@ class SeveralDisksTest {
                         "COPY (SELECT md5(id::text) AS hash FROM generate_series(1, 100000) id) TO STDOUT (FORMAT parquet)",
                         content);
                 CopyIn upload = copyManager.copyIn("COPY hashes FROM STDIN (FORMAT parquet)");
-                // Beyond SPOOL_BYTES the input is not kept for a retry. The last footer describes the first copy.
+                // Beyond SPOOL_BYTES the file is not kept for a retry. The last footer describes the first copy.
                 for (long byteCount = 0;
                         byteCount <= CopyReader.SPOOL_BYTES + content.size();
                         byteCount += content.size()) {
@@ -150,6 +154,46 @@ class SeveralDisksTest {
                 assertThat(LocalCluster.executeSql(session, "SELECT count(DISTINCT hash) FROM hashes"))
                         .containsExactly(List.of("100000"));
             }
+        }
+    }
+
+    @Test
+    void aLongCopySurvivesTheFailureOfADiskWithUnfinishedFiles(@TempDir Path root) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(root.resolve("cluster"), 1)) {
+            cluster.stopNodes("worker-1");
+            CommandRun.executeCommand("cluster", "start", "--dir", root.resolve("cluster"), "--disks", 2)
+                    .checkSuccess();
+            Path secondDisk = cluster.getDataDirectory("worker-1").resolve("disk-2");
+            byte[] rows = IntStream.range(0, 20_000)
+                    .mapToObj(id -> "%d\t%0500d\n".formatted(id % 8, id))
+                    .collect(Collectors.joining())
+                    .getBytes(StandardCharsets.UTF_8);
+            try (Connection session = cluster.openConnection(0)) {
+                LocalCluster.executeSql(session, "CREATE TABLE notes (day integer, note text) PARTITIONED BY (day)");
+                CopyIn upload = session.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY notes FROM STDIN");
+                AtomicLong repeatCount = new AtomicLong();
+                waitUntil("the second disk has an unfinished file", () -> {
+                    upload.writeToCopy(rows, 0, rows.length);
+                    return repeatCount.incrementAndGet() * rows.length > CopyReader.SPOOL_BYTES
+                            && hasUnfinishedFile(secondDisk);
+                });
+
+                Files.move(secondDisk, root.resolve("unmounted"));
+
+                assertThatCode(upload::endCopy)
+                        .as("the COPY whose disk has failed")
+                        .doesNotThrowAnyException();
+                assertThat(LocalCluster.executeSql(
+                                session,
+                                "SELECT row_count, count(*) FROM (SELECT count(*) AS row_count FROM notes GROUP BY note::integer) AS counts GROUP BY 1"))
+                        .containsExactly(List.of(repeatCount.toString(), "20000"));
+            }
+        }
+    }
+
+    private static boolean hasUnfinishedFile(Path disk) throws IOException {
+        try (Stream<Path> paths = Files.list(disk.resolve("files/temporary"))) {
+            return paths.anyMatch(path -> !path.getFileName().toString().contains("probe"));
         }
     }
 
