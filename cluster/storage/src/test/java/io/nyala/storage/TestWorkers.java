@@ -85,6 +85,7 @@ public final class TestWorkers implements AutoCloseable {
     private final List<NodeAddress> catalogAddresses = new CopyOnWriteArrayList<>();
     private final List<FileDeletion> deletions = new ArrayList<>();
     private volatile MetadataState state = MetadataState.INITIAL;
+    private int tableCount;
     private long lastIncarnation = Long.MAX_VALUE / 2;
 
     public TestWorkers(Path root, String... workerNames) {
@@ -95,9 +96,16 @@ public final class TestWorkers implements AutoCloseable {
         this.root = root;
         commit(MetadataState.createBootstrapChanges("admin", null, featureLevel), List.of());
         commit(new Operation.StartEpoch(1, false));
-        List<Column> columns = List.of(new Column(1, "id", DataType.INTEGER, false));
-        commit(new Change.CreateTable(TABLE_ID, Schema.PUBLIC_ID, "t", Role.ADMINISTRATOR_ID, columns, List.of()));
+        createTable("t");
         List.of(workerNames).forEach(this::startWorker);
+    }
+
+    /** Returns the id of the new table. */
+    public int createTable(String name) {
+        int tableId = TABLE_ID + tableCount++;
+        List<Column> columns = List.of(new Column(1, "id", DataType.INTEGER, false));
+        commit(new Change.CreateTable(tableId, Schema.PUBLIC_ID, name, Role.ADMINISTRATOR_ID, columns, List.of()));
+        return tableId;
     }
 
     public Worker getWorker(String name) {
@@ -250,6 +258,10 @@ public final class TestWorkers implements AutoCloseable {
 
     /** Commits fileCount files of sizeBytes each, which are on no disk. */
     public void addAbsentFiles(int fileCount, long sizeBytes, String... holderNames) {
+        addAbsentFiles(TABLE_ID, fileCount, sizeBytes, holderNames);
+    }
+
+    public void addAbsentFiles(int tableId, int fileCount, long sizeBytes, String... holderNames) {
         long writeId = beginWrite();
         List<NewFile> files = IntStream.range(0, fileCount)
                 .mapToObj(sequence -> new NewFile(
@@ -261,7 +273,7 @@ public final class TestWorkers implements AutoCloseable {
                         new ColumnMapping(Map.of(1, "id")),
                         List.of()))
                 .toList();
-        commit(List.of(new Change.AddFiles(TABLE_ID, files, WriteStatistics.EMPTY)), List.of(writeId));
+        commit(List.of(new Change.AddFiles(tableId, files, WriteStatistics.EMPTY)), List.of(writeId));
     }
 
     /** Marks one more row of the table's first file as deleted. Returns the id of the vector file, which holderNames have. */

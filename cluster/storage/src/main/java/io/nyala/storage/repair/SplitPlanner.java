@@ -4,21 +4,37 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.storage.references.IndexedFiles;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Chooses the files that leave a replica set which is too large to move at once, such as the only set of three workers. */
 final class SplitPlanner {
     /** Bounds the size of the change. */
     private static final int MAX_FILE_COUNT = 4096;
 
-    /** Bounds the number of manifests that every node rewrites for the change. */
-    private static final int MAX_MANIFEST_COUNT = 256;
+    /** Bounds the manifest entries that every node rewrites for the change. */
+    private static final int MAX_REWRITE_COST = 512 * 1024;
+
+    /** The cost of rewriting a manifest beyond its entries, in entries. */
+    private static final int MANIFEST_COST = 128;
 
     /** A set is never deleted, so a split must be able to take this share of the requested bytes. */
     private static final double MIN_SELECTED_SHARE = 0.25;
+
+    /** One change can take this share of a unit even from a set that is spread evenly among 40 million files. */
+    private static final double MIN_UNIT_SHARE = 1.0 / 64;
+
+    /** The files of the set in one manifest. */
+    private record Candidate(int tableId, long[] fileIds, long[] sizesBytes, int rewriteCost) {
+        double getBytesPerCost() {
+            return (double) LongStream.of(sizesBytes).sum() / rewriteCost;
+        }
+    }
 
     private final int setId;
     private final double byteFraction;
@@ -31,13 +47,16 @@ final class SplitPlanner {
 
     private long takenBytes;
     private int fileCount;
-    private int manifestCount;
+    private int rewriteCost;
 
     private SplitPlanner(IndexedFiles files, int setId, double byteFraction, long maxBytes) {
         this.setId = setId;
         this.byteFraction = byteFraction;
         this.maxBytes = maxBytes;
-        files.forEachLiveManifest(setId, this::selectFiles);
+        List<Candidate> candidates = new ArrayList<>();
+        files.forEachLiveManifest(setId, (manifest, tableId) -> candidates.add(createCandidate(manifest, tableId)));
+        candidates.sort(Comparator.comparingDouble(Candidate::getBytesPerCost).reversed());
+        candidates.forEach(this::selectFiles);
     }
 
     /** Takes at most byteFraction of the set, evenly from its manifests. Returns empty if too few files are small enough. */
@@ -46,33 +65,41 @@ final class SplitPlanner {
         return planner.createChange(planner.selectedBytes >= MIN_SELECTED_SHARE * planner.requestedBytes);
     }
 
-    /** Takes up to unitBytes of the set. Returns empty if they would be in too many files or manifests for one change. */
+    /** Takes up to unitBytes of the set, or what one change can. Returns empty if that is below MIN_UNIT_SHARE. */
     static Optional<Change.SplitReplicaSet> planUnit(IndexedFiles files, int setId, long unitBytes) {
         SplitPlanner planner = new SplitPlanner(files, setId, 1, unitBytes);
-        return planner.createChange(planner.takenBytes >= MIN_SELECTED_SHARE * unitBytes);
+        return planner.createChange(planner.takenBytes >= MIN_UNIT_SHARE * unitBytes);
     }
 
-    private void selectFiles(Manifest manifest, int tableId) {
+    private Candidate createCandidate(Manifest manifest, int tableId) {
+        int[] indexes = IntStream.range(0, manifest.getFileCount())
+                .filter(index -> manifest.getReplicaSetId(index) == setId)
+                .toArray();
+        return new Candidate(
+                tableId,
+                IntStream.of(indexes).mapToLong(manifest::getFileId).toArray(),
+                IntStream.of(indexes).mapToLong(manifest::getSizeBytes).toArray(),
+                MANIFEST_COST + manifest.getFileCount());
+    }
+
+    private void selectFiles(Candidate candidate) {
         int previousFileCount = fileCount;
-        for (int index = 0; index < manifest.getFileCount(); index++) {
-            if (manifest.getReplicaSetId(index) != setId) {
-                continue;
-            }
-            long sizeBytes = manifest.getSizeBytes(index);
+        for (int index = 0; index < candidate.fileIds.length; index++) {
+            long sizeBytes = candidate.sizesBytes[index];
             requestedBytes = Math.min((double) maxBytes, requestedBytes + byteFraction * sizeBytes);
             if (selectedBytes + sizeBytes > requestedBytes) {
                 continue;
             }
             selectedBytes += sizeBytes;
-            if (fileCount < MAX_FILE_COUNT && manifestCount < MAX_MANIFEST_COUNT) {
+            if (fileCount < MAX_FILE_COUNT && rewriteCost < MAX_REWRITE_COST) {
                 fileCount++;
                 takenBytes += sizeBytes;
                 fileIdsByTableId
-                        .computeIfAbsent(tableId, _ -> new ArrayList<>())
-                        .add(manifest.getFileId(index));
+                        .computeIfAbsent(candidate.tableId, _ -> new ArrayList<>())
+                        .add(candidate.fileIds[index]);
             }
         }
-        manifestCount += fileCount > previousFileCount ? 1 : 0;
+        rewriteCost += fileCount > previousFileCount ? candidate.rewriteCost : 0;
     }
 
     private Optional<Change.SplitReplicaSet> createChange(boolean isLargeEnough) {

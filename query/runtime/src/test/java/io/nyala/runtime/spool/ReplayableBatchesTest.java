@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplayableBatchesTest {
     private static final List<DataType> TYPES = List.of(DataType.BIGINT);
-    private static final List<Long> ALL_VALUES = LongStream.range(0, 100).boxed().toList();
+    private static final List<Long> ALL_VALUES =
+            LongStream.range(0, 100).boxed().toList();
 
     private final AtomicLong nextValue = new AtomicLong();
 
@@ -66,7 +67,8 @@ class ReplayableBatchesTest {
             return batch;
         };
         try (ReplayableBatches batches = new ReplayableBatches(source, createDirectory(path, 1 << 20), 1 << 20)) {
-            Thread reader = Thread.ofPlatform().uncaughtExceptionHandler((_, _) -> {}).start(() -> readValues(batches));
+            Thread reader =
+                    Thread.ofPlatform().uncaughtExceptionHandler((_, _) -> {}).start(() -> readValues(batches));
             isStarted.join();
             reader.interrupt();
             reader.join();

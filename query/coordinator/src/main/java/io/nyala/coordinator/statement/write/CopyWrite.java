@@ -1,6 +1,5 @@
 package io.nyala.coordinator.statement.write;
 
-import io.nyala.runtime.spool.ReplayableBatches;
 import io.nyala.common.Futures;
 import io.nyala.coordinator.copy.CopyInput;
 import io.nyala.coordinator.copy.CopyReader;
@@ -10,11 +9,11 @@ import io.nyala.execution.write.WriteResult;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.runtime.spool.InputSpool;
+import io.nyala.runtime.spool.ReplayableBatches;
 import io.nyala.vector.Batch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -23,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Writes the input of one COPY. A write starts only when its input is in the spool, and ends when the client falls
@@ -76,7 +74,9 @@ final class CopyWrite implements AutoCloseable {
             context.awaitResult(reader.getReadableFuture());
             context.awaitResult(spool.getBufferedFuture(SPOOL_BYTES));
             try (ReplayableBatches batches = new ReplayableBatches(
-                    () -> pollBatch(reader), context.getSession().getServices().runner().getSpools(), MAX_WRITE_BYTES)) {
+                    () -> pollBatch(reader),
+                    context.getSession().getServices().runner().getSpools(),
+                    MAX_WRITE_BYTES)) {
                 WriteResult result = runWrite(batches, Math.max(MIN_STREAMED_ROW_COUNT, SPOOL_BYTES / rowBytes));
                 files.addAll(result.files());
                 statistics = statistics.mergeStatistics(result.statistics());

@@ -183,9 +183,10 @@ class SeveralDisksTest {
                 assertThatCode(upload::endCopy)
                         .as("the COPY whose disk has failed")
                         .doesNotThrowAnyException();
-                assertThat(LocalCluster.executeSql(
-                                session,
-                                "SELECT row_count, count(*) FROM (SELECT count(*) AS row_count FROM notes GROUP BY note::integer) AS counts GROUP BY 1"))
+                assertThat(
+                                LocalCluster.executeSql(
+                                        session,
+                                        "SELECT row_count, count(*) FROM (SELECT count(*) AS row_count FROM notes GROUP BY note::integer) AS counts GROUP BY 1"))
                         .containsExactly(List.of(repeatCount.toString(), "20000"));
             }
         }
