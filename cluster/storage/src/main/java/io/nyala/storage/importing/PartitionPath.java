@@ -126,7 +126,9 @@ public final class PartitionPath {
 
     private static @Nullable Object parseValue(Column column, @Nullable String text, ValueParser parser) {
         boolean isText = column.type().kind().isCharacter() || column.type().kind() == TypeKind.INTERNAL_CHAR;
-        if (text == null || (!isText && (text.equals("NULL") || text.isEmpty()))) {
+        boolean hasNullWord = column.type().kind().isJson() || column.type().kind() == TypeKind.BYTEA;
+        if (text == null
+                || (!isText && (text.equals("NULL") || text.isEmpty() || (text.equals("null") && !hasNullWord)))) {
             return null;
         }
         try {

@@ -22,6 +22,7 @@ final class DecimalSpellings {
     private boolean hasPaddedFraction;
 
     private boolean hasTwoSpellings;
+    private boolean ignoresSpellings;
 
     /** The scale range of the values with an exponent. A value that is not written like 1.50E-7 counts as -1. */
     private int minExponentScale = Integer.MAX_VALUE;
@@ -69,6 +70,11 @@ final class DecimalSpellings {
                     .long2IntEntrySet()
                     .forEach(entry -> rememberScale(entry.getLongKey(), entry.getIntValue(), isSameFile));
         }
+    }
+
+    /** Later numbers may be spelled in any number of ways. */
+    void ignoreSpellings() {
+        ignoresSpellings = true;
     }
 
     boolean hasMixedScales() {
@@ -123,7 +129,7 @@ final class DecimalSpellings {
 
     /** 7 in one file and 7.0 in another are one number: pandas writes floats if the file has a missing value. */
     private void rememberScale(long valueHash, int scale, boolean isSameFile) {
-        if (!isFull()) {
+        if (!isFull() && !ignoresSpellings) {
             int knownScale = scalesByValue.getOrDefault(valueHash, scale);
             hasTwoSpellings |= knownScale != scale && (isSameFile || knownScale + scale > 1);
             scalesByValue.put(valueHash, scale);

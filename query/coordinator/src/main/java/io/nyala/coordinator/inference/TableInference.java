@@ -132,7 +132,7 @@ public final class TableInference {
         String text = assignment.text();
         if (!coverage.isListed(name)) {
             directoryNames.add(name);
-            if (text != null && !text.equals("NULL")) {
+            if (text != null && !text.equals("NULL") && !text.equals("null")) {
                 getTextType(name).addDirectoryValue(text);
             }
         }

@@ -10,11 +10,14 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Finds the narrowest type that holds every value of a CSV column or a directory level without changing one. */
 public final class TextTypeInference {
     private static final Set<String> NULL_MARKERS = Set.of("NA", "N/A", "#N/A", "NULL", "null", "None", "\\N");
     private static final Set<ValueSyntax> NUMBERS = EnumSet.range(ValueSyntax.INTEGER, ValueSyntax.SCIENTIFIC);
+
+    private static final Pattern UNSIGNED_EXPONENT = Pattern.compile("[eE](?=\\d)");
 
     /** Any decimal number of at most this many characters, without an exponent, is the shortest form of a double. */
     private static final int MAX_SHORT_FLOAT_LENGTH = 15;
@@ -87,7 +90,10 @@ public final class TextTypeInference {
     }
 
     /** Adds a string of a JSON record, which may be a date or time, but never is a number or a boolean. */
-    public void addJsonString(String text) {
+    public void addJsonString(String field) {
+        String text = !candidates.isEmpty() && notation.dateOrder() != null && TextNotation.isYearLastDate(field)
+                ? notation.normalizeValue(DataType.DATE, field)
+                : field;
         boolean wasTyped = !candidates.isEmpty();
         candidates.removeAll(NUMBERS);
         candidates.remove(ValueSyntax.BOOLEAN);
@@ -98,6 +104,14 @@ public final class TextTypeInference {
             }
         }
         hasValue = true;
+    }
+
+    /** Adds a number of a JSON record. Unlike a CSV field, it is no code or version, however it is spelled. */
+    public void addJsonNumber(String text) {
+        if (!candidates.isEmpty()) {
+            spellings.ignoreSpellings();
+            addValue(UNSIGNED_EXPONENT.matcher(text).replaceFirst("e+"));
+        }
     }
 
     /** Adds an object or array of a JSON record, which makes the type jsonb. */

@@ -3,17 +3,14 @@ package io.nyala.cli.load;
 import io.nyala.cli.load.CsvRecords.Row;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.copy.ExactText;
 import io.nyala.coordinator.format.OutputBuffer;
 import io.nyala.coordinator.inference.TextNotation;
 import io.nyala.metadata.column.Column;
 import io.nyala.storage.importing.ColumnMatcher;
-import io.nyala.vector.Values;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the records of one CSV file into lines of COPY's text format, with all columns of the table. Thread-safe. */
@@ -63,8 +60,8 @@ final class CsvRowEncoder {
         for (Source source : sources) {
             try {
                 String value = source.fieldIndex < 0 ? source.directoryText : readField(row, source);
-                if (source.hasDirectory && !Objects.equals(value, source.directoryText)) {
-                    checkDirectoryValue(source, value);
+                if (source.hasDirectory) {
+                    TargetTable.checkDirectoryValue(source.column.type(), source.directoryText, value);
                 }
                 appendValue(text, value);
             } catch (NyalaException e) {
@@ -131,20 +128,6 @@ final class CsvRowEncoder {
                             SqlState.BAD_COPY_FILE_FORMAT,
                             "the file has missing values with and without quotes, so a quoted one could be NULL or text")
                     .withHint(QUOTED_NULL_HINT);
-        }
-    }
-
-    private static void checkDirectoryValue(Source source, @Nullable String text) {
-        if (text == null
-                || source.directoryText == null
-                || Values.compareValues(
-                                ExactText.parseValue(source.column.type(), text),
-                                ExactText.parseValue(source.column.type(), source.directoryText))
-                        != 0) {
-            throw new NyalaException(
-                    SqlState.DATA_EXCEPTION,
-                    "the field and the directory disagree: %s and %s"
-                            .formatted(Objects.toString(text, "NULL"), Objects.toString(source.directoryText, "NULL")));
         }
     }
 

@@ -3,7 +3,6 @@ package io.nyala.cli.load;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.inference.TableInference;
-import io.nyala.coordinator.inference.TextNotation;
 import io.nyala.coordinator.inference.TextTypeInference;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
@@ -14,23 +13,31 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads JSON lines, or one array of objects. Numbers keep their text, so none is rounded. */
 final class JsonRecords {
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
 
     /** @param text that of a string, or else the value as JSON */
     record Value(JsonToken firstToken, String text) {
         boolean isNull() {
             return firstToken == JsonToken.VALUE_NULL;
+        }
+
+        boolean isMissing(CsvOptions options) {
+            return isNull() || options.nullMarkers.contains(text);
         }
 
         String toJson() {
@@ -56,11 +63,12 @@ final class JsonRecords {
 
     private JsonRecords() {}
 
-    /** Takes over content. Errors name the record. */
-    static void readRecords(InputFile file, InputStream content, RecordConsumer consumer) throws IOException {
+    /** Takes over content, and returns the number of records. Errors name the record. */
+    static long readRecords(InputFile file, InputStream content, CsvOptions options, RecordConsumer consumer)
+            throws IOException {
         long recordNumber = 1;
         try (content;
-                JsonParser parser = MAPPER.createParser(CsvChunks.decompressContent(file.name(), content))) {
+                JsonParser parser = MAPPER.createParser(CsvChunks.openText(file, content, options))) {
             boolean isArray = parser.nextToken() == JsonToken.START_ARRAY;
             for (JsonToken token = isArray ? parser.nextToken() : parser.currentToken();
                     token == JsonToken.START_OBJECT;
@@ -78,11 +86,16 @@ final class JsonRecords {
             if (parser.currentToken() != (isArray ? JsonToken.END_ARRAY : null) || parser.nextToken() != null) {
                 throw new NyalaException(SqlState.BAD_COPY_FILE_FORMAT, "it is not a JSON object");
             }
+            return recordNumber - 1;
         } catch (JacksonException e) {
+            // Bytes that are invalid in the encoding arrive as the character 0.
+            String problem = e.getCause() instanceof IOException cause ? cause.toString() : e.getOriginalMessage();
             throw new NyalaException(
-                    SqlState.BAD_COPY_FILE_FORMAT,
-                    "record " + recordNumber + ": invalid JSON: " + e.getOriginalMessage(),
-                    e);
+                            SqlState.BAD_COPY_FILE_FORMAT, "record " + recordNumber + ": invalid JSON: " + problem, e)
+                    .withHint(
+                            problem.matches("(?s).*(code 0\\)|code 31\\)).*")
+                                    ? "Name the file's encoding, such as --encoding windows-1252. A compressed file needs the suffix .gz or .zst."
+                                    : null);
         } catch (NyalaException e) {
             throw new NyalaException(e.getSqlState(), "record " + recordNumber + ": " + e.getMessage(), e)
                     .withHint(e.getHint());
@@ -90,14 +103,18 @@ final class JsonRecords {
     }
 
     /** Adds the keys of all records. One with an object or array becomes jsonb. */
-    static void inferColumns(InputFile file, TableInference table) throws IOException {
+    static void inferColumns(InputFile file, CsvOptions options, TableInference table, Consumer<String> warningSink)
+            throws IOException {
         Map<String, TextTypeInference> inferences = new LinkedHashMap<>();
-        readRecords(file, Files.newInputStream(file.path()), (names, values) -> {
+        AtomicBoolean hasScalar = new AtomicBoolean();
+        long recordCount = readRecords(file, Files.newInputStream(file.path()), options, (names, values) -> {
             for (int index = 0; index < names.size(); index++) {
                 TextTypeInference inference =
-                        inferences.computeIfAbsent(names.get(index), _ -> new TextTypeInference(TextNotation.DEFAULT));
+                        inferences.computeIfAbsent(names.get(index), _ -> new TextTypeInference(options.getNotation()));
                 Value value = values.get(index);
-                switch (value.firstToken) {
+                hasScalar.setPlain(hasScalar.getPlain() || !value.firstToken.isStructStart());
+                switch (value.isMissing(options) ? JsonToken.VALUE_NULL : value.firstToken) {
+                    case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> inference.addJsonNumber(value.text);
                     case VALUE_NULL -> {}
                     case VALUE_STRING -> inference.addJsonString(value.text);
                     case START_ARRAY, START_OBJECT -> inference.addJsonDocument();
@@ -110,6 +127,10 @@ final class JsonRecords {
                         "the records have more than " + DataType.MAX_FIELD_COUNT + " different keys");
             }
         });
+        if (recordCount == 1 && !hasScalar.getPlain()) {
+            warningSink.accept(
+                    "a file is one JSON object of nested values, and becomes one row; with pandas, write orient='records'");
+        }
         table.addTextColumns(List.copyOf(inferences.keySet()), List.copyOf(inferences.values()));
     }
 

@@ -2,6 +2,7 @@ package io.nyala.cli.load;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.inference.TextNotation;
 import io.nyala.metadata.column.Column;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.importing.ColumnMatcher;
@@ -21,12 +22,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import tools.jackson.core.JsonToken;
 
@@ -87,7 +88,7 @@ final class JsonUpload {
         filledColumns.addAll(directoryTexts.keySet());
         filesByFirstLine.put(nextCopyLine, file);
         valueIndexesByNames.clear();
-        JsonRecords.readRecords(file, progress.openFile(file.path()), (names, values) -> {
+        JsonRecords.readRecords(file, progress.openFile(file.path()), options, (names, values) -> {
             try {
                 ByteBuffer bytes = encoder.encode(CharBuffer.wrap(
                         formatRow(getValueIndexes(names, directoryTexts.keySet()), values, directoryTexts)
@@ -105,15 +106,14 @@ final class JsonUpload {
         for (Column column : table.columns()) {
             int index = valueIndexes[column.id()];
             String directoryText = directoryTexts.isEmpty() ? null : (String) directoryTexts.get(column);
-            String text = index < 0
-                    ? directoryText
-                    : values.get(index).isNull() ? null : formatValue(column.type(), values.get(index));
-            if (!directoryTexts.isEmpty()
-                    && directoryTexts.containsKey(column)
-                    && !Objects.equals(text, directoryText)) {
-                throw new NyalaException(
-                        SqlState.DATA_EXCEPTION,
-                        "column \"%s\" is %s, but its directory says %s".formatted(column.name(), text, directoryText));
+            String text;
+            try {
+                text = index < 0 ? directoryText : formatField(column.type(), values.get(index));
+                if (!directoryTexts.isEmpty() && directoryTexts.containsKey(column)) {
+                    TargetTable.checkDirectoryValue(column.type(), directoryText, text);
+                }
+            } catch (NyalaException e) {
+                throw ColumnMatcher.addColumnName(column.name(), e);
             }
             row.add(
                     text == null
@@ -146,8 +146,12 @@ final class JsonUpload {
         });
     }
 
+    private @Nullable String formatField(DataType type, JsonRecords.Value value) {
+        return value.isMissing(options) ? null : formatValue(type, value);
+    }
+
     /** Returns the input text of type for a value that is not null. */
-    private static String formatValue(DataType type, JsonRecords.Value value) {
+    private String formatValue(DataType type, JsonRecords.Value value) {
         if (type.isNested() || type.kind().isJson()) {
             return value.toJson();
         } else if (type.kind() == TypeKind.ARRAY && value.firstToken() == JsonToken.START_ARRAY) {
@@ -160,7 +164,31 @@ final class JsonUpload {
                                             .replace("\"", "\\\"")
                                     + '"')
                     .collect(Collectors.joining(",", "{", "}"));
+        } else if (value.firstToken().isNumeric()) {
+            checkNumber(type, value.text());
+            return TextNotation.DEFAULT.normalizeValue(type, value.text());
+        } else if (type.kind() == TypeKind.BYTEA
+                && !value.text().isEmpty()
+                && !value.text().startsWith("\\x")) {
+            throw new NyalaException(
+                            SqlState.INVALID_TEXT_REPRESENTATION,
+                            "a string that does not start with \\x could be Base64 or text")
+                    .withHint("Load it into a text column, and convert that with decode or convert_to.");
         }
-        return value.text();
+        options.checkDecimalPoint(type, value.text(), false);
+        return options.getNotation().normalizeValue(type, value.text());
+    }
+
+    private static void checkNumber(DataType type, String text) {
+        if (type.kind() == TypeKind.INTERVAL
+                || type.kind() == TypeKind.TIMESTAMP
+                || type.kind() == TypeKind.TIMESTAMPTZ) {
+            throw new NyalaException(SqlState.INVALID_DATETIME_FORMAT, "the number " + text + " has no unit")
+                    .withHint(
+                            "Load it into a numeric column and convert that, or with pandas write date_format='iso'.");
+        } else if (text.equals("NaN") && !type.kind().isFloatingPoint()) {
+            throw new NyalaException(SqlState.INVALID_TEXT_REPRESENTATION, "the number NaN is no value of type " + type)
+                    .withHint("Use --null NaN if it marks a missing value.");
+        }
     }
 }

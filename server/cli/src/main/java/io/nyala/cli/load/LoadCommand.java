@@ -236,7 +236,7 @@ public final class LoadCommand implements Callable<Integer> {
             try {
                 FileSchema schema = file.parquetSchema();
                 if (file.format() == InputFile.Format.JSON) {
-                    JsonRecords.inferColumns(file, inference);
+                    JsonRecords.inferColumns(file, csvOptions, inference, coverage.warningSink());
                 } else if (schema == null) {
                     new CsvInference(csvOptions, coverage, inference, headers).addFile(file);
                 } else {

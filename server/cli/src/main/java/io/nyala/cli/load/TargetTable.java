@@ -1,11 +1,15 @@
 package io.nyala.cli.load;
 
 import io.nyala.analyzer.Analyzer;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.copy.ExactText;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.column.Column;
 import io.nyala.parser.SqlParser;
 import io.nyala.storage.importing.ColumnCoverage;
 import io.nyala.storage.importing.PartitionPath;
+import io.nyala.vector.type.DataType;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -13,9 +17,11 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The table being loaded, as the server describes it.
@@ -67,6 +73,19 @@ record TargetTable(
             }
         }
         return keyNames;
+    }
+
+    /** Throws unless a row in a directory with directoryText may have fieldText. */
+    static void checkDirectoryValue(DataType type, @Nullable String directoryText, @Nullable String fieldText) {
+        if (!Objects.equals(fieldText, directoryText)
+                && !PartitionPath.matchesValue(
+                        directoryText == null ? null : ExactText.parseValue(type, directoryText),
+                        fieldText == null ? null : ExactText.parseValue(type, fieldText))) {
+            throw new NyalaException(
+                    SqlState.DATA_EXCEPTION,
+                    "the field and the directory disagree: %s and %s"
+                            .formatted(Objects.toString(fieldText, "NULL"), Objects.toString(directoryText, "NULL")));
+        }
     }
 
     /** Returns the nullable String, in the server's notation, that the directories of file give to each column. */

@@ -2,6 +2,7 @@ package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,66 @@ class LoadJsonAndOrcTest extends LoadTestBase {
                         "2|7|3|null|null||\"none\"|1",
                         "3|null|null|null|null|null|null|2",
                         "9007199254740993|10115|1.25|2026-01-02|t|a\tb\\N|{\"lat\": 0.10000000000000000001}|1");
+    }
+
+    @Test
+    void spellingOfAJsonNumberDoesNotMakeItText() throws Exception {
+        assertThat(assertLoadSucceeds(writeText("a.jsonl", """
+                        {"a": 0, "b": 1.5, "c": 1e5, "d": NaN}
+                        {"a": 0.0, "b": 1.50, "c": 2, "d": -Infinity}"""), "--create"))
+                .contains("a numeric", "b numeric", "c double precision", "d double precision");
+        assertThat(query("TABLE t")).containsExactlyInAnyOrder("0.0|1.5|100000|NaN", "0.0|1.50|2|-Infinity");
+    }
+
+    @Test
+    void notationOptionsApplyToJson() throws Exception {
+        execute("CREATE TABLE t (id int, day date, kg numeric, price numeric, city text, note text, month int)");
+        Path file = Files.createDirectories(directory.resolve("month=02")).resolve("a.json");
+        Files.writeString(file, """
+                {"id": 0}
+                {"id": 7.0, "day": "01/02/2026", "kg": 1.5, "price": "1.234", "city": "Åbo", "note": NaN, "month": 2}""", StandardCharsets.ISO_8859_1);
+        assertLoadFails(file, "--encoding");
+        String options = "--encoding latin1 --skip-lines 1 --date-order dmy --decimal-comma --null NaN";
+        assertLoadSucceeds(file, options.split(" ", -1));
+        assertThat(query("TABLE t")).containsExactly("7|2026-02-01|1.5|1234|Åbo|null|2");
+        execute("DROP TABLE t");
+        assertThat(assertLoadSucceeds(file, (options + " --create --exclude-column month").split(" ", -1)))
+                .contains(" date,", "kg numeric", "price text");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            interval | 86400000 | has no unit
+            timestamp | 1767261600000 | has no unit
+            bytea | "AP8=" | Base64
+            text | NaN | --null NaN
+            """)
+    void ambiguousJsonValueIsRefused(String type, String value, String expectedText) throws Exception {
+        execute("CREATE TABLE t (a " + type + ")");
+        assertThat(runLoad(writeText("a.jsonl", "{\"a\": " + value + "}")).output())
+                .contains("record 1", "\"a\"", expectedText);
+        assertThat(query("TABLE t")).isEmpty();
+    }
+
+    @Test
+    void warnsOfADocumentThatWrapsItsRows() throws Exception {
+        assertThat(assertLoadSucceeds(writeText("a.json", "{\"id\": {\"0\": 1, \"1\": 2}}"), "--create"))
+                .contains("warning", "one row");
+    }
+
+    @Test
+    void lowerCaseNullDirectoryKeepsTheTypeOfItsColumn() throws Exception {
+        writeText("tree/k=1/a.csv", "id\n1\n");
+        writeText("tree/k=null/b.csv", "id,k\n2,\n");
+        writeText("tree/k=null/c.jsonl", "{\"id\": 3}");
+        assertThat(assertLoadSucceeds(directory.resolve("tree"), "--create")).contains("k bigint");
+        assertThat(query("TABLE t")).containsExactlyInAnyOrder("1|1", "2|null", "3|null");
+        execute("DROP TABLE t; CREATE TABLE t (id int, k text)");
+        assertLoadSucceeds(directory.resolve("tree"));
+        assertThat(query("SELECT id FROM t WHERE k IS NULL")).containsExactly("2");
+        execute("DROP TABLE t; CREATE TABLE t (id int, k jsonb)");
+        assertLoadSucceeds(directory.resolve("tree/k=null/c.jsonl"));
+        assertThat(query("SELECT k IS NULL FROM t")).containsExactly("f");
     }
 
     @Test
