@@ -15,3 +15,13 @@ which avoids old partition specs that name dropped fields.
 
 937,852 rows in 49 partitions took 10.2 s, and an update of one partition 4.2 s, at a load average above 30. After a delete, a rename and an added column,
 pyiceberg 0.11 and Spark 4.1 gave Nyala's count, sums and filtered count. The tests use Iceberg's Java reader.
+
+A second check, by someone who had not written the export, used Spark 4.1.2 with Iceberg 1.12, and pyiceberg 0.11.1: 300,000 rows of 29 columns of all types, seven types of partition keys, and updates after
+a delete, an upsert, promotions, a dropped and added column and swapped names. It found [four defects](bugs/lake-481-stale-and-unreadable-exports.md).
+
+## Field ids in other files
+
+| Files | Ids | Reason |
+|---|---|---|
+| Native | None | No other engine can read them, and the column mapping in the metadata already identifies columns, also in imported files, which cannot be given ids |
+| Plain exports and `COPY` | None | Readers match them by name. Iceberg prefers ids to its name mapping, so after `add_files` Nyala's column ids, which have gaps, would select the wrong columns. |

@@ -83,6 +83,12 @@ final class ExportSchemas {
                                 .build());
     }
 
+    static boolean promotesInteger(Schema oldSchema, Schema newSchema) {
+        return oldSchema.columns().stream()
+                .anyMatch(field -> field.type() instanceof Types.IntegerType
+                        && newSchema.findType(field.fieldId()) instanceof Types.LongType);
+    }
+
     private static Map<String, String> formatFieldIds(List<Column> columns, List<Types.NestedField> fields) {
         return IntStream.range(0, columns.size())
                 .boxed()
@@ -115,7 +121,6 @@ final class ExportSchemas {
             case TEXT, JSON, JSONB -> Types.StringType.get();
             case BYTEA -> Types.BinaryType.get();
             case DATE -> Types.DateType.get();
-            case TIME -> Types.TimeType.get();
             case TIMESTAMP -> Types.TimestampType.withoutZone();
             case TIMESTAMPTZ -> Types.TimestampType.withZone();
             case UUID -> Types.UUIDType.get();

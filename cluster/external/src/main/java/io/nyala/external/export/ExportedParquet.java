@@ -90,7 +90,7 @@ public final class ExportedParquet {
             for (int index = 0; index < partition.size(); index++) {
                 Types.NestedField field =
                         schema.findField(spec.fields().get(index).sourceId());
-                FileColumn.Supported column = getColumn(footer, field);
+                FileColumn.Supported column = Objects.requireNonNull(findColumn(footer, field));
                 Batch batch = new BatchFileReader(
                                 input, footer.rowGroups(), List.of(new ColumnReader(column, column.getType())))
                         .readBatch();
@@ -116,8 +116,9 @@ public final class ExportedParquet {
         Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
         Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
         for (Types.NestedField field : schema.columns()) {
-            if (ExportSchemas.ORDERED_TYPES.contains(field.type().typeId())) {
-                FileColumn.Supported column = getColumn(footer, field);
+            FileColumn.Supported column =
+                    ExportSchemas.ORDERED_TYPES.contains(field.type().typeId()) ? findColumn(footer, field) : null;
+            if (column != null) {
                 SourceStatistics.ColumnSummary summary =
                         SourceStatistics.ColumnSummary.ofFooter(footer, column, column.getType());
                 valueCounts.put(field.fieldId(), footer.getRowCount());
@@ -146,9 +147,14 @@ public final class ExportedParquet {
         return type.typeId().javaClass() == Integer.class ? (Object) Math.toIntExact((Long) value) : value;
     }
 
-    private static FileColumn.Supported getColumn(ParquetFooter footer, Types.NestedField field) {
-        return ColumnMatcher.requireSupported(
-                Objects.requireNonNull(footer.schema().findColumn(field.name())));
+    /** Returns null if the file predates field, which is primitive. */
+    private static FileColumn.@Nullable Supported findColumn(ParquetFooter footer, Types.NestedField field) {
+        return footer.schema().columns().stream()
+                .filter(column ->
+                        Objects.equals(footer.schema().fieldIdsByPath().get(List.of(column.name())), field.fieldId()))
+                .map(ColumnMatcher::requireSupported)
+                .findFirst()
+                .orElse(null);
     }
 
     private static void setFieldIds(Iterator<SchemaElement> elements, Types.NestedField field) {

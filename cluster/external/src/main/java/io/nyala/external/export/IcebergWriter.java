@@ -94,8 +94,9 @@ public final class IcebergWriter implements Closeable {
      */
     public Path commitFiles(Set<String> keptKeys, List<Path> addedPaths, String state, Duration retention)
             throws IOException {
-        filesByKey.keySet().removeAll(keptKeys);
+        List<DataFile> keptFiles = keptKeys.stream().map(filesByKey::remove).toList();
         if (pending == committed && filesByKey.isEmpty() && addedPaths.isEmpty()) {
+            directory.updateVersionHint();
             return directory.getMetadataFile();
         }
         BaseTable table = openPendingTable();
@@ -104,6 +105,14 @@ public final class IcebergWriter implements Closeable {
         for (Path path : addedPaths) {
             ExportedParquet.writeFieldIds(path, table.schema());
             overwrite.addFile(ExportedParquet.describeFile(path, table.schema(), table.spec()));
+        }
+        // pyiceberg cannot decode the bounds of an int as those of a long.
+        if (committed != null && ExportSchemas.promotesInteger(committed.schema(), table.schema())) {
+            for (DataFile file : keptFiles) {
+                overwrite.deleteFile(file);
+                overwrite.addFile(ExportedParquet.describeFile(
+                        LocalFileIo.getPath(file.location()), table.schema(), table.spec()));
+            }
         }
         overwrite.commit();
         Instant expiry = Instant.now().minus(retention);

@@ -100,6 +100,12 @@ final class TableDirectory implements Closeable {
         }
         version++;
         Files.move(temporaryPath, getMetadataFile());
+        updateVersionHint();
+    }
+
+    /** pyiceberg reads only the version that the hint names, and a crash after a commit leaves an earlier one there. */
+    void updateVersionHint() throws IOException {
+        Path temporaryPath = getMetadataDirectory().resolve(".next-hint");
         DurableFiles.syncPath(Files.writeString(temporaryPath, Long.toString(version)));
         Files.move(temporaryPath, getHintFile(), StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.syncPath(getMetadataDirectory());

@@ -24,7 +24,7 @@ public record ViewDialect(int version) {
     /** The release that stored bindings without a dialect. */
     static final ViewDialect FIRST_BOUND = new ViewDialect(2);
 
-    public static final ViewDialect CURRENT = new ViewDialect(3);
+    public static final ViewDialect CURRENT = new ViewDialect(4);
 
     /** The version from which each word can be a keyword. */
     private static final Map<String, Integer> KEYWORD_VERSIONS =

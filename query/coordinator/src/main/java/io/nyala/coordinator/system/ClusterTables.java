@@ -9,6 +9,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.history.ForkHolds;
 import io.nyala.metadata.relation.TableMetadata;
@@ -178,7 +179,15 @@ final class ClusterTables {
                         row -> row.file().rowCount() - row.file().getLiveRowCount())
                 .addColumns(
                         "kind text",
-                        row -> row.file().columnMappingId() == VECTOR_FILE_MAPPING_ID ? "deletion vectors" : "data");
+                        row -> row.file().columnMappingId() == VECTOR_FILE_MAPPING_ID ? "deletion vectors" : "data")
+                .addColumns("checksum int8", row -> combineChecksums(row.file()));
+    }
+
+    /** The low half is the checksum of file, and the high half identifies its deletion vector. */
+    private static long combineChecksums(DataFile file) {
+        DeletionVector vector = file.deletionVector();
+        long vectorChecksum = vector == null ? 0 : vector.file().checksum() ^ vector.offset();
+        return vectorChecksum << Integer.SIZE | Integer.toUnsignedLong(file.checksum());
     }
 
     /** Returns the entries of manifest, and a file without rows for each of their vector files. */

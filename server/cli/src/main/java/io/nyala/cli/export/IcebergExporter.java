@@ -102,7 +102,7 @@ final class IcebergExporter {
         }
     }
 
-    /** A file id names immutable rows. A partition whose files the role cannot see, as under a row policy, gets a new key each time. */
+    /** A file id names immutable rows, but a new or restored cluster issues it again. A partition whose files the role cannot see, as under a row policy, gets a new key each time. */
     private void assignKeys(String tableId) throws SQLException {
         Map.Entry<String, String> name = queryMap(
                         "SELECT nspname, relname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = "
@@ -112,7 +112,7 @@ final class IcebergExporter {
                 .next();
         Map<String, String> digestsByPartition = queryMap(
                 """
-                SELECT partition, md5(string_agg(concat_ws(' ', file_id, size_bytes, row_count), ',' ORDER BY file_id))
+                SELECT partition, md5(string_agg(concat_ws(' ', file_id, size_bytes, row_count, checksum), ',' ORDER BY file_id))
                 FROM system.files WHERE schema_name = %s AND table_name = %s GROUP BY partition
                 """.formatted(SqlQuoting.quoteLiteral(name.getKey()), SqlQuoting.quoteLiteral(name.getValue())));
         for (List<PartitionPath.Assignment> partition : table.partitions()) {
@@ -138,7 +138,7 @@ final class IcebergExporter {
                         : "bool".equals(table.typeNames().get(assignment.name())) ? text.substring(0, 1) : text);
     }
 
-    /** Iceberg has no intervals. */
+    /** Iceberg has no intervals and no time 24:00, and Spark refuses a whole table that has a time column. */
     private List<String> chooseExpressions() throws IOException, SQLException {
         List<String> names =
                 table.columnNames().stream().map(SqlQuoting::quoteIdentifier).toList();
@@ -146,7 +146,8 @@ final class IcebergExporter {
         new ExportedFiles(connection).addFile(path, table.formatQuery(names.stream(), List.of()) + " LIMIT 0");
         List<DataType> types = ExportedParquet.readTypes(path);
         return IntStream.range(0, names.size())
-                .mapToObj(index -> (types.get(index).containsKind(kind -> kind == TypeKind.INTERVAL)
+                .mapToObj(index -> (types.get(index)
+                                        .containsKind(kind -> kind == TypeKind.INTERVAL || kind == TypeKind.TIME)
                                 ? "%1$s::text AS %1$s"
                                 : "%s")
                         .formatted(names.get(index)))

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.cli.NyalaCommand;
 import io.nyala.external.export.LocalFileIo;
+import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
+import java.sql.Connection;
+import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.StaticTableOperations;
@@ -64,9 +67,43 @@ class IcebergExportTest extends LakeTestBase {
                 .singleElement()
                 .asString()
                 .startsWith("1500-01-02|2026-01-02T02:04Z|-1.25|0.5|1|{\"a\": 1}|1 mon 00:00:02|")
-                .endsWith("|03:04|[1.5, null]|[Record(1, {k=2})]");
+                .endsWith("|03:04:00|[1.5, null]|[Record(1, {k=2})]");
         execute("CREATE EXTERNAL TABLE e STORED AS ICEBERG LOCATION 'file://" + directory + "'");
         assertThat(queryRows("TABLE e")).isEqualTo(queryRows("TABLE t"));
+    }
+
+    /** pyiceberg cannot decode the four-byte bounds of a promoted column. */
+    @Test
+    void promotionRewritesTheBoundsOfKeptFiles() throws Exception {
+        execute("CREATE TABLE t AS SELECT 1 AS id");
+        assertExportMatches("1 of its 1");
+        execute("ALTER TABLE t ALTER id TYPE bigint, ADD note text; ALTER TABLE t RENAME id TO number");
+        assertExportMatches("0 of its 1");
+        assertThat(loadTable().newScan().includeColumnStats().planFiles())
+                .extracting(task -> task.file().upperBounds().get(1).remaining())
+                .containsExactly(Long.BYTES);
+    }
+
+    @Test
+    void repeatedExportCompletesOneThatCrashedBeforeItsVersionHint() throws Exception {
+        execute("CREATE TABLE t AS SELECT 1 AS id");
+        runExport(0);
+        execute("INSERT INTO t VALUES (2)");
+        runExport(0);
+        Files.writeString(directory.resolve("metadata/version-hint.text"), "1");
+        assertExportMatches("0 of its 1", "v2.");
+    }
+
+    @Test
+    void recreatedClusterWithEqualFileIdsIsExportedAgain() throws Exception {
+        for (String code : List.of("a", "b")) {
+            try (LocalCluster source = LocalCluster.start(root.resolve(code), 1, 1, 512L << 20, Map.of());
+                    Connection session = source.openConnection(0)) {
+                LocalCluster.executeSql(session, "CREATE TABLE t AS SELECT '" + code + "' AS code");
+                runExport(source.getSqlUrl(0), "t", 0);
+            }
+            assertThat(IcebergTables.readRows(loadTable())).containsExactly(code);
+        }
     }
 
     @Test
@@ -92,6 +129,10 @@ class IcebergExportTest extends LakeTestBase {
     }
 
     private String runExport(int expectedStatus) {
+        return runExport(cluster.getSqlUrl(0), schemaName + ".t", expectedStatus);
+    }
+
+    private String runExport(String url, String tableName, int expectedStatus) {
         StringWriter output = new StringWriter();
         PrintWriter writer = new PrintWriter(output, true);
         int status = NyalaCommand.createCommandLine()
@@ -100,9 +141,9 @@ class IcebergExportTest extends LakeTestBase {
                 .execute(
                         "export",
                         "--url",
-                        cluster.getSqlUrl(0),
+                        url,
                         "--table",
-                        schemaName + ".t",
+                        tableName,
                         "--format",
                         "iceberg",
                         "--retain-hours",
