@@ -12,7 +12,7 @@ The rejected ones were not built. Every download streams to the disk and is pinn
 A range that is not admitted is deleted right after its use.
 
 **Admission** is Caffeine's W-TinyLFU, with one access per query. The first test showed a scan evicting the whole dashboard: Caffeine ignores hits until a cache
-is half full, unless it has an initial capacity. A file's footer is used once and then kept on the heap, so its range may be evicted, and is downloaded again after a restart.
+is half full, unless it has an initial capacity. A hit of a footer on the heap counts as a use of its ranges, which would otherwise be [evicted](bugs/lake-483-footers-leave-the-disk-cache.md).
 
 **Assignment.** The chooser of replicas follows small differences of load, which would spread each file over three caches. `CacheHolders` takes the first rendezvous worker
 that has room in its share. After four rounds of TPC-H, three workers held 2.6 GB of 3.2 GB of files.

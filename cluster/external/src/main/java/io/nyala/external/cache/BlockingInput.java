@@ -17,6 +17,7 @@ final class BlockingInput implements ParquetInput {
 
     private final CachedInput input;
     private int missCount;
+    private long minPosition = Long.MAX_VALUE;
 
     BlockingInput(CachedInput input) {
         this.input = input;
@@ -27,8 +28,14 @@ final class BlockingInput implements ParquetInput {
         return input.getSizeBytes();
     }
 
+    /** Returns the lowest position that has been loaded. */
+    long getMinPosition() {
+        return minPosition;
+    }
+
     @Override
     public void loadWindow(ByteWindow window, long position, int length) {
+        minPosition = Math.min(minPosition, position);
         while (true) {
             try {
                 input.loadWindow(window, position, length);

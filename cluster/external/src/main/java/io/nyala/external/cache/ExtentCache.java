@@ -135,12 +135,26 @@ final class ExtentCache {
             return null;
         }
         extent.pinCount++;
-        // A query that returns to an extent counts as one use.
+        recordUse(extent, account);
+        return extent;
+    }
+
+    /** Counts a use of the object's extents that end after position. */
+    synchronized void recordUse(BlobId objectId, long position, ReadAccount account) {
+        for (Extent extent = findNextExtent(objectId, position);
+                extent != null;
+                extent = findNextExtent(objectId, extent.range.end())) {
+            recordUse(extent, account);
+        }
+    }
+
+    /** A query that returns to an extent counts as one use. */
+    @GuardedBy("this")
+    private void recordUse(Extent extent, ReadAccount account) {
         if (extent.lastAccountHash != account.hashCode()) {
             extent.lastAccountHash = account.hashCode();
             var _ = policy.getIfPresent(extent.end);
         }
-        return extent;
     }
 
     /** Pins the extent that has the first byte of range. If there is none, it downloads a prefix of range. */

@@ -37,7 +37,7 @@ public final class ExternalFiles implements ExternalFileAccess {
     private static final int MAX_TAIL_BYTES = 1 << 20;
     private static final int FILE_BYTES_PER_TAIL_BYTE = 1024;
 
-    private record CachedFooter(ObjectInfo object, BlobId objectId, ParquetFooter footer) {
+    private record CachedFooter(ObjectInfo object, BlobId objectId, ParquetFooter footer, long footerPosition) {
         int getRetainedBytes() {
             return (int)
                     Math.min(Integer.MAX_VALUE, 400 + 2L * object.url().key().length() + footer.getRetainedBytes());
@@ -81,7 +81,7 @@ public final class ExternalFiles implements ExternalFileAccess {
 
     /** Like openBlocking. Its downloads yield to those of queries. */
     public OpenFile openObject(ObjectInfo object) {
-        return openObject(object, ReadAccount.MAINTENANCE);
+        return readFooter(object, createInput(object, ReadAccount.MAINTENANCE));
     }
 
     @Override
@@ -89,6 +89,10 @@ public final class ExternalFiles implements ExternalFileAccess {
         FooterKey key = new FooterKey(file.externalSource(), file.sizeBytes());
         Caches current = caches;
         CachedFooter cached = current == null ? null : current.footers.getIfPresent(key);
+        if (cached != null) {
+            // Otherwise the footer's ranges would be evicted as unused, and be missing after a restart.
+            getCaches().extents.recordUse(cached.objectId, cached.footerPosition, account);
+        }
         return (cached == null ? loadFooter(key, account) : CompletableFuture.completedFuture(cached))
                 .thenApply(loaded -> checkRowCount(loaded, file))
                 .thenApply(loaded -> new OpenFile(
@@ -113,8 +117,10 @@ public final class ExternalFiles implements ExternalFileAccess {
                 _ -> CompletableFuture.supplyAsync(
                         () -> {
                             ObjectInfo object = describeObject(key.source, key.sizeBytes);
-                            try (OpenFile file = openObject(object, account)) {
-                                CachedFooter footer = new CachedFooter(object, computeObjectId(object), file.footer());
+                            BlockingInput input = createInput(object, account);
+                            try (OpenFile file = readFooter(object, input)) {
+                                CachedFooter footer = new CachedFooter(
+                                        object, computeObjectId(object), file.footer(), input.getMinPosition());
                                 getCaches().footers.put(key, footer);
                                 return footer;
                             }
@@ -124,10 +130,12 @@ public final class ExternalFiles implements ExternalFileAccess {
         return load;
     }
 
-    private OpenFile openObject(ObjectInfo object, ReadAccount account) {
+    private BlockingInput createInput(ObjectInfo object, ReadAccount account) {
         stores.checkAllowed(object.url());
-        ParquetInput input =
-                new BlockingInput(new CachedInput(getCaches().extents, object, computeObjectId(object), account));
+        return new BlockingInput(new CachedInput(getCaches().extents, object, computeObjectId(object), account));
+    }
+
+    private static OpenFile readFooter(ObjectInfo object, ParquetInput input) {
         long sizeBytes = object.sizeBytes();
         int tailBytes = Math.clamp(sizeBytes / FILE_BYTES_PER_TAIL_BYTE, MIN_TAIL_BYTES, MAX_TAIL_BYTES);
         try {

@@ -219,7 +219,7 @@ public final class IcebergSource implements TableSource {
         return changedIds;
     }
 
-    /** Removes the entry of task from unmatchedFiles if it is current. A file that predates a column need not map it. */
+    /** Removes the entry of task from unmatchedFiles if it is current. A file that predates a column need not map it, unless the name mapping may find that column in it. */
     private boolean tryMatchFile(
             FileScanTask task,
             TableMetadata table,
@@ -234,6 +234,7 @@ public final class IcebergSource implements TableSource {
             String options = storedMapping.findReadOptions(entry.getKey());
             if (options == null
                     ? replacedColumnIds.contains(entry.getKey())
+                            || nameMapping.find(entry.getValue().fieldId()) != null
                     : !options.equals(mapping.findReadOptions(entry.getKey()))) {
                 return false;
             }

@@ -82,11 +82,16 @@ final class IcebergTypes {
             NameMapping nameMapping,
             List<FieldProjection.Field> fields) {
         MappedField mapped = nameMapping.find(field.fieldId());
+        // A field that the mapping omits is absent from files without ids. Only the lack of any mapping makes them
+        // unreadable.
+        List<String> unmappedNames = nameMapping.asMappedFields().size() == 0 ? List.of() : List.of("\0");
         fields.add(new FieldProjection.Field(
                 parentId,
                 field.fieldId(),
                 name,
-                mapped == null ? List.of() : mapped.names().stream().sorted().toList()));
+                mapped == null
+                        ? unmappedNames
+                        : mapped.names().stream().sorted().toList()));
         Type type = field.type();
         while (type.isListType()) {
             type = type.asListType().elementType();

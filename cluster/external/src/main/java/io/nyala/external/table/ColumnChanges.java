@@ -2,7 +2,11 @@ package io.nyala.external.table;
 
 import io.nyala.metadata.Change;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.column.TypeWidening;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Names;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +16,31 @@ import java.util.stream.Collectors;
 /** Derives the changes that give a table other columns. Columns correspond by id. */
 public final class ColumnChanges {
     private ColumnChanges() {}
+
+    /** Returns a widening of type that also holds the values of newType, as far as there is one. */
+    static DataType widenType(DataType type, DataType newType) {
+        if (type.kind() == TypeKind.STRUCT && newType.kind() == TypeKind.STRUCT) {
+            List<String> names = new ArrayList<>(type.fieldNames());
+            List<DataType> types = new ArrayList<>(type.children());
+            for (int newIndex = 0; newIndex < newType.children().size(); newIndex++) {
+                int index = Names.findFieldIndex(names, newType.getFieldName(newIndex));
+                if (index < 0) {
+                    names.add(newType.getFieldName(newIndex));
+                    types.add(newType.getChildType(newIndex));
+                } else {
+                    types.set(index, widenType(types.get(index), newType.getChildType(newIndex)));
+                }
+            }
+            return DataType.ofStruct(names, types);
+        } else if (type.kind() == newType.kind() && (type.kind() == TypeKind.ARRAY || type.kind() == TypeKind.MAP)) {
+            return type.withChildren(List.of(widenType(type.getElementType(), newType.getElementType())));
+        } else if (type.isFixedNumeric() && newType.isFixedNumeric()) {
+            int scale = Math.max(type.scale(), newType.scale());
+            int precision = scale + Math.max(type.precision() - type.scale(), newType.precision() - newType.scale());
+            return precision <= DataType.MAX_PRECISION ? DataType.ofNumeric(precision, scale) : type;
+        }
+        return TypeWidening.isWidening(type, newType) ? newType : type;
+    }
 
     public static List<Change> listChanges(TableMetadata table, List<Column> newColumns) {
         int tableId = table.getId();

@@ -8,7 +8,6 @@ import io.nyala.external.store.ObjectInfo;
 import io.nyala.external.store.ObjectUrl;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
-import io.nyala.metadata.column.TypeWidening;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.manifest.ExternalSource;
 import io.nyala.metadata.relation.TableMetadata;
@@ -76,11 +75,7 @@ public final class ParquetTree implements TableSource {
 
     /** Returns those of columns that directories name, in the order of the directories. */
     public List<String> findPartitionKey(List<Column> columns) {
-        List<String> names = objectsByKey.values().stream()
-                .flatMap(object -> PartitionPath.parseAssignments(getPathInTree(object)).stream())
-                .map(PartitionPath.Assignment::name)
-                .distinct()
-                .toList();
+        List<String> names = listDirectoryNames(objectsByKey.values());
         return ColumnMatcher.matchNames(names, columns).entrySet().stream()
                 .sorted(Map.Entry.comparingByValue())
                 .map(entry -> entry.getKey().name())
@@ -107,10 +102,9 @@ public final class ParquetTree implements TableSource {
             Map<Column, Integer> indexes =
                     ColumnMatcher.matchNames(inferred.stream().map(Column::name).toList(), columns);
             indexes.forEach((column, index) -> {
-                DataType type = inferred.get(index).type();
-                if (!table.getPartitionKey().contains(column)
-                        && !TypeWidening.isWidening(type, column.type())
-                        && TypeWidening.isWidening(column.type(), type)) {
+                DataType type = ColumnChanges.widenType(
+                        column.type(), inferred.get(index).type());
+                if (!table.getPartitionKey().contains(column)) {
                     columns.set(columns.indexOf(column), new Column(column.id(), column.name(), type, false));
                 }
             });
@@ -124,6 +118,7 @@ public final class ParquetTree implements TableSource {
                             false));
                 }
             }
+            warnOfIgnoredDirectories(listDirectoryNames(newObjects), columns);
         }
         return new Shape(
                 columns, table.getPartitionKey().stream().map(Column::name).toList());
@@ -132,6 +127,9 @@ public final class ParquetTree implements TableSource {
     @Override
     public Difference compareFiles(TableMetadata table, SourceStatistics statistics) {
         WriteLayout layout = WriteLayout.of(table);
+        if (objectsByKey.isEmpty()) {
+            context.warningSink().accept("location \"" + root + "\" has no data files, so the table is empty");
+        }
         return new Difference(
                 table.streamFiles()
                         .filter(file -> !objectsByKey.containsKey(getKey(file)))
@@ -150,6 +148,28 @@ public final class ParquetTree implements TableSource {
                             }
                         })),
                 ByteString.EMPTY);
+    }
+
+    private List<String> listDirectoryNames(Collection<ObjectInfo> objects) {
+        return objects.stream()
+                .flatMap(object -> PartitionPath.parseAssignments(getPathInTree(object)).stream())
+                .map(PartitionPath.Assignment::name)
+                .distinct()
+                .toList();
+    }
+
+    private void warnOfIgnoredDirectories(List<String> names, List<Column> columns) {
+        ColumnCoverage coverage = ColumnCoverage.parseOption(
+                definition.getText(ExternalDefinition.EXCLUDE_COLUMNS), context.warningSink());
+        for (String name : names) {
+            if (!coverage.isListed(name)
+                    && ColumnMatcher.matchNames(List.of(name), columns).isEmpty()) {
+                context.warningSink()
+                        .accept(
+                                "the directories of column \"" + name
+                                        + "\" are ignored, since a refresh cannot change the partition key; create the table again to get it");
+            }
+        }
     }
 
     private Collection<ObjectInfo> listNewObjects(TableMetadata table) {

@@ -235,6 +235,22 @@ class IcebergTest extends LakeTestBase {
     }
 
     @Test
+    void addedColumnOfMigratedFilesFollowsTheNameMapping() throws Exception {
+        Table table = createTable("t", SCHEMA, BY_REGION, 2);
+        addFile(table, writeParquet(directory.resolve("hive/a.parquet"), "SELECT 1 AS id, 'x' AS note"));
+        String mapping = NameMappingParser.toJson(MappingUtil.create(table.schema()));
+        table.updateProperties().set("schema.name-mapping.default", mapping).commit();
+        execute(formatCreate("t"));
+        table.updateSchema().addColumn("note", Types.StringType.get()).commit();
+        execute("REFRESH TABLE t");
+        assertThat(queryRows("SELECT id, note FROM t")).containsExactly("1|x");
+
+        table.updateProperties().set("schema.name-mapping.default", mapping).commit();
+        execute("REFRESH TABLE t");
+        assertThat(queryRows("SELECT id, note FROM t")).containsExactly("1|null");
+    }
+
+    @Test
     void metadataFileIsOneVersionAndAHintIsFollowed() throws Exception {
         Table table = createTable("t", SCHEMA, BY_REGION, 2);
         String create = "CREATE EXTERNAL TABLE %s STORED AS ICEBERG LOCATION 'file://%s'";

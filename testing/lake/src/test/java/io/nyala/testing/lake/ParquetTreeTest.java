@@ -72,6 +72,30 @@ class ParquetTreeTest extends LakeTestBase {
     }
 
     @Test
+    void refreshWidensAColumnToHoldOldAndNewFiles() throws Exception {
+        writeParquet(directory.resolve("k=1/a.parquet"), "SELECT [{'a': 1}] AS stops, 1.5 AS price");
+        execute(formatCreate("e"));
+        writeParquet(directory.resolve("k=2/b.parquet"), "SELECT [{'b': 'x'}] AS stops");
+        execute("REFRESH TABLE e");
+        assertThat(queryRows("SELECT (stops[1]).a, (stops[1]).b FROM e ORDER BY k"))
+                .containsExactly("1|null", "null|x");
+        writeParquet(directory.resolve("k=null/c.parquet"), "SELECT 0.25::decimal(2,2) AS price");
+        execute("REFRESH TABLE e");
+        assertThat(queryRows("SELECT k, price FROM e WHERE price > 0 ORDER BY k"))
+                .containsExactly("1|1.50", "null|0.25");
+    }
+
+    @Test
+    void refreshWarnsOfIgnoredDirectoriesAndOfAnEmptyLocation() throws Exception {
+        writeParquet(directory.resolve("k=1/a.parquet"), "SELECT 1 AS id");
+        execute(formatCreate("e"));
+        writeParquet(directory.resolve("k=1/hour=3/b.parquet"), "SELECT 2 AS id");
+        assertThat(execute("REFRESH TABLE e")).singleElement().asString().contains("\"hour\"");
+        FileTrees.deleteTree(directory.resolve("k=1"));
+        assertThat(execute("REFRESH TABLE e")).singleElement().asString().contains("has no data files");
+    }
+
+    @Test
     void refreshCommitsOnlyWhatHasChanged() throws Exception {
         writeParquet(directory.resolve("k=1/a.parquet"), "SELECT 1 AS id");
         Path removed = writeParquet(directory.resolve("k=1/b.parquet"), "SELECT 2 AS id");

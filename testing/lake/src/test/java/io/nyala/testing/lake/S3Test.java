@@ -3,57 +3,25 @@ package io.nyala.testing.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.Await;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.assertj.core.api.ThrowingConsumer;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** External tables in a real S3 server, and the workers' caches. */
-class S3Test extends LakeTestBase {
-    private static final String READ_BYTES = "nyala_external_read_bytes_total";
-
-    private static S3Server server;
-    private static FaultProxy proxy;
+/** External tables in a real S3 server, on three workers. */
+class S3Test extends S3TestBase {
+    private static final int WORKER_COUNT = 3;
 
     @BeforeAll
     static void startServers() throws IOException {
-        Assumptions.assumeTrue(S3Server.findExecutable().isPresent(), "bin/test installs minio");
-        server = new S3Server(S3Server.findExecutable().orElseThrow(), root.resolve("minio"));
-        proxy = new FaultProxy(server.getPort());
-        // With several workers, their load would decide which of them caches a file.
-        startCluster(
-                1,
-                S3Server.getSettings(proxy.getPort()).entrySet().stream()
-                        .map(entry -> "s3." + entry + "\n")
-                        .collect(Collectors.joining()),
-                Map.of("external-cache-size", "12m"));
-    }
-
-    @AfterAll
-    static void stopServers() throws IOException {
-        if (server != null) {
-            server.close();
-            proxy.close();
-        }
-    }
-
-    @BeforeEach
-    void disableQueryCache() throws SQLException {
-        proxy.isDown = false;
-        execute("SET query_cache = off");
+        startServers(WORKER_COUNT, "1g");
     }
 
     @Test
@@ -71,6 +39,8 @@ class S3Test extends LakeTestBase {
     @Test
     void retriesFailedRequestsAndHedgesSlowOnes() throws Exception {
         List<String> expected = createTable("e", 2, 100_000);
+        // A backup scan could overtake the hedged request.
+        execute("SET hedging = off");
         double hedgeCount = sumMetric("nyala_external_requests_total{attempt=\"hedge\"}");
         proxy.faults.addAll(List.of(FaultProxy.Fault.THROTTLE, FaultProxy.Fault.TRUNCATE, FaultProxy.Fault.STALL));
         assertThat(queryRows(formatQuery("e"))).isEqualTo(expected);
@@ -89,47 +59,23 @@ class S3Test extends LakeTestBase {
         assertFails(formatQuery("e"), "58P01").hasMessageContaining("s3://lake/" + getKey("e/0.parquet"));
     }
 
+    /** A stalled worker gives up its files, so each attempt uses a new table. */
     @Test
-    void cacheSurvivesALargeScanARestartAndCorruption() throws Exception {
-        List<String> expectedLarge = createTable("large", 16, 100_000);
-        List<String> expected = createTable("e", 2, 30_000);
-        restartWorkers(Files::delete);
-        for (int round = 0; round < 4; round++) {
-            assertThat(queryRows(formatQuery("e"))).isEqualTo(expected);
-        }
-        assertThat(queryRows(formatQuery("large"))).isEqualTo(expectedLarge);
-        double readBytes = sumMetric(READ_BYTES);
-        assertThat(readBytes).isGreaterThan(2 * sumMetric("nyala_external_cache_bytes"));
-        assertThat(queryRows(formatQuery("e"))).isEqualTo(expected);
-        assertThat(sumMetric(READ_BYTES)).isEqualTo(readBytes);
-
-        Await.waitUntil(
-                "the deletion of evicted ranges",
-                () -> listCacheFiles().stream()
-                                .mapToLong(path -> path.toFile().length())
-                                .sum()
-                        < 1.001 * sumMetric("nyala_external_cache_bytes"));
-        restartWorkers(_ -> {});
-        assertThat(queryRows(formatQuery("e"))).isEqualTo(expected);
-        assertThat(sumMetric(READ_BYTES)).as("the two footers at most").isLessThan(300_000);
-        proxy.isDown = true;
-        assertThat(queryRows(formatQuery("e"))).isEqualTo(expected);
-        assertFails(formatQuery("large"), "58000")
-                .hasMessageContaining("s3://lake/")
-                .hasMessageNotContaining("127.0.0.1");
-        proxy.isDown = false;
-
-        for (Path path : listCacheFiles()) {
-            if (Files.exists(path) && Files.size(path) > 0) {
-                byte[] bytes = Files.readAllBytes(path);
-                bytes[bytes.length / 2] ^= 1;
-                Files.write(path, bytes);
+    void everyCoordinatorReadsAFileOnTheWorkerThatHasCachedIt() {
+        AtomicInteger tableCount = new AtomicInteger();
+        Await.waitUntil("a table that is downloaded only once", () -> {
+            String name = "e" + tableCount.incrementAndGet();
+            List<String> expected = createTable(name, 20, 10_000);
+            Set<Double> cachedByteCounts = new HashSet<>();
+            for (int workerIndex = 0; workerIndex < WORKER_COUNT; workerIndex++) {
+                connection.close();
+                connection = cluster.openConnection(workerIndex);
+                execute("SET query_cache = off; SET hedging = off; SET search_path = " + schemaName);
+                assertThat(queryRows(formatQuery(name))).isEqualTo(expected);
+                cachedByteCounts.add(sumMetric("nyala_external_cache_bytes"));
             }
-        }
-        assertThat(queryRows(formatQuery("e"))).isEqualTo(expected);
-        assertThat(cluster.getWorkerNames())
-                .map(cluster::readLog)
-                .anyMatch(log -> log.contains("does not match its checksum"));
+            return cachedByteCounts.size() == 1;
+        });
     }
 
     @Test
@@ -167,62 +113,5 @@ class S3Test extends LakeTestBase {
         } catch (SQLException e) {
             return e.getMessage();
         }
-    }
-
-    private void restartWorkers(ThrowingConsumer<Path> cacheFileAction) throws Exception {
-        connection.close();
-        cluster.killNodes(cluster.getWorkerNames().toArray(String[]::new));
-        listCacheFiles().forEach(cacheFileAction);
-        cluster.startAllNodes();
-        connection = cluster.openConnection(0);
-        execute("SET query_cache = off; SET max_query_attempts = 1; SET search_path = " + schemaName);
-        Await.waitUntil(
-                "the worker to answer",
-                () -> queryRows("SELECT count(*) FROM system.nodes WHERE state = 'alive'")
-                        .equals(List.of("1")));
-    }
-
-    private static List<Path> listCacheFiles() throws IOException {
-        List<Path> files = new ArrayList<>();
-        for (String name : cluster.getWorkerNames()) {
-            Path cacheDirectory =
-                    Files.createDirectories(cluster.getDataDirectory(name).resolve("external-cache"));
-            for (File subdirectory : cacheDirectory.toFile().listFiles()) {
-                Arrays.stream(subdirectory.listFiles()).map(File::toPath).forEach(files::add);
-            }
-        }
-        return files;
-    }
-
-    /** Returns DuckDB's result of formatQuery. */
-    private List<String> createTable(String name, int fileCount, int rowsPerFile) throws Exception {
-        List<String> paths = new ArrayList<>();
-        for (int index = 0; index < fileCount; index++) {
-            Path file = writeRows(index, rowsPerFile);
-            server.putObject(getKey(name + "/" + index + ".parquet"), file);
-            paths.add("'" + file + "'");
-        }
-        execute(formatCreate(name));
-        return queryDuckDb(formatQuery("read_parquet(" + paths + ")"));
-    }
-
-    private Path writeRows(int fileIndex, int rowCount) throws Exception {
-        return writeParquet(
-                directory.resolve(fileIndex + ".parquet"),
-                "SELECT i AS id, md5(i || '-%d') AS code FROM range(%d) r(i)".formatted(fileIndex, rowCount),
-                "COMPRESSION uncompressed",
-                "ROW_GROUP_SIZE 10000");
-    }
-
-    private String getKey(String path) {
-        return "allowed/" + schemaName + "/" + path;
-    }
-
-    private String formatCreate(String name) {
-        return "CREATE EXTERNAL TABLE %s STORED AS PARQUET LOCATION 's3://lake/%s'".formatted(name, getKey(name));
-    }
-
-    private static String formatQuery(String source) {
-        return "SELECT count(*), sum(id), sum(ascii(md5(code))), max(code) FROM " + source;
     }
 }
