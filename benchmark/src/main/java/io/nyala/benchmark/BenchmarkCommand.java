@@ -1,6 +1,7 @@
 package io.nyala.benchmark;
 
 import io.nyala.benchmark.client.ClientPathsCommand;
+import io.nyala.benchmark.client.FairnessCommand;
 import io.nyala.benchmark.client.ModificationCommand;
 import io.nyala.benchmark.client.OverloadCommand;
 import io.nyala.benchmark.disk.ColdScanCommand;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             ClientPathsCommand.class,
             ColdScanCommand.class,
+            FairnessCommand.class,
             FreightCommand.class,
             MetadataCommand.class,
             ModificationCommand.class,
