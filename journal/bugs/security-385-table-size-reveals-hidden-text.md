@@ -6,4 +6,4 @@ gave the smallest file. The naive search went wrong at the second character, but
 Rounding does not help, since the writer can pad the file to a boundary. A rule about the viewer's own write privileges does not either, since `SET ROLE` drops them. A table that any role may write without reading therefore
 has a nominal size, from its row count, for those who cannot read it all. `RowPolicyTest.tableSizeDoesNotDependOnHiddenValues` failed before the fix.
 
-The disks' free space carries the same signal, in blocks and under the noise of all other writes. It was not tried, and is still visible.
+The disks' free space carries the same signal, in blocks: see [security-471](security-471-free-space-reveals-hidden-text.md).

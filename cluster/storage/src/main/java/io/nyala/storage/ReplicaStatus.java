@@ -14,6 +14,11 @@ public interface ReplicaStatus {
      */
     boolean isReplicaConfirmed(WorkerInfo worker, DataFile file);
 
+    /** Whether worker has checked its disks, and lacks the confirmation of some replica. Takes no lock. */
+    default boolean hasDamagedReplicas(WorkerInfo worker) {
+        return false;
+    }
+
     /** Blocks while it asks the other workers. */
     HandoverEstimate estimateHandover(String workerName, Runnable cancellationCheck);
 

@@ -68,7 +68,7 @@ final class TargetAccess {
     PlanNode checkConflictingRows(PlanNode rows, List<Column> oldRow, Expression isConflicting) {
         PlanNode result = rows;
         for (Privilege command : List.of(Privilege.SELECT, Privilege.UPDATE)) {
-            result = policies.checkRows(result, oldRow, isConflicting, command, RowCheck.TARGET_ROW);
+            result = policies.checkRows(result, oldRow, isConflicting, command, RowCheck.CONFLICTING_ROW);
         }
         return policies.filterRows(result, List.of());
     }

@@ -181,6 +181,6 @@ public final class Daemon implements AutoCloseable {
                 "nyala_metrics_withheld",
                 "1 if this response lacks the counters of work, which need the token of metrics-token-file",
                 isWithheld ? 1 : 0);
-        return metrics.createResponse(name -> !isWithheld || MetricsAccess.isPublic(name));
+        return isWithheld ? metricsAccess.createPublicResponse(metrics) : metrics.createResponse(_ -> true);
     }
 }

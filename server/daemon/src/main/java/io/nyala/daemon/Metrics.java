@@ -22,7 +22,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -113,6 +115,20 @@ final class Metrics {
                                 .orElse(Duration.ZERO)
                                 .toMillis()
                         / 1e3);
+    }
+
+    /** Does nothing if there is no gauge with name. */
+    void mapGauge(String name, DoubleUnaryOperator mapper) {
+        for (MetricSnapshot snapshot : List.copyOf(snapshots)) {
+            if (snapshot instanceof GaugeSnapshot gauge
+                    && gauge.getMetadata().getName().equals(name)) {
+                snapshots.remove(gauge);
+                addGauge(
+                        name,
+                        Objects.requireNonNull(gauge.getMetadata().getHelp()),
+                        mapper.applyAsDouble(gauge.getDataPoints().getFirst().getValue()));
+            }
+        }
     }
 
     HttpResponse createResponse(Predicate<String> isIncluded) {

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.http.HttpRequest;
+import io.nyala.daemon.http.HttpResponse;
 import java.security.MessageDigest;
+import java.security.SecureRandom;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ final class MetricsAccess {
             "nyala_workers");
 
     private final @Nullable String expectedAuthorization;
+    private final BlurredValue freeBytes = new BlurredValue(new SecureRandom());
 
     MetricsAccess(Settings settings) {
         expectedAuthorization = settings.findValue(DaemonSetting.METRICS_TOKEN_FILE)
@@ -45,8 +48,10 @@ final class MetricsAccess {
                 .orElse(null);
     }
 
-    static boolean isPublic(String metricName) {
-        return PUBLIC_NAMES.contains(metricName);
+    /** Exact free space would show whether a written value repeats a hidden one, since the file is then smaller. */
+    HttpResponse createPublicResponse(Metrics metrics) {
+        metrics.mapGauge("nyala_disk_free_bytes", freeBytes::blurValue);
+        return metrics.createResponse(PUBLIC_NAMES::contains);
     }
 
     boolean hasToken(HttpRequest request) {

@@ -87,7 +87,7 @@ public final class BoundColumns {
         return Arrays.stream(attributes.getTags()).map(BoundsCodec::getColumnId).filter(columnId -> columnId != 0);
     }
 
-    private static List<Integer> readColumnIds(TableMetadata table, Extension extension) {
+    public static List<Integer> readColumnIds(TableMetadata table, Extension extension) {
         ByteString columnIds = table.getExtensions().getValue(extension);
         return columnIds.isEmpty() ? List.of() : new BinaryReader(columnIds).readInts();
     }

@@ -205,6 +205,11 @@ public final class StorageService implements FileStore, AutoCloseable {
         return file.isExternal() || reports.isReplicaConfirmed(worker, file.getContentId());
     }
 
+    @Override
+    public boolean hasDamagedReplicas(WorkerInfo worker) {
+        return reports.hasDamagedReplicas(worker);
+    }
+
     /** Throws ReplicaFailureException if the replica is on a blocked disk. */
     @Override
     public OpenFile openLocalFile(DataFile file) {

@@ -173,13 +173,27 @@ public final class ReplicaReports {
         if (worker.name().equals(services.getLocalName())) {
             return isDiskChecked && !hasFailedDisk && !suspects.containsFile(fileId);
         }
+        LongSet fileIds = findSuspectFileIds(worker);
+        return fileIds != null && !fileIds.contains(fileId);
+    }
+
+    public boolean hasDamagedReplicas(WorkerInfo worker) {
+        if (worker.name().equals(services.getLocalName())) {
+            return isDiskChecked && !hasFailedDisk && suspects.getFileCount() > 0;
+        }
+        LongSet fileIds = findSuspectFileIds(worker);
+        return fileIds != null && !fileIds.isEmpty();
+    }
+
+    /** Returns null without a current and complete report of worker. */
+    private @Nullable LongSet findSuspectFileIds(WorkerInfo worker) {
         Subscription subscription = subscriptionsByName.get(worker.name());
         return subscription != null
-                && subscription.incarnation == worker.incarnation()
-                && subscription.connection.isOpen()
-                && subscription.header.getIsComplete()
-                && subscription.suspectFileIds != null
-                && !subscription.suspectFileIds.contains(fileId);
+                        && subscription.incarnation == worker.incarnation()
+                        && subscription.connection.isOpen()
+                        && subscription.header.getIsComplete()
+                ? subscription.suspectFileIds
+                : null;
     }
 
     private void subscribeToWorkers(MembershipView view) {

@@ -48,6 +48,8 @@ public final class PolicyPlanner {
         NEW_ROW("new row", ""),
         /** USING, for the SELECT policies of a statement that reads the table. */
         NEW_ROW_VISIBLE("new row", ""),
+        /** USING, for a row that ON CONFLICT is about to change. */
+        CONFLICTING_ROW("new row", " (USING expression)"),
         /** USING, for a row that MERGE is about to change. */
         TARGET_ROW("target row", " (USING expression)");
 

@@ -6,11 +6,10 @@ import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.metadata.authorization.RowSecurity;
-import io.nyala.metadata.object.ObjectKind;
+import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewMetadata;
-import io.nyala.metadata.table.PrimaryKey;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,23 +20,20 @@ import java.util.stream.Stream;
 public final class HiddenRows {
     private HiddenRows() {}
 
-    /** Whether a policy is in effect, or a view or a primary key lets a role search values that it cannot read. */
+    /** Whether a table has row security, or a role can search or write beside values that it cannot read. */
     public static boolean existIn(MetadataSnapshot snapshot) {
-        return snapshot.getObjects().getObjectsById().values().stream()
-                        .filter(object -> object.kind() == ObjectKind.POLICY)
-                        .flatMap(policy -> snapshot.findTable(policy.parentId()).stream())
-                        .anyMatch(table -> RowSecurity.readFrom(table).isEnabled())
-                || snapshot.getRelations().stream().anyMatch(relation -> switch (relation) {
-                    case ViewMetadata view ->
-                        streamGrants(snapshot, view)
-                                .anyMatch(grant -> grant.privilege() == Privilege.SELECT
-                                        && !canMembersReadRelations(snapshot, grant.granteeId(), view));
-                    case TableMetadata table -> hasHiddenKeys(snapshot, table);
-                });
+        return snapshot.getRelations().stream().anyMatch(relation -> switch (relation) {
+            case ViewMetadata view ->
+                streamGrants(snapshot, view)
+                        .anyMatch(grant -> grant.privilege() == Privilege.SELECT
+                                && !canMembersReadRelations(snapshot, grant.granteeId(), view));
+            case TableMetadata table -> hasRestrictedWriter(snapshot, table);
+        });
     }
 
-    /** Whether some role may be able to write one of columnIds without reading all its values. */
-    public static boolean hasRestrictedWriter(MetadataSnapshot snapshot, TableMetadata table, List<Integer> columnIds) {
+    /** Whether some role may be able to write a column of table without reading all its values. */
+    public static boolean hasRestrictedWriter(MetadataSnapshot snapshot, TableMetadata table) {
+        List<Integer> columnIds = table.getColumns().stream().map(Column::id).toList();
         return RowSecurity.readFrom(table).isEnabled()
                 || snapshot.getGrants(table.getId()).stream()
                         .anyMatch(grant -> permitsOnlyWrites(snapshot, table, grant, columnIds))
@@ -50,11 +46,6 @@ public final class HiddenRows {
         return Stream.concat(
                 snapshot.getGrants(relation.getId()).stream(),
                 ColumnGrant.listGrants(relation).stream().map(ColumnGrant::grant));
-    }
-
-    private static boolean hasHiddenKeys(MetadataSnapshot snapshot, TableMetadata table) {
-        PrimaryKey key = PrimaryKey.of(table);
-        return key.isDefined() && hasRestrictedWriter(snapshot, table, key.columnIds());
     }
 
     private static boolean permitsOnlyWrites(

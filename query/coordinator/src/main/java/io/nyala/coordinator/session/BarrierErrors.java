@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.StatementContext.Plan;
@@ -22,6 +23,9 @@ final class BarrierErrors {
 
     private static final Pattern EXTERNAL_URL = Pattern.compile("\"(s3|file)://");
 
+    private static final Pattern POLICY_VIOLATION =
+            Pattern.compile("(new|target) row violates row-level security policy ");
+
     private BarrierErrors() {}
 
     /** Removes the message of an error that may quote a row which a view hides from the user. */
@@ -35,6 +39,8 @@ final class BarrierErrors {
         }
         if (VALUE_FREE_ERROR_CLASSES.contains(sqlState.getCode().substring(0, 2))
                 || sqlState == SqlState.DIVISION_BY_ZERO
+                || (error.hasKind(ErrorKind.DENIAL)
+                        && POLICY_VIOLATION.matcher(error.getMessage()).lookingAt())
                 || !SecurityBarriers.canQuoteHiddenValues(plan.analyzedRoot())) {
             return error;
         }

@@ -7,7 +7,9 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.conflict.ReadSet;
 import io.nyala.coordinator.derived.DerivedDataUsage;
 import io.nyala.coordinator.label.SourceQuery;
+import io.nyala.coordinator.security.HiddenRows;
 import io.nyala.coordinator.security.PolicyGuard;
+import io.nyala.coordinator.security.UnreadableFiles;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.execution.pipeline.RowLimitException;
@@ -16,12 +18,16 @@ import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableHistory;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlanChecks;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.adaptive.SampleRunner;
 import io.nyala.optimizer.estimate.Corrections;
+import io.nyala.optimizer.estimate.NarrowedRows;
+import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.planner.AdaptivePlanner;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.planner.SecurityBarriers;
@@ -30,6 +36,7 @@ import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.runtime.admission.ScanLimit;
 import io.nyala.runtime.attempt.QueryRequest;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.attempt.RunOptions;
@@ -138,6 +145,7 @@ public final class PlanRunner implements SourceQuery.Runner {
     public QueryResult runPlan(Plan plan, RunOptions options) {
         int barrierCount = SecurityBarriers.countBarriers(plan.analyzedRoot());
         statement.updateInfo(info -> info.setBarrierViewCount(info.getBarrierViewCount() + barrierCount));
+
         statement.recordTables(plan.scope().getSnapshot(), readTableIds);
         long fingerprint = computeFingerprint(plan.query().plan());
         statement.getTrackedQuery().updateRecord(record -> {
@@ -145,7 +153,18 @@ public final class PlanRunner implements SourceQuery.Runner {
                 record.setPlanFingerprint(fingerprint);
             }
         });
-        QueryResult result = runAdaptively(barrierCount == 0 ? plan : verifyPruning(plan), options);
+        Plan verified = plan;
+        if (barrierCount > 0) {
+            verified = verifyPruning(plan);
+            SessionServices services = session.getServices();
+            new UnreadableFiles(
+                            services.metadata().getSnapshot(),
+                            services.membership().getView(),
+                            services.fileStore())
+                    .checkScans(
+                            verified.query().scans(), () -> new PartitionPruner(createPlanningContext(plan.scope())));
+        }
+        QueryResult result = runAdaptively(verified, options);
         derivedData.sendProposals(() -> statement.getTrackedQuery().getInfo().getCpuNanos());
         return result;
     }
@@ -254,6 +273,8 @@ public final class PlanRunner implements SourceQuery.Runner {
 
     private QueryResult runFragments(PlannedQuery fragments, Plan plan, RunOptions options) {
         TrackedQuery query = statement.getTrackedQuery();
+        new ScanLimit(session.getResourceGroup())
+                .checkBarrierEstimate(fragments, query::getInfo, files -> estimateFileBytes(files, plan.scope()));
         session.getFence().discardPoll();
         QueryRequest request = new QueryRequest(
                 fragments,
@@ -274,6 +295,16 @@ public final class PlanRunner implements SourceQuery.Runner {
             }
             throw BarrierErrors.redactError(e, plan);
         }
+    }
+
+    /** A compressed size would show whether a restricted writer's value repeats a hidden one. */
+    private double estimateFileBytes(ScanFiles files, SnapshotScope scope) {
+        TableMetadata table = files.table();
+        double rowBytes = HiddenRows.hasRestrictedWriter(scope.getSnapshot(), table)
+                ? ScanLimit.estimateRowBits(table, _ -> true) / Byte.SIZE
+                : (double) table.getStatistics().sizeBytes()
+                        / (double) Math.max(1, table.getStatistics().rowCount());
+        return rowBytes * NarrowedRows.estimateRowCount(files, new PartitionPruner(createPlanningContext(scope)));
     }
 
     /** A file of an expired version is missing, not damaged. */

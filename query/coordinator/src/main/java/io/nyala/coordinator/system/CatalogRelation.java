@@ -89,7 +89,7 @@ public record CatalogRelation(
         return stored instanceof TableMetadata table
                         && !ColumnGrant.canReadAllValues(
                                 catalog.getSnapshot(), catalog.getRole().id(), table, columnIds)
-                        && HiddenRows.hasRestrictedWriter(catalog.getSnapshot(), table, columnIds)
+                        && HiddenRows.hasRestrictedWriter(catalog.getSnapshot(), table)
                         && !catalog.hasRole(Role.MONITOR.id())
                 ? getStatistics().rowCount() * columns.size() * Long.BYTES
                 : getStatistics().sizeBytes();

@@ -7,6 +7,7 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.DeletionVector;
@@ -88,7 +89,7 @@ final class ClusterTables {
                         .map(name -> new WorkerInfo(name, 0, UNKNOWN_ADDRESS, "", WorkerState.DEAD, 0, false, false)));
     }
 
-    /** Only a superuser sees the paths of a worker, which errors contain too. */
+    /** Only a superuser sees the paths of a worker, which errors contain too. Free space shows how well hidden values compress. */
     static SystemTable<DiskStatus> defineDisks() {
         return SystemTable.ofSmall("disks", catalog -> catalog.getEnvironment().fileStore().listDisks().stream())
                 .markBlocking()
@@ -96,7 +97,9 @@ final class ClusterTables {
                 .addLookups("path text", (catalog, disk) -> catalog.getRole().superuser() ? disk.getPath() : null)
                 .addColumns("state text", DiskStatus::getState)
                 .addColumns("total_bytes int8", DiskStatus::getTotalBytes)
-                .addColumns("free_bytes int8", DiskStatus::getFreeBytes)
+                .addLookups(
+                        "free_bytes int8",
+                        (catalog, disk) -> catalog.hasRole(Role.MONITOR.id()) ? disk.getFreeBytes() : null)
                 .addColumns("replica_count int8", DiskStatus::getReplicaCount)
                 .addLookups(
                         "error text",

@@ -213,7 +213,7 @@ public final class CardinalityEstimator {
     }
 
     /** The extremes may be those of hidden rows. A partition key of time keeps rounded ones, or recent days would seem a third of the table. */
-    private static ColumnEstimate hideRange(ScanColumn column, ColumnEstimate estimate) {
+    static ColumnEstimate hideRange(ScanColumn column, ColumnEstimate estimate) {
         double step = column.partitionKeyIndex() < 0
                 ? Double.NaN
                 : switch (column.column().type().kind()) {

@@ -103,7 +103,10 @@ final class FragmentBuilder {
                 scan.outputs(),
                 isReplicated,
                 scan.rollup());
-        scans.add(new ScanFiles(pruned.getTable(), files, scan != plannedScan));
+        scans.add(new ScanFiles(
+                pruned.getTable(),
+                files,
+                scan == plannedScan ? null : new ScanFiles.Narrowing(plannedScan, List.of())));
         logicalScans.add(scan);
         int nodeCount = scan == plannedScan
                 ? costModel.estimateScanNodeCount(files.size())
@@ -203,8 +206,10 @@ final class FragmentBuilder {
         });
         scans.set(
                 origin.scan().scanId(),
-                new ScanFiles(
-                        scan.table(), files.isEmpty() ? List.of(scan.files().getFirst()) : files, true));
+                scan.narrowFiles(
+                        files.isEmpty() ? List.of(scan.files().getFirst()) : files,
+                        logicalScans.get(origin.scan().scanId()),
+                        List.of()));
     }
 
     /** Ends branch in a fragment that keeps its rows, and returns a branch that reads all their columns. */

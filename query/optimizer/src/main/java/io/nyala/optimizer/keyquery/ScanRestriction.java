@@ -12,6 +12,7 @@ import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.rule.ExpressionSimplifier;
 import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.ExpressionRewrites;
@@ -55,6 +56,14 @@ record ScanRestriction(
                 .withChecks(statement.checks());
     }
 
+    /** The keys may then show which hidden rows match the reader's conditions. */
+    private boolean hasDeferredConditions() {
+        return query.scans().stream()
+                .map(ScanFiles::narrowing)
+                .anyMatch(narrowing -> narrowing != null
+                        && DeferredConditions.unwrapScan(narrowing.plannedScan()) != narrowing.plannedScan());
+    }
+
     /** Replaces the files of scan in scans. */
     private TableScan restrictScan(TableScan scan, List<List<Object>> rows, List<ScanFiles> scans) {
         TableScan result = scan;
@@ -76,10 +85,10 @@ record ScanRestriction(
             ScanFiles original = scans.get(scan.scanId());
             scans.set(
                     scan.scanId(),
-                    new ScanFiles(
-                            original.table(),
+                    original.narrowFiles(
                             Plans.filterList(original.files(), file -> fileIds.contains(file.fileId())),
-                            true));
+                            target.scan(),
+                            hasDeferredConditions() ? List.of() : List.of(combineConjuncts(added))));
 
             PrunedScan files = state.pruner().pruneScan(restricted);
             List<Expression> conjuncts = Plans.concatenate(

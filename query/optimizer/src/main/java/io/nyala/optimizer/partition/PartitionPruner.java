@@ -12,9 +12,11 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Or;
 import io.nyala.function.expression.Expressions;
 import io.nyala.metadata.ScanTableIds;
+import io.nyala.metadata.bounds.BoundColumns;
 import io.nyala.metadata.bounds.ColumnBounds;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.ScanFile;
+import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
@@ -128,6 +130,22 @@ public final class PartitionPruner {
             ScanBounds scanBounds = new ScanBounds(getTable(scan), scan, true);
             return new ScanRanges(key.files, scanBounds, scanBounds.findColumnIndex(column));
         });
+    }
+
+    /** Whether conditions on column skip data, because it is a partition key or the first column of the sort key. */
+    public boolean isClusteringKey(TableScan scan, ScanColumn column) {
+        return context.isEnabled(OptionalRule.PRUNE_PARTITIONS)
+                && (column.partitionKeyIndex() >= 0
+                        || (context.isEnabled(OptionalRule.PRUNE_FILES)
+                                && BoundColumns.readColumnIds(getTable(scan), Extension.TABLE_SORT_KEY)
+                                                .indexOf(column.tableColumnId())
+                                        == 0));
+    }
+
+    /** Whether an index would select the files of scan for keyCount values of column. */
+    public boolean hasIndex(TableScan scan, ScanColumn column, int keyCount) {
+        return context.isEnabled(OptionalRule.PRUNE_PARTITIONS)
+                && indexes.findIndex(pruneScan(scan), column, keyCount) != null;
     }
 
     void preferOrder(SortKey key) {

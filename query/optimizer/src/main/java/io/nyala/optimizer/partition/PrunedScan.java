@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The files of a table that can hold rows of a scan. The totals are exact, and count live rows. */
@@ -111,6 +112,19 @@ public final class PrunedScan {
             for (int index = 0; index < selection.fileCount() && listedRowCount < minRowCount; index++) {
                 files.add(selection.manifest().getFile(selection.getFileIndex(index)));
                 listedRowCount += files.getLast().getLiveRowCount();
+            }
+        }
+        return files;
+    }
+
+    public List<ScanFile> listFilesInSets(IntPredicate isSelectedSetId) {
+        List<ScanFile> files = new ArrayList<>();
+        for (FileSelection selection : selections) {
+            Manifest manifest = selection.manifest();
+            for (int index = 0; index < selection.fileCount() && !manifest.isExternal(); index++) {
+                if (isSelectedSetId.test(manifest.getReplicaSetId(selection.getFileIndex(index)))) {
+                    files.add(manifest.getFile(selection.getFileIndex(index)));
+                }
             }
         }
         return files;

@@ -17,7 +17,9 @@ import io.nyala.runtime.setting.GroupOption;
 import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.vector.type.DataType;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /** Enforces max_scanned_bytes of group on one statement: by an estimate before each plan, and by measurement while it runs. */
@@ -29,9 +31,15 @@ public record ScanLimit(ResourceGroup group) {
 
     /** @param statement has the bytes that the statement's earlier plans have scanned */
     public void checkEstimate(PlannedQuery query, Supplier<QueryInfo> statement) {
-        if (group.findValue(GroupOption.MAX_SCANNED_BYTES).isPresent()) {
-            QueryInfo info = statement.get();
-            checkBytes(info, estimateScannedBytes(query, hasBarrier(info)), "would scan an estimated");
+        if (isSet()) {
+            checkBytes(
+                    statement.get(),
+                    estimateScannedBytes(
+                            query,
+                            files -> files.files().stream()
+                                    .mapToDouble(ScanFile::sizeBytes)
+                                    .sum()),
+                    "would scan an estimated");
         }
     }
 
@@ -39,54 +47,69 @@ public record ScanLimit(ResourceGroup group) {
         checkBytes(statement, 0, "has scanned");
     }
 
-    private void checkBytes(QueryInfo statement, long furtherBytes, String verb) {
-        long byteCount = (hasBarrier(statement) ? 0 : statement.getScannedByteCount()) + furtherBytes;
-        if (byteCount <= group.getLimit(GroupOption.MAX_SCANNED_BYTES)) {
-            return;
+    /**
+     * Replaces the other checks for a statement with a security barrier, whose outcome must not show what its conditions skip.
+     *
+     * @param sizeEstimator returns the total size of the files that a scan reads
+     */
+    public void checkBarrierEstimate(
+            PlannedQuery query, Supplier<QueryInfo> statement, ToDoubleFunction<ScanFiles> sizeEstimator) {
+        if (isSet()
+                && statement.get().getBarrierViewCount() > 0
+                && estimateScannedBytes(query, sizeEstimator) > group.getLimit(GroupOption.MAX_SCANNED_BYTES)) {
+            throw new NyalaException(
+                            SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+                            "the query's scans may exceed " + group.describeLimit(GroupOption.MAX_SCANNED_BYTES))
+                    .withHint(
+                            "Compare the partition key or the sort key by =, IN or BETWEEN, or select fewer columns.");
         }
-        String limit = group.describeLimit(GroupOption.MAX_SCANNED_BYTES);
-        // Behind a security barrier, byteCount depends on rows that the role may not see.
-        String message = hasBarrier(statement)
-                ? "the query's scans exceed " + limit
-                : "the query %s %s, which exceeds %s".formatted(verb, ByteSizes.formatBytes(byteCount), limit);
-        throw new NyalaException(SqlState.CONFIGURATION_LIMIT_EXCEEDED, message)
-                .withHint("Filter on the partition key, or select fewer columns.");
     }
 
-    /** The outcome must then not depend on what the statement's conditions skip, or it would show whether a hidden row matches them. */
-    private static boolean hasBarrier(QueryInfo statement) {
-        return statement.getBarrierViewCount() > 0;
+    private boolean isSet() {
+        return group.findValue(GroupOption.MAX_SCANNED_BYTES).isPresent();
     }
 
-    private static long estimateScannedBytes(PlannedQuery query, boolean hasBarrier) {
+    private void checkBytes(QueryInfo statement, long furtherBytes, String verb) {
+        long byteCount = statement.getScannedByteCount() + furtherBytes;
+        if (statement.getBarrierViewCount() == 0 && byteCount > group.getLimit(GroupOption.MAX_SCANNED_BYTES)) {
+            throw new NyalaException(
+                            SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+                            "the query %s %s, which exceeds %s"
+                                    .formatted(
+                                            verb,
+                                            ByteSizes.formatBytes(byteCount),
+                                            group.describeLimit(GroupOption.MAX_SCANNED_BYTES)))
+                    .withHint("Filter on the partition key, or select fewer columns.");
+        }
+    }
+
+    private static long estimateScannedBytes(PlannedQuery query, ToDoubleFunction<ScanFiles> sizeEstimator) {
         return (long) query.plan().fragments().stream()
                 .flatMap(fragment -> PlanTraversal.findNodes(fragment.root(), PlanNode.TableScan.class).stream())
-                .filter(scan -> !hasBarrier || !query.scans().get(scan.scanId()).canRevealHiddenRows())
-                .mapToDouble(scan -> scan.getReadRowShare()
-                        * estimateScanBytes(scan, query.scans().get(scan.scanId())))
+                .mapToDouble(scan -> {
+                    ScanFiles files = query.scans().get(scan.scanId());
+                    return scan.getReadRowShare()
+                            * estimateColumnShare(scan, files.table())
+                            * sizeEstimator.applyAsDouble(files);
+                })
                 .sum();
     }
 
     /** The catalog has the sizes of files but not of columns, so a file is divided by the estimated widths of its columns. */
-    private static double estimateScanBytes(PlanNode.TableScan scan, ScanFiles files) {
-        TableMetadata table = files.table();
+    private static double estimateColumnShare(PlanNode.TableScan scan, TableMetadata table) {
         Set<Integer> scannedIds =
                 scan.columns().stream().map(PlanNode.ScanColumn::tableColumnId).collect(Collectors.toSet());
-        double storedBits = 0;
-        double scannedBits = 0;
-        for (Column column : table.getColumns()) {
-            double bitCount =
-                    table.getPartitionKey().contains(column) ? 0 : estimateValueBits(column, table.getStatistics());
-            storedBits += bitCount;
-            scannedBits += scannedIds.contains(column.id()) ? bitCount : 0;
-        }
-        return scannedBits == 0
-                ? 0
-                : scannedBits
-                        / storedBits
-                        * files.files().stream()
-                                .mapToDouble(ScanFile::sizeBytes)
-                                .sum();
+        double scannedBits = estimateRowBits(table, column -> scannedIds.contains(column.id()));
+        return scannedBits == 0 ? 0 : scannedBits / estimateRowBits(table, _ -> true);
+    }
+
+    /** Returns the stored width of the selected columns of table, from their statistics alone. */
+    public static double estimateRowBits(TableMetadata table, Predicate<Column> isSelected) {
+        return table.getColumns().stream()
+                .filter(column ->
+                        isSelected.test(column) && !table.getPartitionKey().contains(column))
+                .mapToDouble(column -> estimateValueBits(column, table.getStatistics()))
+                .sum();
     }
 
     private static double estimateValueBits(Column column, TableStatistics table) {

@@ -1,7 +1,6 @@
 package io.nyala.runtime.schedule;
 
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.file.DataFile;
@@ -386,12 +385,7 @@ final class ReplicaChooser {
         boolean isLost = !workerNames.isEmpty()
                 && workerNames.stream()
                         .allMatch(name -> input.exclusions().isReplicaDamaged(name, file.getContentId()));
-        return new NyalaException(
-                isLost ? SqlState.DATA_CORRUPTED : SqlState.CANNOT_CONNECT_NOW,
-                "no usable replica of data file %016x.parquet of table %s: it is stored on %s"
-                        .formatted(
-                                file.getContentId(),
-                                tableName,
-                                String.join(", ", input.replicaSets().listFileHolders(file))));
+        return ReplicaSets.createUnavailableError(
+                tableName, file, input.replicaSets().listFileHolders(file), isLost);
     }
 }

@@ -1,5 +1,7 @@
 package io.nyala.runtime.schedule;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ScanFile;
 import java.util.List;
@@ -20,6 +22,15 @@ public interface ReplicaSets {
         return switch (file) {
             case DataFile data -> data.replicaSetId();
         };
+    }
+
+    /** @param isLost whether every replica is missing or corrupt, and not merely unreachable */
+    static NyalaException createUnavailableError(
+            String tableName, ScanFile file, List<String> workerNames, boolean isLost) {
+        return new NyalaException(
+                isLost ? SqlState.DATA_CORRUPTED : SqlState.CANNOT_CONNECT_NOW,
+                "no usable replica of data file %016x.parquet of table %s: it is stored on %s"
+                        .formatted(file.getContentId(), tableName, String.join(", ", workerNames)));
     }
 
     default List<String> listFileHolders(ScanFile file) {

@@ -115,8 +115,69 @@ class RowPolicyTest extends ClientTestBase {
 
         assertFails(reader, "SELECT note FROM loads", "53400");
         String sql = "SELECT note FROM loads WHERE weight > " + bound;
-        assertThat(query(reader, sql.formatted(7000))).isEmpty();
-        assertThat(query(reader, sql.formatted(6999))).isEmpty();
+        assertFails(reader, sql.formatted(7000), "53400");
+        assertFails(reader, sql.formatted(6999), "53400");
+        for (String limit : List.of("1 kB", "100 kB", "10 MB")) {
+            execute("ALTER RESOURCE GROUP " + readerName + " SET (max_scanned_bytes = '" + limit + "')");
+            String lookupSql = sql.replace(">", "=");
+            assertThat(executeAndRollBack(lookupSql.formatted(7000)))
+                    .isEqualTo(executeAndRollBack(lookupSql.formatted(7001)));
+        }
+    }
+
+    @Test
+    void scanLimitAdmitsOnlySelectiveConditions() throws SQLException {
+        execute(
+                "CREATE TABLE loads PARTITIONED BY (day) SORT BY (id) AS SELECT date '2026-01-01' + n / 100 AS day, n AS id, n * 7919 % 20000 AS weight, md5(n::text) AS note FROM generate_series(0, 19999) n",
+                "CREATE TABLE picks AS SELECT 4 AS id",
+                "GRANT SELECT ON loads, picks TO PUBLIC",
+                "ALTER TABLE loads ENABLE ROW LEVEL SECURITY",
+                "CREATE POLICY visible ON loads USING (weight <> 1)",
+                "CREATE RESOURCE GROUP " + readerName + " WITH (max_scanned_bytes = '100 kB')",
+                "ALTER ROLE " + readerName + " RESOURCE GROUP " + readerName);
+        query(reader, "SET disabled_optimizer_rules = 'check_benefits'");
+        String sql = "SELECT max(note) FROM loads WHERE ";
+        for (String condition : List.of(
+                "id > -1 AND id > -2 AND weight > -1 AND weight < 99999",
+                "id BETWEEN 0 AND 19999",
+                "id = 4 OR id > 5",
+                "weight = 4",
+                "note = '8'",
+                "day >= '2026-01-01'",
+                "id >= (SELECT max(id) FROM picks)",
+                "weight IN (SELECT id FROM picks)")) {
+            assertThat(executeAndRollBack(sql + condition)).as(condition).isEqualTo("53400");
+        }
+        for (String condition : List.of(
+                "id = 4",
+                "id IN (4, 7000)",
+                "id BETWEEN 500 AND 1500",
+                "day = '2026-01-31'",
+                "day >= '2026-07-18'",
+                "id IN (SELECT id FROM picks)")) {
+            assertThat(executeAndRollBack(sql + condition)).as(condition).isEqualTo("00000");
+        }
+    }
+
+    @Test
+    void conflictWithAHiddenRowHasTheMessageOfPostgres() throws SQLException {
+        execute(
+                "CREATE TABLE cards (id int PRIMARY KEY, code text)",
+                "INSERT INTO cards VALUES (1, '1')",
+                "GRANT ALL ON cards TO PUBLIC",
+                "CREATE POLICY own ON cards USING (code::int = 0)",
+                "ALTER TABLE cards ENABLE ROW LEVEL SECURITY");
+        assertFails(reader, "INSERT INTO cards VALUES (1, '0') ON CONFLICT (id) DO UPDATE SET code = '0'", "42501")
+                .hasMessageContaining(
+                        "new row violates row-level security policy (USING expression) for table \"cards\"");
+    }
+
+    @Test
+    void freeDiskSpaceNeedsTheMonitorRole() throws SQLException {
+        String sql = "SELECT DISTINCT free_bytes IS NULL FROM system.disks";
+        assertThat(query(reader, sql)).containsExactly("t");
+        execute("GRANT pg_monitor TO " + readerName);
+        assertThat(query(reader, sql)).containsExactly("f");
     }
 
     /** Whether the search for a new key skips a file depends on the bounds of the keys in it. */

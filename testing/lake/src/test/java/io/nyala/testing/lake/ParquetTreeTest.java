@@ -2,9 +2,11 @@ package io.nyala.testing.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nyala.common.FileTrees;
 import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -180,6 +182,22 @@ class ParquetTreeTest extends LakeTestBase {
         FileTrees.deleteTree(directory);
         assertFails("TABLE e", "58P01").hasMessageContaining(file + "\" no longer exists");
         assertFails("REFRESH TABLE e", "58P01");
+    }
+
+    @Test
+    @KnownBug(id = "security-470", failure = "the bound of a hidden row")
+    void errorOfAMissingFileDoesNotDependOnHiddenRows() throws Exception {
+        writeParquet(directory.resolve("k=1/a.parquet"), "SELECT 1 AS id");
+        Path file = writeParquet(directory.resolve("k=7/a.parquet"), "SELECT 2 AS id");
+        execute(formatCreate("e"));
+        execute("GRANT USAGE ON SCHEMA " + schemaName + " TO PUBLIC; GRANT SELECT ON e TO PUBLIC");
+        execute("ALTER TABLE e ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON e USING (id::text <> '2')");
+        execute("CREATE ROLE bounds_reader; SET ROLE bounds_reader");
+        Files.delete(file);
+        assertFails("SELECT id FROM e WHERE k IN ('1', '7')", "58P01");
+        assertThat(catchThrowable(() -> queryRows("SELECT id FROM e WHERE k IN ('1', '8')")))
+                .as("the bound of a hidden row")
+                .isNotNull();
     }
 
     @Test

@@ -5,9 +5,11 @@ import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -71,7 +73,47 @@ class DamagedReplicaTest {
     @Test
     void aFileWithoutAnyIntactReplicaGivesAnErrorThatNamesIt() throws Exception {
         cluster.query("CREATE TABLE lost AS SELECT 1 AS id");
-        long fileId = Long.parseLong(cluster.query("SELECT file_id FROM system.files WHERE table_name = 'lost'")
+        String fileName = damageAllReplicas("lost");
+
+        assertThatThrownBy(() -> cluster.query("SELECT id FROM lost"))
+                .hasFieldOrPropertyWithValue("SQLState", "XX001")
+                .hasMessageContaining(fileName);
+        cluster.query("DROP TABLE lost");
+        cluster.nodes().getWorkerNames().forEach(cluster::waitUntilDiskMatchesMetadata);
+    }
+
+    @Test
+    void theErrorOfALostFileDoesNotDependOnItsHiddenBounds() throws Exception {
+        cluster.query(
+                "CREATE TABLE staff PARTITIONED BY (part) AS SELECT n % 2 AS part, n AS id, n * 1000 AS salary FROM generate_series(1, 7) n");
+        String fileName = damageAllReplicas("staff");
+        cluster.query(
+                "CREATE ROLE reader; CREATE VIEW juniors AS SELECT * FROM staff WHERE id < 3; GRANT SELECT ON juniors TO reader");
+        try (Connection reader = cluster.nodes().openConnection(0)) {
+            LocalCluster.executeSql(reader, "SET ROLE reader");
+            assertThatThrownBy(() -> LocalCluster.executeSql(reader, "SELECT id FROM juniors WHERE salary > 6999"))
+                    .hasFieldOrPropertyWithValue("SQLState", "XX001");
+            waitUntil(
+                    "the loss is reported",
+                    () -> cluster.nodes()
+                            .executeSql(
+                                    0, "SELECT min(live_replica_count) FROM system.files WHERE table_name = 'staff'")
+                            .equals(List.of(List.of("0"))));
+            for (int bound : List.of(6999, 7000)) {
+                assertThatThrownBy(
+                                () -> LocalCluster.executeSql(reader, "SELECT id FROM juniors WHERE salary > " + bound))
+                        .hasFieldOrPropertyWithValue("SQLState", "XX001")
+                        .hasMessageContaining(fileName);
+            }
+        }
+        cluster.query("DROP TABLE staff CASCADE");
+        cluster.nodes().getWorkerNames().forEach(cluster::waitUntilDiskMatchesMetadata);
+    }
+
+    /** Returns the name of the file of the last partition of tableName. */
+    private static String damageAllReplicas(String tableName) throws IOException, SQLException {
+        long fileId = Long.parseLong(cluster.query("SELECT file_id FROM system.files WHERE table_name = '" + tableName
+                        + "' ORDER BY partition DESC")
                 .getFirst());
         String fileName = "%016x.parquet".formatted(fileId);
         // While they are frozen, no worker can restore its copy from one that is not yet damaged.
@@ -82,12 +124,7 @@ class DamagedReplicaTest {
             Files.write(path, flipBit(Files.readAllBytes(path), 20));
         }
         cluster.nodes().resumeNodes(workerNames);
-
-        assertThatThrownBy(() -> cluster.query("SELECT id FROM lost"))
-                .hasFieldOrPropertyWithValue("SQLState", "XX001")
-                .hasMessageContaining(fileName);
-        cluster.query("DROP TABLE lost");
-        cluster.nodes().getWorkerNames().forEach(cluster::waitUntilDiskMatchesMetadata);
+        return fileName;
     }
 
     private static Map<Path, byte[]> readFiles(String workerName) throws IOException, SQLException {
