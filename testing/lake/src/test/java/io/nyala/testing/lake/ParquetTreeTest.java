@@ -188,10 +188,10 @@ class ParquetTreeTest extends LakeTestBase {
     @KnownBug(id = "security-470", failure = "the bound of a hidden row")
     void errorOfAMissingFileDoesNotDependOnHiddenRows() throws Exception {
         writeParquet(directory.resolve("k=1/a.parquet"), "SELECT 1 AS id");
-        Path file = writeParquet(directory.resolve("k=7/a.parquet"), "SELECT 2 AS id");
+        Path file = writeParquet(directory.resolve("k=7/a.parquet"), "SELECT unnest([2, 4]) AS id");
         execute(formatCreate("e"));
         execute("GRANT USAGE ON SCHEMA " + schemaName + " TO PUBLIC; GRANT SELECT ON e TO PUBLIC");
-        execute("ALTER TABLE e ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON e USING (id::text <> '2')");
+        execute("ALTER TABLE e ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON e USING (id IN (1, 3))");
         execute("CREATE ROLE bounds_reader; SET ROLE bounds_reader");
         Files.delete(file);
         assertFails("SELECT id FROM e WHERE k IN ('1', '7')", "58P01");
