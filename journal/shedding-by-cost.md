@@ -53,3 +53,14 @@ At twice the peak rate, a third of the peak throughput is 17% of the offered que
 
 On the fleet, `50d592f4` at scale 10 was offered 300 queries/s for 60 s, once and unchecked. It answered all lookups, 99.7% of the dashboards with a p99 of 1.5 s, 87% of the drill-downs, 34% of the sweeps and 32% of the heavy queries.
 The model had predicted the 99.7%: the largest dashboards exceeded the exemption of 6 ms per worker. It is now 8 ms, just below a sweep at scale 1. That value has not been run on a fleet.
+
+## Refusals at a sustainable rate
+
+At scale 1, a step from idle to 1,200 queries/s made `9fe01f71` refuse a quarter of the sweeps and heavy queries on the fleet, in both of two runs, while workers were 16 to 21% idle. The driver's records showed two causes.
+
+1. For about 10 s the busiest workers held 160 to 330 queries, and sweeps took 7 s. That began the shedding after 6 s, before the load trends could move work. A twentieth of the workers now get 25 s; only a third of them start it in 5.
+2. It never ended. Afterwards the busiest worker held 15 to 60 queries against a threshold of about 20, and sweeps took 0.5 to 1.5 s, yet 5 to 45% of the wide reads were refused. It now ends once that share falls below 40%.
+   At twice the peak rate it was about 67%.
+
+Shedding also ignored roles, so one role's flood refused everyone's sweeps. Each coordinator now spares those that have offered it less than half as much as another. It cannot see a flood on other coordinators. Sparing every role without
+a recently delayed query would see that, but at scale 10 it would admit the first 250 wide queries of an overload, 17 s of arrivals.

@@ -2,6 +2,7 @@ package io.nyala.runtime.admission;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.MonotonicClock;
+import io.nyala.common.share.ShareOwner;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.runtime.schedule.LoadLevels;
@@ -26,7 +27,19 @@ public final class CongestionMonitor {
     private static final int CONGESTED_SHARE_DIVISOR = 20;
 
     private static final int MIN_WORKER_COUNT = 40;
-    private static final int TOLERATED_VIEW_COUNT = 5;
+
+    /** The time that the replica choice gets to relieve some congested workers while most have capacity. */
+    private static final int TOLERATED_VIEW_COUNT = 25;
+
+    /** A view in which one in OVERLOADED_SHARE_DIVISOR workers is congested counts as this many. */
+    private static final int OVERLOADED_VIEW_WEIGHT = 5;
+
+    private static final int OVERLOADED_SHARE_DIVISOR = 3;
+
+    /** The busiest worker of a cluster that sustains its rate is often congested too. Shedding ends if it admits more than this. */
+    private static final double MAX_ADMITTED_SHARE = 0.6;
+
+    private static final double ADMITTED_SHARE_WEIGHT = 0.1;
     private static final long CONGESTION_RESET_NANOS = Duration.ofSeconds(15).toNanos();
 
     /** If one in this many workers has changed its availability within RECOVERY_NANOS, the cluster is recovering. */
@@ -56,6 +69,11 @@ public final class CongestionMonitor {
     /** If a backlog outlasts the shedding of the other reads by more views, each of those halves the exempt cost. */
     private static final int TOLERATED_BACKLOG_VIEW_COUNT = 10;
 
+    /** An owner is exempt while another has offered this many times as much for its weight. Its reads overtake that one's. */
+    private static final double DOMINANT_COST_RATIO = 2;
+
+    private static final double OFFERED_COST_DECAY = 0.98;
+
     private final MonotonicClock clock;
     private final Map<String, Long> changeNanosByWorkerName = new HashMap<>();
 
@@ -78,6 +96,14 @@ public final class CongestionMonitor {
     @GuardedBy("this")
     private double startRate;
 
+    /** The recent mean probability that a read on all workers is admitted; 0 unless shedding. */
+    @GuardedBy("this")
+    private double admittedShare;
+
+    /** The decayed cost per weight of the reads that this coordinator was offered during the congestion. */
+    @GuardedBy("this")
+    private final Map<Integer, Double> offeredNanosByGroupId = new HashMap<>();
+
     public CongestionMonitor(MonotonicClock clock) {
         this.clock = clock;
     }
@@ -91,25 +117,46 @@ public final class CongestionMonitor {
         startRate += START_RATE_WEIGHT * (startCount - lastStartCount - startRate);
         lastStartCount = startCount;
         List<WorkerInfo> workers = view.getAvailableWorkers();
-        boolean isClusterCongested =
-                isLoadWidespread(workers, (isShedding() ? 1 : TRIGGER_FACTOR) * getCongestedLoad());
+        double minLoad = (isShedding() ? 1 : TRIGGER_FACTOR) * getCongestedLoad();
+        double maxLoadRatio =
+                Math.max(1, workers.stream().mapToInt(WorkerInfo::load).max().orElse(0) / getCongestedLoad());
+        admittedShare = isShedding()
+                ? admittedShare + ADMITTED_SHARE_WEIGHT * (Math.pow(maxLoadRatio, -LOAD_EXPONENT) - admittedShare)
+                : 0;
         backlogViewCount = Math.clamp(
                 backlogViewCount
-                        + (isShedding() && isLoadWidespread(workers, BACKLOG_FACTOR * getCongestedLoad()) ? 1L : -1L),
+                        + (isShedding()
+                                        && isLoadWidespread(
+                                                workers, BACKLOG_FACTOR * getCongestedLoad(), CONGESTED_SHARE_DIVISOR)
+                                ? 1L
+                                : -1L),
                 0,
                 2 * TOLERATED_BACKLOG_VIEW_COUNT);
         recordAvailability(workers);
-        if (!isShedding() && CHANGED_SHARE_DIVISOR * changeNanosByWorkerName.size() >= workers.size()) {
+        offeredNanosByGroupId.replaceAll((_, costNanos) -> OFFERED_COST_DECAY * costNanos);
+        offeredNanosByGroupId.values().removeIf(costNanos -> costNanos < 1);
+        if (isShedding()
+                ? admittedShare > MAX_ADMITTED_SHARE
+                : CHANGED_SHARE_DIVISOR * changeNanosByWorkerName.size() >= workers.size()) {
             congestedViewCount = 0;
-        } else if (isClusterCongested) {
-            congestedViewCount++;
+        } else if (isLoadWidespread(workers, minLoad, CONGESTED_SHARE_DIVISOR)) {
+            congestedViewCount +=
+                    isLoadWidespread(workers, minLoad, OVERLOADED_SHARE_DIVISOR) ? OVERLOADED_VIEW_WEIGHT : 1;
             lastCongestedNanos = clock.getNanos();
         } else if (clock.getNanos() - lastCongestedNanos > CONGESTION_RESET_NANOS) {
             congestedViewCount = 0;
+        } else if (!isShedding()) {
+            // Short bursts do not add up.
+            congestedViewCount = Math.max(0, congestedViewCount - 1);
         }
     }
 
-    public synchronized boolean isShedding() {
+    /** Whether checkRead needs to see the reads. */
+    public synchronized boolean isCongested() {
+        return congestedViewCount > 0;
+    }
+
+    synchronized boolean isShedding() {
         return congestedViewCount > TOLERATED_VIEW_COUNT;
     }
 
@@ -120,7 +167,16 @@ public final class CongestionMonitor {
      * @param workers the coordinator, and then the other participants
      * @param costNanos the estimated time of the query, summed over its workers
      */
-    public synchronized void checkRead(List<WorkerInfo> workers, double costNanos, RandomGenerator random) {
+    public synchronized void checkRead(
+            ShareOwner owner, List<WorkerInfo> workers, double costNanos, RandomGenerator random) {
+        double earlierNanos = offeredNanosByGroupId.getOrDefault(owner.groupId(), 0.0);
+        boolean isLightOwner = backlogViewCount <= TOLERATED_BACKLOG_VIEW_COUNT
+                && offeredNanosByGroupId.values().stream()
+                        .anyMatch(nanos -> nanos > DOMINANT_COST_RATIO * earlierNanos);
+        offeredNanosByGroupId.put(owner.groupId(), earlierNanos + costNanos / owner.weight());
+        if (isLightOwner || !isShedding()) {
+            return;
+        }
         WorkerInfo busiest = workers.stream()
                 .skip(1)
                 .max(Comparator.comparingInt(WorkerInfo::load))
@@ -143,9 +199,9 @@ public final class CongestionMonitor {
         }
     }
 
-    private static boolean isLoadWidespread(List<WorkerInfo> workers, double minLoad) {
+    private static boolean isLoadWidespread(List<WorkerInfo> workers, double minLoad, int shareDivisor) {
         return workers.size() >= MIN_WORKER_COUNT
-                && CONGESTED_SHARE_DIVISOR
+                && shareDivisor
                                 * workers.stream()
                                         .filter(worker -> worker.load() >= minLoad)
                                         .count()

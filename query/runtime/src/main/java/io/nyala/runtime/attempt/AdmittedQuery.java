@@ -121,9 +121,10 @@ final class AdmittedQuery {
                         () -> "other large queries hold the memory permits of its workers",
                         PERMIT_POLL_NANOS);
                 schedule = isCurrent(schedule) ? schedule : supervisor.createSchedule();
-            } else if (services.congestion().isShedding() && !request.isWrite()) {
+            } else if (services.congestion().isCongested() && !request.isWrite()) {
                 services.congestion()
                         .checkRead(
+                                group.createOwner(role.id()),
                                 schedule.participants().stream()
                                         .map(Participant::getWorker)
                                         .toList(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.nyala.common.share.ShareOwner;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
@@ -90,6 +91,33 @@ class LoadMeterTest {
     }
 
     @Test
+    void aBacklogOnATenthOfTheWorkersGetsTimeToDrain() {
+        MembershipView view = createView(WORKER_COUNT / 10, 20_000);
+
+        assertThat(createMonitor(view, 25).isShedding()).isFalse();
+        assertThat(createMonitor(view, 26).isShedding()).isTrue();
+    }
+
+    @Test
+    void repeatedBurstsStartNoShedding() {
+        CongestionMonitor monitor = createMonitor(createView(0, 0), 1);
+        for (int burstIndex = 0; burstIndex < 30; burstIndex++) {
+            recordViews(monitor, createView(0, 0), 7);
+            recordViews(monitor, createView(WORKER_COUNT / 10, 2000), 3);
+        }
+        assertThat(monitor.isShedding()).isFalse();
+    }
+
+    @Test
+    void sheddingEndsOnceItAdmitsMostWideReads() {
+        CongestionMonitor monitor = createMonitor(createView(WORKER_COUNT, 2000), 6);
+        recordViews(monitor, createView(WORKER_COUNT / 10, 1200), 60);
+        assertThat(monitor.isShedding()).isTrue();
+        recordViews(monitor, createView(WORKER_COUNT / 10, 650), 15);
+        assertThat(monitor.isShedding()).isFalse();
+    }
+
+    @Test
     void aSmallClusterQueuesInsteadOfShedding() {
         MembershipView view =
                 new MembershipView(createView(WORKER_COUNT, 2000).getWorkers().subList(0, 8));
@@ -103,8 +131,9 @@ class LoadMeterTest {
         WorkerInfo idle = createView(1, 2000).findWorker("worker-1");
 
         CongestionMonitor monitor = createMonitor(createView(WORKER_COUNT, 2000), 60);
-        monitor.checkRead(List.of(congested, idle), Double.MAX_VALUE, new SplittableRandom(1));
-        assertThatThrownBy(() -> monitor.checkRead(List.of(idle, congested), Double.MAX_VALUE, new SplittableRandom(1)))
+        monitor.checkRead(ShareOwner.ofRole(1), List.of(congested, idle), Double.MAX_VALUE, new SplittableRandom(1));
+        assertThatThrownBy(() -> monitor.checkRead(
+                        ShareOwner.ofRole(1), List.of(idle, congested), Double.MAX_VALUE, new SplittableRandom(1)))
                 .hasMessage(
                         "the cluster is overloaded: the query needs worker-0, where 20 queries per processor are waiting");
     }
@@ -116,6 +145,19 @@ class LoadMeterTest {
         assertThat(countAdmittedReads(monitor, view, 100e6)).isEqualTo(1000);
         assertThat(countAdmittedReads(monitor, view, 1e9)).isBetween(200L, 270L);
         assertThat(countAdmittedReads(monitor, view, 40e9)).isBetween(100L, 170L);
+    }
+
+    @Test
+    void aLightRoleIsNotShedForTheFloodOfAnother() {
+        MembershipView view = createView(WORKER_COUNT, 2000);
+        CongestionMonitor monitor = createMonitor(view, 60);
+        SplittableRandom random = new SplittableRandom(1);
+
+        assertThat(countAdmittedReads(monitor, view, 10e9)).isLessThan(200);
+        for (int readIndex = 0; readIndex < 100; readIndex++) {
+            assertThat(catchThrowable(() -> monitor.checkRead(ShareOwner.ofRole(2), view.getWorkers(), 10e9, random)))
+                    .isNull();
+        }
     }
 
     @Test
@@ -132,7 +174,9 @@ class LoadMeterTest {
     private static long countAdmittedReads(CongestionMonitor monitor, MembershipView view, double costNanos) {
         SplittableRandom random = new SplittableRandom(1);
         return IntStream.range(0, 1000)
-                .filter(_ -> catchThrowable(() -> monitor.checkRead(view.getWorkers(), costNanos, random)) == null)
+                .filter(_ -> catchThrowable(
+                                () -> monitor.checkRead(ShareOwner.ofRole(1), view.getWorkers(), costNanos, random))
+                        == null)
                 .count();
     }
 
