@@ -86,25 +86,7 @@ public interface MetadataSnapshot {
     }
 
     /** Returns the tables that previous lacks or holds as another instance, in id order. */
-    @SuppressWarnings("ReferenceEquality")
-    default List<TableMetadata> listChangedTables(MetadataSnapshot previous) {
-        List<TableMetadata> tables = new ArrayList<>();
-        Iterator<Relation> previousRelations = previous.getRelations().iterator();
-        Relation previousRelation = null;
-        for (Relation relation : getRelations()) {
-            while (previousRelation != relation
-                    && (previousRelation == null || previousRelation.getId() < relation.getId())
-                    && previousRelations.hasNext()) {
-                previousRelation = previousRelations.next();
-            }
-            if (previousRelation == relation) {
-                previousRelation = null;
-            } else if (relation instanceof TableMetadata table) {
-                tables.add(table);
-            }
-        }
-        return tables;
-    }
+    List<TableMetadata> listChangedTables(MetadataSnapshot previous);
 
     default String getSchemaName(Relation relation) {
         return findSchema(relation.getSchemaId()).orElseThrow().name();

@@ -176,7 +176,7 @@ final class PgConnection {
         }
         FrontendMessage message =
                 messages.takeMessage(() -> timer.isDone() || (isShutdownRequested && protocol.isIdle()));
-        boolean isExpired = !timer.cancel(false);
+        boolean isExpired = !timer.complete(false);
         if (message != null) {
             return message;
         }

@@ -1,5 +1,7 @@
 package io.nyala.metadata.editing;
 
+import java.util.ArrayList;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataSnapshot;
@@ -20,6 +22,8 @@ import org.pcollections.TreePMap;
 
 /** The schemas, relations, roles and grants of a MutableState, with their indexes. */
 public final class Definitions {
+    private static final int IDS_PER_BUCKET = 64;
+
     public int nextObjectId = MetadataSnapshot.FIRST_OBJECT_ID;
     public TreePMap<Integer, Schema> schemas = TreePMap.empty();
     public TreePMap<String, Integer> schemaIdsByName = TreePMap.empty();
@@ -29,6 +33,9 @@ public final class Definitions {
     public TreePMap<Integer, Role> roles = TreePMap.empty();
     public TreePMap<Integer, List<Grant>> grants = TreePMap.empty();
     public CatalogObjects objects = CatalogObjects.EMPTY;
+
+    /** By the first of IDS_PER_BUCKET relation ids, an object that each putRelation with one of those ids replaces. */
+    private TreePMap<Integer, Object> bucketStamps = TreePMap.empty();
 
     public record RelationName(int schemaId, String name) implements Comparable<RelationName> {
         @Override
@@ -49,6 +56,7 @@ public final class Definitions {
         roles = base.roles;
         grants = base.grants;
         objects = base.objects;
+        bucketStamps = base.bucketStamps;
     }
 
     public Optional<Schema> findSchema(String name) {
@@ -65,6 +73,22 @@ public final class Definitions {
 
     public Optional<Relation> findRelation(int schemaId, String name) {
         return Optional.ofNullable(relationsByName.get(new RelationName(schemaId, name)));
+    }
+
+    /** Implements MetadataSnapshot.listChangedTables, and visits only the buckets whose stamps differ. */
+    @SuppressWarnings("ReferenceEquality")
+    public List<TableMetadata> listChangedTables(Definitions previous) {
+        List<TableMetadata> tables = new ArrayList<>();
+        bucketStamps.forEach((firstId, stamp) -> {
+            if (stamp != previous.bucketStamps.get(firstId)) {
+                for (int offset = 0; offset < IDS_PER_BUCKET; offset++) {
+                    if (relations.get(firstId + offset) instanceof TableMetadata table && table != previous.relations.get(table.getId())) {
+                        tables.add(table);
+                    }
+                }
+            }
+        });
+        return tables;
     }
 
     public Optional<Role> findRole(String name) {
@@ -137,6 +161,7 @@ public final class Definitions {
     /** Adds relation, or replaces the one with the same id and name. */
     public void putRelation(Relation relation) {
         relations = relations.plus(relation.getId(), relation);
+        bucketStamps = bucketStamps.plus(relation.getId() & -IDS_PER_BUCKET, new Object());
         relationsByName = relationsByName.plus(new RelationName(relation.getSchemaId(), relation.getName()), relation);
         if (relation instanceof ViewMetadata view) {
             views = views.plus(view.getId(), view);

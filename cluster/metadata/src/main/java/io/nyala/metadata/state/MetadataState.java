@@ -1,5 +1,6 @@
 package io.nyala.metadata.state;
 
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.FileLocks;
 import io.nyala.metadata.MetadataSnapshot;
@@ -202,6 +203,11 @@ public final class MetadataState implements MetadataSnapshot {
     @Override
     public Collection<Schema> getSchemas() {
         return content.definitions.schemas.values();
+    }
+
+    @Override
+    public List<TableMetadata> listChangedTables(MetadataSnapshot previous) {
+        return content.definitions.listChangedTables(((MetadataState) previous).content.definitions);
     }
 
     @Override
