@@ -1,5 +1,6 @@
 package io.nyala.metadata.fence;
 
+import org.jspecify.annotations.Nullable;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.proto.WitnessReply;
 import io.nyala.metadata.state.MetadataState;
@@ -18,6 +19,12 @@ public interface FenceEnvironment {
 
     /** Completes once getState contains position, which witnessName has applied. */
     CompletableFuture<Void> catchUpFromWitness(String witnessName, LogPosition position);
+
+    /**
+     * Lets another worker pass the fence after this call, and completes with its snapshot's position once getState contains
+     * that. Returns null if the caller should poll the witnesses itself. Call on the control loop, once per request.
+     */
+    @Nullable CompletableFuture<LogPosition> catchUpFromDelegate();
 
     /** Completes once getState contains a linearizable read of the catalog that started after this call. */
     CompletableFuture<Void> catchUpFromCatalog();

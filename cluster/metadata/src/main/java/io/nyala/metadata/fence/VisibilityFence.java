@@ -1,5 +1,7 @@
 package io.nyala.metadata.fence;
 
+import io.nyala.metadata.proto.LogPosition;
+import io.nyala.metadata.history.Histories;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataService;
@@ -24,6 +26,7 @@ import java.util.stream.Collectors;
 public final class VisibilityFence {
     private static final Duration STALE_READ_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final Duration DELEGATE_TIMEOUT = Duration.ofMillis(150);
     private static final int MAX_FAILED_ROUND_COUNT = 15;
     private static final int MAX_CONCURRENT_ROUND_COUNT = 8;
 
@@ -59,15 +62,20 @@ public final class VisibilityFence {
     public CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale) {
         Request request = new Request(minVersion, allowStale, this::getAwaitedNames);
         controlLoop.execute(() -> {
-            enqueueRequest(request);
-            Registration timer = controlLoop.schedule(MetadataService.TIMEOUT, () -> finishUnfenced(request));
-            request.result.whenComplete((_, _) -> timer.close());
+            startRequest(request);
+            scheduleWhilePending(request, MetadataService.TIMEOUT, () -> finishUnfenced(request));
             if (allowStale) {
-                Registration staleTimer =
-                        controlLoop.schedule(STALE_READ_TIMEOUT, () -> completeIfStaleAllowed(request));
-                request.result.whenComplete((_, _) -> staleTimer.close());
+                scheduleWhilePending(request, STALE_READ_TIMEOUT, () -> completeIfStaleAllowed(request));
             }
         });
+        return request.result;
+    }
+
+    /** As getFencedSnapshot, but never through another delegate. Call on the control loop. */
+    public CompletableFuture<MetadataSnapshot> passAsDelegate() {
+        Request request = new Request(0, false, this::getAwaitedNames);
+        enqueueRequest(request);
+        scheduleWhilePending(request, MetadataService.TIMEOUT, () -> finishUnfenced(request));
         return request.result;
     }
 
@@ -99,6 +107,28 @@ public final class VisibilityFence {
                 environment.catchUpFromAnyPeer();
             }
         });
+    }
+
+    private void scheduleWhilePending(Request request, Duration delay, Runnable task) {
+        Registration timer = controlLoop.schedule(delay, task);
+        request.result.whenComplete((_, _) -> timer.close());
+    }
+
+    /** A request whose delegate fails or is late gets a round of this worker. */
+    private void startRequest(Request request) {
+        CompletableFuture<LogPosition> delegated = environment.catchUpFromDelegate();
+        if (delegated == null) {
+            enqueueRequest(request);
+            return;
+        }
+        scheduleWhilePending(request, DELEGATE_TIMEOUT, () -> delegated.cancel(false));
+        delegated.whenCompleteAsync((position, error) -> {
+            if (error == null && Histories.containsPosition(environment.getState(), position)) {
+                finishFenced(List.of(request));
+            } else {
+                enqueueRequest(request);
+            }
+        }, controlLoop);
     }
 
     private void enqueueRequest(Request request) {

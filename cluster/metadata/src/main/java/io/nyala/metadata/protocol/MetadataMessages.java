@@ -39,6 +39,9 @@ public final class MetadataMessages {
     /** Worker to catalog: as FETCH_ROOT, for the latest state whose commits are stable. */
     public static final int FETCH_STABLE_ROOT = 43;
 
+    /** Worker to worker: an empty request, answered by a WitnessReply with the position of a snapshot that has passed the fence since. */
+    public static final int POLL_DELEGATE = 44;
+
     /** Catalog to worker: a one-way StringValue, with the reason why the worker must halt as a duplicate. */
     public static final int REFUSE_WORKER = 48;
 

@@ -1,5 +1,8 @@
 package io.nyala.metadata.worker;
 
+import java.util.function.Supplier;
+import io.nyala.metadata.MetadataSnapshot;
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import io.nyala.common.NyalaException;
@@ -42,6 +45,7 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     private final WitnessStatus status;
     private final Map<String, RecoveryState> replicaStates = new LinkedHashMap<>();
     private final StableStateReader stableStateReader;
+    private final FenceDelegates delegates;
     private final Executor applyExecutor;
     private final long startIncarnation;
     private final int catalogHash;
@@ -65,6 +69,7 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         startIncarnation = transport.getLocalIdentity().incarnation();
         stableStateReader =
                 new StableStateReader(transport, link, runtime.backgroundExecutor(), status.stablePositions);
+        delegates = new FenceDelegates(transport.getControlLoop(), transport.getLocalIdentity().name());
         for (NodeAddress address : link.listAddresses()) {
             replicaStates.put(address.toString(), RecoveryState.SILENT);
         }
@@ -72,7 +77,10 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         nextPeerIndex = transport.getLocalIdentity().name().hashCode();
     }
 
-    void start() {
+    /** @param roundStarter passes the fence without a delegate */
+    void start(Supplier<CompletableFuture<MetadataSnapshot>> roundStarter) {
+        transport.registerHandler(MetadataMessages.POLL_DELEGATE, message -> message.respondWhenComplete(
+                delegates.joinNextRound(roundStarter).thenApply(snapshot -> createReply().toBuilder().setPosition(((MetadataState) snapshot).getPosition()).build())));
         transport.registerHandler(MetadataMessages.POLL_WITNESS, message -> message.respond(createReply()));
         transport.registerHandler(MetadataMessages.POLL_FOR_RECOVERY, message -> {
             status.recordRecoveryAnswer();
@@ -158,6 +166,15 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     }
 
     @Override
+    public @Nullable CompletableFuture<LogPosition> catchUpFromDelegate() {
+        return delegates.chooseDelegate(membership.getView(), getState().getWitnessNames())
+                .filter(name -> status.isCaughtUp() && !name.equals(transport.getLocalIdentity().name()))
+                .map(name -> sendRequest(name, MetadataMessages.POLL_DELEGATE, ByteString.EMPTY, WitnessReply.parser())
+                        .thenComposeAsync(reply -> catchUpWithReply(name, reply), transport.getControlLoop()))
+                .orElse(null);
+    }
+
+    @Override
     public CompletableFuture<Void> catchUpFromCatalog() {
         MetadataState stateBeforeRead = getState();
         boolean wasStable = status.stablePositions.isStable(stateBeforeRead);
@@ -191,6 +208,17 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     @Override
     public String describeCatalogOutage() {
         return link.describeOutage();
+    }
+
+    private CompletableFuture<LogPosition> catchUpWithReply(String delegateName, WitnessReply reply) {
+        if (reply.getCatalogHash() != catalogHash) {
+            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "worker \"" + delegateName + "\" has other catalog addresses");
+        }
+        status.stablePositions.recordPosition(reply.getStable());
+        LogPosition position = reply.getPosition();
+        return Histories.containsPosition(getState(), position)
+                ? CompletableFuture.completedFuture(position)
+                : catchUpFromWitness(delegateName, position).thenApply(_ -> position);
     }
 
     private WitnessReply createReply() {

@@ -1,5 +1,6 @@
 package io.nyala.metadata.worker;
 
+import java.util.function.Supplier;
 import com.google.protobuf.StringValue;
 import io.nyala.common.Futures;
 import io.nyala.common.HeapBudget;
@@ -144,10 +145,14 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     @Override
     public CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale) {
+        return callUnlessHalted(() -> fence.getFencedSnapshot(minVersion, allowStale));
+    }
+
+    private CompletableFuture<MetadataSnapshot> callUnlessHalted(Supplier<CompletableFuture<MetadataSnapshot>> read) {
         return metadata.haltReason.isDone()
                 ? CompletableFuture.failedFuture(
                         new NyalaException(SqlState.CANNOT_CONNECT_NOW, metadata.haltReason.join()))
-                : fence.getFencedSnapshot(minVersion, allowStale);
+                : read.get();
     }
 
     @Override
@@ -370,7 +375,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
                 MetadataMessages.REFUSE_WORKER,
                 message -> metadata.haltReason.complete(
                         message.parsePayload(StringValue.parser()).getValue()));
-        environment.start();
+        environment.start(() -> callUnlessHalted(fence::passAsDelegate));
         synchronizer.start();
         link.start();
         return this;

@@ -1,0 +1,93 @@
+package io.nyala.testing.simulation.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.metadata.fence.FenceRule;
+import io.nyala.metadata.protocol.MetadataMessages;
+import io.nyala.rpc.RpcTransport;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FenceDelegateSimulationTest {
+    private static final int SEED_COUNT = Integer.getInteger("nyala.simulation.seeds", 8);
+    private static final int WORKER_COUNT = 36;
+    private static final int READS_PER_SECOND = 1500;
+    private static final Duration READ_DURATION = Duration.ofSeconds(2);
+    private static final Duration FAULT_DURATION = Duration.ofSeconds(20);
+
+    @Test
+    void witnessesReceiveFewPollsAtHighRate() {
+        MetadataCluster cluster = new MetadataCluster(1, WORKER_COUNT, FenceRule.ALL);
+        FenceWorkload workload = new FenceWorkload(cluster);
+        runReads(cluster, workload);
+
+        assertThat(workload.readCount).isEqualTo(READS_PER_SECOND * READ_DURATION.toSeconds());
+        assertThat(workload.failedReadCount).isZero();
+        assertThat(cluster.getService("worker-0").getSnapshot().getWitnessNames())
+                .allSatisfy(name -> assertThat(cluster.network.getProcess(name).getReceivedBytes(MetadataMessages.POLL_WITNESS))
+                        .isLessThan(workload.readCount / 4L * RpcTransport.FRAME_HEADER_BYTES));
+    }
+
+    @Test
+    void readsSeeCommitsThatReachedOnlyTheWitnesses() {
+        MetadataCluster cluster = new MetadataCluster(1, WORKER_COUNT, FenceRule.ALL);
+        FenceWorkload workload = new FenceWorkload(cluster);
+        List<String> witnessNames = cluster.getService("worker-0").getSnapshot().getWitnessNames();
+        cluster.network.addPartition((sender, receiver) -> cluster.catalog.names.contains(sender)
+                && cluster.getWorkerNames().contains(receiver) && !witnessNames.contains(receiver));
+        for (int index = 0; index < 40; index++) {
+            cluster.simulator.schedule(cluster.simulator.chooseDuration(READ_DURATION), () -> workload.startWrite(witnessNames.getFirst(), true));
+        }
+        runReads(cluster, workload);
+
+        assertThat(workload.getAcknowledgedCount()).isEqualTo(40);
+        assertThat(workload.getViolations()).isEmpty();
+        assertThat(workload.failedReadCount).isZero();
+    }
+
+    @Test
+    void readsPollTheWitnessesIfAllDelegatesAreFrozen() {
+        MetadataCluster cluster = new MetadataCluster(1, WORKER_COUNT, FenceRule.ALL);
+        FenceWorkload workload = new FenceWorkload(cluster);
+        List<String> witnessNames = cluster.getService("worker-0").getSnapshot().getWitnessNames();
+        cluster.getWorkerNames().stream().filter(name -> !witnessNames.contains(name))
+                .forEach(name -> cluster.network.getProcess(name).pauseProcess());
+        for (int index = 0; index < 10; index++) {
+            workload.startRead(witnessNames.getFirst());
+        }
+        cluster.simulator.runFor(Duration.ofMillis(250));
+
+        assertThat(workload.readCount).isEqualTo(10);
+        assertThat(workload.failedReadCount).isZero();
+    }
+
+    @Test
+    void promisesHoldUnderRandomFaults() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            MetadataCluster cluster = new MetadataCluster(seed, WORKER_COUNT, FenceRule.ALL);
+            FenceWorkload workload = new FenceWorkload(cluster);
+            scheduleReads(cluster, workload, READS_PER_SECOND / 2, FAULT_DURATION);
+            new FenceScenario(cluster, workload).runFaults(FAULT_DURATION);
+
+            assertThat(workload.getViolations()).as("seed %d", seed).isEmpty();
+            assertThat(workload.countPendingRequests()).as("pending requests with seed %d", seed).isZero();
+        }
+    }
+
+    private static void runReads(MetadataCluster cluster, FenceWorkload workload) {
+        scheduleReads(cluster, workload, READS_PER_SECOND, READ_DURATION);
+        cluster.simulator.runFor(READ_DURATION.plusSeconds(1));
+    }
+
+    private static void scheduleReads(MetadataCluster cluster, FenceWorkload workload, int readsPerSecond, Duration duration) {
+        for (long index = 0; index < readsPerSecond * duration.toSeconds(); index++) {
+            String name = cluster.simulator.chooseElement(cluster.getWorkerNames());
+            cluster.simulator.schedule(cluster.simulator.chooseDuration(duration), () -> {
+                if (cluster.network.getProcess(name).isRunning()) {
+                    workload.startRead(name);
+                }
+            });
+        }
+    }
+}
