@@ -18,6 +18,7 @@ One file per design decision: the problem, every option with its figures, and wh
 
 - [Packed manifests and operation deltas](metadata-manifests.md)
 - [The visibility fence](visibility-fence.md)
+- [Delegates for the visibility fence](fence-delegates.md)
 - [A Raft group that survives old and empty disks](catalog-disk-rules.md)
 - [The catalog under many imports](catalog-overload.md)
 - [Recovering on evidence](recovery-rule.md)

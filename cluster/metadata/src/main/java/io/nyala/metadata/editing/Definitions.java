@@ -1,7 +1,5 @@
 package io.nyala.metadata.editing;
 
-import java.util.ArrayList;
-import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataSnapshot;
@@ -10,9 +8,11 @@ import io.nyala.metadata.access.Role;
 import io.nyala.metadata.object.CatalogObjects;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.metadata.table.TableState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -82,7 +82,8 @@ public final class Definitions {
         bucketStamps.forEach((firstId, stamp) -> {
             if (stamp != previous.bucketStamps.get(firstId)) {
                 for (int offset = 0; offset < IDS_PER_BUCKET; offset++) {
-                    if (relations.get(firstId + offset) instanceof TableMetadata table && table != previous.relations.get(table.getId())) {
+                    if (relations.get(firstId + offset) instanceof TableMetadata table
+                            && table != previous.relations.get(table.getId())) {
                         tables.add(table);
                     }
                 }

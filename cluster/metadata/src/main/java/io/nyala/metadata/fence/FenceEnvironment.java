@@ -1,11 +1,11 @@
 package io.nyala.metadata.fence;
 
-import org.jspecify.annotations.Nullable;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.proto.WitnessReply;
 import io.nyala.metadata.state.MetadataState;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The I/O of the visibility fence. Futures may complete on any thread, and all of them are bounded by timeouts. */
 public interface FenceEnvironment {
@@ -24,7 +24,8 @@ public interface FenceEnvironment {
      * Lets another worker pass the fence after this call, and completes with its snapshot's position once getState contains
      * that. Returns null if the caller should poll the witnesses itself. Call on the control loop, once per request.
      */
-    @Nullable CompletableFuture<LogPosition> catchUpFromDelegate();
+    @Nullable
+    CompletableFuture<LogPosition> catchUpFromDelegate();
 
     /** Completes once getState contains a linearizable read of the catalog that started after this call. */
     CompletableFuture<Void> catchUpFromCatalog();

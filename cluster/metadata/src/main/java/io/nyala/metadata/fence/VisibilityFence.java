@@ -1,11 +1,11 @@
 package io.nyala.metadata.fence;
 
-import io.nyala.metadata.proto.LogPosition;
-import io.nyala.metadata.history.Histories;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.history.Histories;
+import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.Registration;
@@ -122,13 +122,15 @@ public final class VisibilityFence {
             return;
         }
         scheduleWhilePending(request, DELEGATE_TIMEOUT, () -> delegated.cancel(false));
-        delegated.whenCompleteAsync((position, error) -> {
-            if (error == null && Histories.containsPosition(environment.getState(), position)) {
-                finishFenced(List.of(request));
-            } else {
-                enqueueRequest(request);
-            }
-        }, controlLoop);
+        delegated.whenCompleteAsync(
+                (position, error) -> {
+                    if (error == null && Histories.containsPosition(environment.getState(), position)) {
+                        finishFenced(List.of(request));
+                    } else {
+                        enqueueRequest(request);
+                    }
+                },
+                controlLoop);
     }
 
     private void enqueueRequest(Request request) {

@@ -1,6 +1,5 @@
 package io.nyala.metadata.state;
 
-import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.FileLocks;
 import io.nyala.metadata.MetadataSnapshot;
@@ -29,6 +28,7 @@ import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableHistory;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.table.TableState;
 import io.nyala.rpc.NodeIdentity;
 import java.util.ArrayList;

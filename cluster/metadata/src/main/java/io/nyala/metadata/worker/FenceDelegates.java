@@ -42,7 +42,8 @@ final class FenceDelegates {
         long intervalNanos = controlLoop.getNanos() - lastRequestNanos;
         lastRequestNanos += intervalNanos;
         List<WorkerInfo> workers = view.getWorkers();
-        if (workers.size() < MIN_WORKER_COUNT || intervalNanos > workers.size() * (1_000_000_000 / MIN_REQUESTS_PER_SECOND)) {
+        if (workers.size() < MIN_WORKER_COUNT
+                || intervalNanos > workers.size() * (1_000_000_000 / MIN_REQUESTS_PER_SECOND)) {
             return Optional.empty();
         }
         int rangeSize = workers.size() / DELEGATE_COUNT;

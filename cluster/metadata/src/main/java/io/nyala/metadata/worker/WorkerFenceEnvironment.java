@@ -1,14 +1,12 @@
 package io.nyala.metadata.worker;
 
-import java.util.function.Supplier;
-import io.nyala.metadata.MetadataSnapshot;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.fence.FenceEnvironment;
 import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.fence.StablePositions;
@@ -32,6 +30,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the visibility fence to the network, and answers the polls of other workers on the event loop. */
 final class WorkerFenceEnvironment implements FenceEnvironment {
@@ -69,7 +69,8 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         startIncarnation = transport.getLocalIdentity().incarnation();
         stableStateReader =
                 new StableStateReader(transport, link, runtime.backgroundExecutor(), status.stablePositions);
-        delegates = new FenceDelegates(transport.getControlLoop(), transport.getLocalIdentity().name());
+        delegates = new FenceDelegates(
+                transport.getControlLoop(), transport.getLocalIdentity().name());
         for (NodeAddress address : link.listAddresses()) {
             replicaStates.put(address.toString(), RecoveryState.SILENT);
         }
@@ -79,8 +80,13 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
 
     /** @param roundStarter passes the fence without a delegate */
     void start(Supplier<CompletableFuture<MetadataSnapshot>> roundStarter) {
-        transport.registerHandler(MetadataMessages.POLL_DELEGATE, message -> message.respondWhenComplete(
-                delegates.joinNextRound(roundStarter).thenApply(snapshot -> createReply().toBuilder().setPosition(((MetadataState) snapshot).getPosition()).build())));
+        transport.registerHandler(
+                MetadataMessages.POLL_DELEGATE,
+                message -> message.respondWhenComplete(delegates
+                        .joinNextRound(roundStarter)
+                        .thenApply(snapshot -> createReply().toBuilder()
+                                .setPosition(((MetadataState) snapshot).getPosition())
+                                .build())));
         transport.registerHandler(MetadataMessages.POLL_WITNESS, message -> message.respond(createReply()));
         transport.registerHandler(MetadataMessages.POLL_FOR_RECOVERY, message -> {
             status.recordRecoveryAnswer();
@@ -167,8 +173,10 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
 
     @Override
     public @Nullable CompletableFuture<LogPosition> catchUpFromDelegate() {
-        return delegates.chooseDelegate(membership.getView(), getState().getWitnessNames())
-                .filter(name -> status.isCaughtUp() && !name.equals(transport.getLocalIdentity().name()))
+        return delegates
+                .chooseDelegate(membership.getView(), getState().getWitnessNames())
+                .filter(name -> status.isCaughtUp()
+                        && !name.equals(transport.getLocalIdentity().name()))
                 .map(name -> sendRequest(name, MetadataMessages.POLL_DELEGATE, ByteString.EMPTY, WitnessReply.parser())
                         .thenComposeAsync(reply -> catchUpWithReply(name, reply), transport.getControlLoop()))
                 .orElse(null);
@@ -212,7 +220,8 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
 
     private CompletableFuture<LogPosition> catchUpWithReply(String delegateName, WitnessReply reply) {
         if (reply.getCatalogHash() != catalogHash) {
-            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "worker \"" + delegateName + "\" has other catalog addresses");
+            throw new NyalaException(
+                    SqlState.CANNOT_CONNECT_NOW, "worker \"" + delegateName + "\" has other catalog addresses");
         }
         status.stablePositions.recordPosition(reply.getStable());
         LogPosition position = reply.getPosition();

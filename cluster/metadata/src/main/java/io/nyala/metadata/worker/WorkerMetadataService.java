@@ -1,6 +1,5 @@
 package io.nyala.metadata.worker;
 
-import java.util.function.Supplier;
 import com.google.protobuf.StringValue;
 import io.nyala.common.Futures;
 import io.nyala.common.HeapBudget;
@@ -54,6 +53,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -25,7 +25,8 @@ class FenceDelegateSimulationTest {
         assertThat(workload.readCount).isEqualTo(READS_PER_SECOND * READ_DURATION.toSeconds());
         assertThat(workload.failedReadCount).isZero();
         assertThat(cluster.getService("worker-0").getSnapshot().getWitnessNames())
-                .allSatisfy(name -> assertThat(cluster.network.getProcess(name).getReceivedBytes(MetadataMessages.POLL_WITNESS))
+                .allSatisfy(name -> assertThat(
+                                cluster.network.getProcess(name).getReceivedBytes(MetadataMessages.POLL_WITNESS))
                         .isLessThan(workload.readCount / 4L * RpcTransport.FRAME_HEADER_BYTES));
     }
 
@@ -35,9 +36,12 @@ class FenceDelegateSimulationTest {
         FenceWorkload workload = new FenceWorkload(cluster);
         List<String> witnessNames = cluster.getService("worker-0").getSnapshot().getWitnessNames();
         cluster.network.addPartition((sender, receiver) -> cluster.catalog.names.contains(sender)
-                && cluster.getWorkerNames().contains(receiver) && !witnessNames.contains(receiver));
+                && cluster.getWorkerNames().contains(receiver)
+                && !witnessNames.contains(receiver));
         for (int index = 0; index < 40; index++) {
-            cluster.simulator.schedule(cluster.simulator.chooseDuration(READ_DURATION), () -> workload.startWrite(witnessNames.getFirst(), true));
+            cluster.simulator.schedule(
+                    cluster.simulator.chooseDuration(READ_DURATION),
+                    () -> workload.startWrite(witnessNames.getFirst(), true));
         }
         runReads(cluster, workload);
 
@@ -51,7 +55,8 @@ class FenceDelegateSimulationTest {
         MetadataCluster cluster = new MetadataCluster(1, WORKER_COUNT, FenceRule.ALL);
         FenceWorkload workload = new FenceWorkload(cluster);
         List<String> witnessNames = cluster.getService("worker-0").getSnapshot().getWitnessNames();
-        cluster.getWorkerNames().stream().filter(name -> !witnessNames.contains(name))
+        cluster.getWorkerNames().stream()
+                .filter(name -> !witnessNames.contains(name))
                 .forEach(name -> cluster.network.getProcess(name).pauseProcess());
         for (int index = 0; index < 10; index++) {
             workload.startRead(witnessNames.getFirst());
@@ -71,7 +76,9 @@ class FenceDelegateSimulationTest {
             new FenceScenario(cluster, workload).runFaults(FAULT_DURATION);
 
             assertThat(workload.getViolations()).as("seed %d", seed).isEmpty();
-            assertThat(workload.countPendingRequests()).as("pending requests with seed %d", seed).isZero();
+            assertThat(workload.countPendingRequests())
+                    .as("pending requests with seed %d", seed)
+                    .isZero();
         }
     }
 
@@ -80,7 +87,8 @@ class FenceDelegateSimulationTest {
         cluster.simulator.runFor(READ_DURATION.plusSeconds(1));
     }
 
-    private static void scheduleReads(MetadataCluster cluster, FenceWorkload workload, int readsPerSecond, Duration duration) {
+    private static void scheduleReads(
+            MetadataCluster cluster, FenceWorkload workload, int readsPerSecond, Duration duration) {
         for (long index = 0; index < readsPerSecond * duration.toSeconds(); index++) {
             String name = cluster.simulator.chooseElement(cluster.getWorkerNames());
             cluster.simulator.schedule(cluster.simulator.chooseDuration(duration), () -> {
