@@ -75,6 +75,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [External tables](external-tables.md)
 - [The cache of external files](external-cache.md)
 - [Iceberg export](iceberg-export.md)
+- [What pg_dump and psql see](dumps.md)
 - [JSON lines and ORC](json-and-orc.md)
 - [The speed of IMPORT FILES](import-speed.md)
 

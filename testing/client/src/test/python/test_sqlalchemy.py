@@ -53,6 +53,16 @@ class SqlAlchemyTest(unittest.TestCase):
         self.assertEqual([column.nullable for column in lanes.columns], [False, True, True])
         self.assertEqual((len(lanes.primary_key), len(lanes.indexes)), (0, 0))
 
+    def test_reflects_keys_and_indexes(self):
+        with self.engine.begin() as connection:
+            connection.exec_driver_sql(
+                "CREATE TABLE stops (lane int, number int, code text, PRIMARY KEY (number, lane));"
+                "CREATE INDEX by_code ON stops (code)"
+            )
+        stops = sqlalchemy.Table("stops", sqlalchemy.MetaData(), autoload_with=self.engine)
+        self.assertEqual(stops.primary_key.columns.keys(), ["number", "lane"])
+        self.assertEqual([index.columns.keys() for index in stops.indexes], [["code"]])
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -51,7 +51,11 @@ public final class Analyzer {
 
     /** Checks the SELECT privilege on every relation. No result column has the type UNKNOWN. */
     public AnalyzedQuery analyzeQuery(Query query) {
-        return runAnalysis(createLiteralBinder(), scope -> QueryAnalyzer.analyzeQuery(scope, query));
+        return runAnalysis(
+                createLiteralBinder(),
+                scope -> scope.state()
+                        .getCatalogVectors()
+                        .formatOutputs(scope, QueryAnalyzer.analyzeQuery(scope, query)));
     }
 
     /** The query of a view, and what to store with its text. */
@@ -88,12 +92,7 @@ public final class Analyzer {
     /** Checks the body of function, and returns it with the functions that the body calls. */
     public SqlFunction analyzeFunction(SqlFunction function) {
         Scope scope = createScope(false, LiteralBinder.NONE).withClause(Clause.FUNCTION_BODY);
-        SqlFunctionBinder.bindBody(
-                scope,
-                function,
-                function.parameterTypes().stream()
-                        .<Expression>map(type -> scope.allocateColumn("argument", type))
-                        .toList());
+        SqlFunctionBinder.checkBody(scope, function);
         return function.withCalledIds(scope.state().getFunctionExpansions().getCalledIdsByName());
     }
 

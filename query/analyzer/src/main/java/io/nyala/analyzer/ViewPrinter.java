@@ -215,6 +215,8 @@ public final class ViewPrinter {
                                 .formatValue(keepsLocalTimes))));
         sourceMap.relations.forEach(use -> editRelation(use, style));
         sourceMap.records.forEach(use -> editRecordUse(use, style));
+        sourceMap.functions.forEach(use -> use.listReplacements(text, tokens)
+                .forEach((index, replacement) -> replaceTokens(index, 1, replacement)));
         for (Star star : sourceMap.rowStars) {
             String name = star.qualifier().getLast();
             String qualifier = style.keepsNames() ? name : getCurrentQualifier(name);

@@ -10,6 +10,7 @@ import io.nyala.parser.ast.Statement.ColumnDefinition;
 import io.nyala.parser.ast.Statement.CommitAction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +34,29 @@ final class CreateTableParser {
         name = isTemporary ? tokens.readQualifiedName().toTemporary() : tokens.readQualifiedName();
     }
 
+    private CreateTableParser(TokenStream tokens, QualifiedName name) {
+        this.tokens = tokens;
+        this.name = name;
+        ifNotExists = false;
+    }
+
+    record Layout(List<String> partitionColumns, List<String> sortColumns) {}
+
+    /** Parses the clauses between the columns and the query of the materialized view with name. */
+    static Layout parseLayout(TokenStream tokens, QualifiedName name) {
+        CreateTableParser parser = new CreateTableParser(tokens, name);
+        parser.parseClauses();
+        if (!parser.actions.isEmpty() || !parser.nestedColumns.isEmpty() || parser.commitAction != null) {
+            throw tokens.createUnsupportedError("a storage option other than partitioned_by and sort_by");
+        }
+        return new Layout(parser.partitionColumns, parser.sortColumns);
+    }
+
     Statement parseStatement() {
         Statement creation = tokens.acceptSequence("(", "like") ? parseLike() : parseDefinition();
-        if (!(nestedColumns.isEmpty() && actions.isEmpty()) && !(creation instanceof Statement.CreateTable)) {
+        if (!(nestedColumns.isEmpty() && actions.isEmpty())
+                && !(creation instanceof Statement.CreateTable
+                        || (creation instanceof Statement.External && actions.isEmpty()))) {
             throw tokens.createUnsupportedError("nested_types, primary_key or retention without column definitions");
         }
         return commitAction == null ? creation : new Statement.OnCommit(creation, name, commitAction);
@@ -47,6 +68,9 @@ final class CreateTableParser {
             List<ColumnDefinition> columns = tokens.parseParenthesizedList(_ -> parseElement()).stream()
                     .flatMap(Optional::stream)
                     .toList();
+            if (tokens.acceptSequence("partition", "by", "external")) {
+                return parseDumpedExternalTable(columns);
+            }
             parseClauses();
             return new Statement.CreateTable(
                     name, ifNotExists, applyNestedTypes(columns), partitionColumns, sortColumns, actions);
@@ -63,6 +87,19 @@ final class CreateTableParser {
         tokens.acceptSequence("with", "data");
         return new Statement.CreateTableAs(
                 name, ifNotExists, columnNames, partitionColumns, sortColumns, query, hasData);
+    }
+
+    private Statement parseDumpedExternalTable(List<ColumnDefinition> columns) {
+        boolean hasInferredColumns = tokens.expectAny("declared", "inferred").equals("inferred");
+        tokens.expectTokens("(");
+        Map<String, String> source = ExternalParser.parseSource(tokens);
+        Map<String, String> options = ExternalParser.parseWithOptions(tokens);
+        tokens.expectTokens(")");
+        if (tokens.acceptSequence("with", "(")) {
+            parseOptions();
+        }
+        return new Statement.External.CreateTable(
+                name, ifNotExists, applyNestedTypes(columns), hasInferredColumns, partitionColumns, source, options);
     }
 
     /** Returns nothing for a table constraint. */

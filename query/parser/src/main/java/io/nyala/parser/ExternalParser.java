@@ -48,6 +48,17 @@ final class ExternalParser {
                     ? List.of()
                     : tokens.parseParenthesizedList(TokenStream::readIdentifier);
         }
+        return new Statement.External.CreateTable(
+                name,
+                ifNotExists,
+                columns,
+                columns.isEmpty(),
+                partitionColumns,
+                parseSource(tokens),
+                parseWithOptions(tokens));
+    }
+
+    static Map<String, String> parseSource(TokenStream tokens) {
         if (!tokens.acceptSequence("stored", "as")) {
             throw tokens.createSyntaxError()
                     .withHint("Add STORED AS PARQUET LOCATION 'url', or write CREATE TABLE name FROM FILES 'path'.");
@@ -65,8 +76,7 @@ final class ExternalParser {
             source.put(
                     keyword, keyword.equals("catalog") ? tokens.readIdentifier() : tokens.readText(Token.Kind.STRING));
         }
-        return new Statement.External.CreateTable(
-                name, ifNotExists, columns, partitionColumns, source, parseWithOptions(tokens));
+        return source;
     }
 
     private static Statement.External parseCreateSchema(TokenStream tokens, boolean ifNotExists) {
@@ -78,7 +88,7 @@ final class ExternalParser {
                 name, ifNotExists, catalogName, tokens.readText(Token.Kind.STRING), parseWithOptions(tokens));
     }
 
-    private static Map<String, String> parseWithOptions(TokenStream tokens) {
+    static Map<String, String> parseWithOptions(TokenStream tokens) {
         return tokens.acceptToken("with") ? parseOptions(tokens) : Map.of();
     }
 

@@ -8,7 +8,7 @@ import io.nyala.parser.ast.TypeName;
 import java.util.List;
 import java.util.Set;
 
-/** Parses CREATE FUNCTION, DROP FUNCTION and SHOW FUNCTIONS. */
+/** Parses CREATE, ALTER and DROP FUNCTION, and SHOW FUNCTIONS. */
 final class FunctionParser {
     private static final int MAX_PARAMETER_COUNT = 100;
 
@@ -21,6 +21,7 @@ final class FunctionParser {
     static boolean isAtStatement(TokenStream tokens) {
         return tokens.isAtSequence("create", "function")
                 || tokens.isAtSequence("create", "or", "replace", "function")
+                || tokens.isAtSequence("alter", "function")
                 || tokens.isAtSequence("drop", "function")
                 || tokens.isAtSequence("show", "functions");
     }
@@ -28,6 +29,13 @@ final class FunctionParser {
     static Statement parseStatement(TokenStream tokens) {
         if (tokens.acceptSequence("show", "functions")) {
             return new Statement.ShowFunctions();
+        } else if (tokens.acceptSequence("alter", "function")) {
+            QualifiedName name = tokens.readQualifiedName();
+            List<Routine.Parameter> parameters = tokens.isAt("(") ? parseParameters(tokens) : null;
+            if (!tokens.acceptSequence("owner", "to")) {
+                throw tokens.createUnsupportedError("ALTER FUNCTION without OWNER TO");
+            }
+            return new Routine.SetFunctionOwner(name, parameters, tokens.readIdentifier());
         } else if (tokens.acceptSequence("drop", "function")) {
             boolean ifExists = tokens.acceptSequence("if", "exists");
             Statement drop = new Routine.DropFunction(

@@ -14,18 +14,20 @@ final class MaterializedViewParser {
         boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
         QualifiedName name = tokens.readQualifiedName();
         List<String> columnNames = tokens.readOptionalColumnNames();
-        List<String> partitionColumns = tokens.acceptSequence("partitioned", "by")
-                ? tokens.parseParenthesizedList(TokenStream::readIdentifier)
-                : List.of();
-        List<String> sortColumns = DefinitionParser.parseSortColumns(tokens);
-        tokens.rejectFeature("a storage option", "using", "with", "tablespace");
+        CreateTableParser.Layout layout = CreateTableParser.parseLayout(tokens, name);
         tokens.expectTokens("as");
         Token firstToken = tokens.peekToken();
         Query query = QueryParser.parseQuery(tokens);
         String queryText = tokens.getTextFrom(firstToken);
         return new Statement.CreateMaterializedView(
                 new Statement.CreateTableAs(
-                        name, ifNotExists, columnNames, partitionColumns, sortColumns, query, parseHasData(tokens)),
+                        name,
+                        ifNotExists,
+                        columnNames,
+                        layout.partitionColumns(),
+                        layout.sortColumns(),
+                        query,
+                        parseHasData(tokens)),
                 queryText);
     }
 

@@ -9,6 +9,7 @@ import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.storage.importing.ColumnCoverage;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -30,6 +31,9 @@ public record ExternalDefinition(Map<String, String> properties) {
     public static final String ALLOW_ROUNDING = "allow_rounding";
     public static final String ALL_FILES_CURRENT = "all_files_current";
     public static final String EXCLUDE_COLUMNS = ColumnCoverage.OPTION_NAME;
+
+    public static final List<String> OPTION_NAMES =
+            List.of(REFRESH_INTERVAL, ALLOW_ROUNDING, ALL_FILES_CURRENT, EXCLUDE_COLUMNS);
 
     public ExternalDefinition {
         properties = Map.copyOf(properties);

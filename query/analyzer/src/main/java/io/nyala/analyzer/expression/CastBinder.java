@@ -48,7 +48,11 @@ final class CastBinder {
         }
         Expression value;
         try {
-            value = TypeCoercion.buildExplicitCast(operand, type);
+            value = TypeCoercion.buildExplicitCast(
+                    type.kind().isCharacter()
+                            ? scope.state().getCatalogVectors().formatValue(operand)
+                            : operand,
+                    type);
         } catch (NyalaException exception) {
             throw exception.withPosition(
                     operand.type().kind() == TypeKind.UNKNOWN ? cast.operand().position() : 0);

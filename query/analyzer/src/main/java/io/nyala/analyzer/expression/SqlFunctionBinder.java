@@ -3,15 +3,18 @@ package io.nyala.analyzer.expression;
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.SqlFunction;
 import io.nyala.analyzer.scope.FunctionExpansions;
+import io.nyala.analyzer.scope.FunctionUse;
 import io.nyala.analyzer.scope.Namespace;
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.analyzer.scope.Scope;
+import io.nyala.analyzer.scope.SourceMap;
 import io.nyala.analyzer.scope.TypeResolver;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.CoercionContext;
 import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.Expression;
+import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.object.CatalogObject;
@@ -26,6 +29,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -49,17 +53,39 @@ public final class SqlFunctionBinder {
             expansions.recordCall(call.name(), object.id());
         }
         ExpressionBinder.rejectSetFunctions(scope, arguments, "the arguments of a SQL function");
+        SourceMap sourceMap = scope.findSourceMap();
+        List<FunctionUse> uses = sourceMap == null ? expansions.findRecordedUses() : sourceMap.functions;
+        if (uses != null) {
+            uses.add(describeUse(scope, call, arguments, object));
+        }
+        // ViewPrinter compares this plan with that of the printed text.
+        boolean hasPrintedCasts = uses != null && !uses.getLast().castTypes().isEmpty();
         SqlFunction function = SqlFunction.decodeFunction(object);
         List<Expression> values = new ArrayList<>();
         for (DataType type : function.parameterTypes()) {
+            Expression argument = arguments.get(values.size());
             values.add(ExpressionBinder.shareOperand(
-                    scope, scope.coerceExpression(arguments.get(values.size()), type, CoercionContext.IMPLICIT)));
+                    scope,
+                    scope.coerceExpression(
+                            hasPrintedCasts ? TypeCoercion.buildExplicitCast(argument, type) : argument,
+                            type,
+                            CoercionContext.IMPLICIT)));
         }
         return expansions.expandFunction(function, () -> bindBody(scope, function, values));
     }
 
+    /** Binds the body of function to arbitrary arguments. */
+    public static Expression checkBody(Scope scope, SqlFunction function) {
+        return bindBody(
+                scope,
+                function,
+                function.parameterTypes().stream()
+                        .<Expression>map(type -> scope.allocateColumn("argument", type))
+                        .toList());
+    }
+
     /** The body sees only its parameters. arguments have their types. */
-    public static Expression bindBody(Scope scope, SqlFunction function, List<Expression> arguments) {
+    private static Expression bindBody(Scope scope, SqlFunction function, List<Expression> arguments) {
         List<Field> fields = new ArrayList<>();
         List<SqlExpression> nullTests = new ArrayList<>();
         for (int index = 0; index < arguments.size(); index++) {
@@ -105,8 +131,7 @@ public final class SqlFunctionBinder {
 
     /** A view, policy or function keeps the functions that it called when it was created, so that no later one can capture a call. */
     private static List<CatalogObject> listCandidates(Scope scope, String name) {
-        AnalysisContext context = scope.state().getContext();
-        MetadataSnapshot snapshot = context.snapshot();
+        MetadataSnapshot snapshot = scope.state().getContext().snapshot();
         SqlFunction caller = scope.state().getFunctionExpansions().findCurrent();
         if (caller != null || !scope.views().isEmpty()) {
             Map<String, List<Integer>> idsByName = caller != null
@@ -116,6 +141,34 @@ public final class SqlFunctionBinder {
                     .flatMap(id -> snapshot.getObjects().findObject(id).stream())
                     .toList();
         }
+        return listVisibleFunctions(scope, name);
+    }
+
+    private static FunctionUse describeUse(
+            Scope scope, SqlExpression.FunctionCall call, List<Expression> arguments, CatalogObject object) {
+        SqlFunction function = SqlFunction.decodeFunction(object);
+        String schemaName = scope.state()
+                .getContext()
+                .snapshot()
+                .findSchema(object.parentId())
+                .orElseThrow()
+                .name();
+        int score = computeScore(function.parameterTypes(), arguments);
+        Predicate<String> selectsObject = name -> listVisibleFunctions(scope, name).stream()
+                .filter(other -> computeScore(SqlFunction.decodeFunction(other).parameterTypes(), arguments) >= score)
+                .toList()
+                .equals(List.of(object));
+        return new FunctionUse(
+                call.position(),
+                call.name().contains(".") || selectsObject.test(call.name())
+                        ? ""
+                        : SqlQuoting.quoteIdentifier(schemaName) + ".",
+                selectsObject.test(schemaName + "." + function.name()) ? List.of() : function.parameterTypes());
+    }
+
+    private static List<CatalogObject> listVisibleFunctions(Scope scope, String name) {
+        AnalysisContext context = scope.state().getContext();
+        MetadataSnapshot snapshot = context.snapshot();
         int dotIndex = name.lastIndexOf('.');
         Map<String, CatalogObject> objectsBySignature = new LinkedHashMap<>();
         for (String schemaName : dotIndex < 0 ? context.searchPath() : List.of(name.substring(0, dotIndex))) {

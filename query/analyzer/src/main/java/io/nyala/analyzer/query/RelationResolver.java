@@ -180,6 +180,7 @@ public final class RelationResolver {
         List<Column> columns = new ArrayList<>();
         for (String columnName : table.getColumnNames()) {
             columns.add(scope.allocateColumn(columnName, table.getColumnTypes().get(columns.size())));
+            scope.state().getCatalogVectors().recordColumn(columns.getLast());
         }
         PlanNode scan = context.virtualTables()
                 .planScan(

@@ -20,6 +20,18 @@ public final class FunctionExpansions {
     private final Deque<SqlFunction> stack = new ArrayDeque<>(0);
     private final Map<String, List<Integer>> calledIdsByName = new TreeMap<>();
     private int expansionCount;
+    private @Nullable List<FunctionUse> outerBodyUses;
+
+    /** Returns a list that receives the calls in the body of the next function that is expanded. */
+    public List<FunctionUse> recordUsesOfOuterBody() {
+        outerBodyUses = new ArrayList<>();
+        return outerBodyUses;
+    }
+
+    /** Returns that list while that body is being bound. */
+    public @Nullable List<FunctionUse> findRecordedUses() {
+        return stack.size() == 1 ? outerBodyUses : null;
+    }
 
     /** Returns the function whose body is being bound, if any. */
     public @Nullable SqlFunction findCurrent() {

@@ -59,6 +59,7 @@ public final class SourceMap {
     public final Set<List<Field>> wholeRows = Collections.newSetFromMap(new IdentityHashMap<>());
 
     public final List<RecordUse> records = new ArrayList<>();
+    public final List<FunctionUse> functions = new ArrayList<>();
 
     /** The asterisks that stand for a whole row, as in to_json(t.*). */
     public final List<Star> rowStars = new ArrayList<>();

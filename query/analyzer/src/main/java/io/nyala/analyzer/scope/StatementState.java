@@ -42,6 +42,7 @@ public final class StatementState {
     private final SubqueryAnalyzer subqueryAnalyzer;
     private boolean checksPrivileges = true;
     private boolean checksViewOwners = true;
+    private final CatalogVectors catalogVectors = new CatalogVectors();
     private @Nullable SourceMap sourceMap;
     private boolean needsRowMarkers;
     private @Nullable Integer userId;
@@ -101,6 +102,10 @@ public final class StatementState {
     @Nullable
     SourceMap getSourceMap() {
         return functionExpansions.findCurrent() == null ? sourceMap : null;
+    }
+
+    public CatalogVectors getCatalogVectors() {
+        return catalogVectors;
     }
 
     public FunctionExpansions getFunctionExpansions() {

@@ -53,19 +53,23 @@ public record RollupQuery(String text, List<String> searchPath, ByteString bindi
                 .toBytes();
     }
 
-    /** Throws unless a rollup can store the result of this query. */
-    public RollupDefinition deriveDefinition(MetadataSnapshot snapshot, TableMetadata table) {
-        EvaluationContext context = new EvaluationContext(zone, 0, 0, SessionFunctions.UNAVAILABLE);
-        ColumnAllocator allocator = new ColumnAllocator();
+    public ViewMetadata toView(TableMetadata table) {
         ViewDefinition view = new ViewDefinition(
                 text,
                 List.of(),
                 searchPath,
                 List.of(),
                 Extensions.EMPTY.withValue(Extension.VIEW_RESOLVED_QUERY, bindings));
+        return new ViewMetadata(table.getHeader(), view);
+    }
+
+    /** Throws unless a rollup can store the result of this query. */
+    public RollupDefinition deriveDefinition(MetadataSnapshot snapshot, TableMetadata table) {
+        EvaluationContext context = new EvaluationContext(zone, 0, 0, SessionFunctions.UNAVAILABLE);
+        ColumnAllocator allocator = new ColumnAllocator();
         PlanNode root = new Analyzer(new AnalysisContext(
                         snapshot, searchPath, "", (_, _) -> null, context, Parameters.NONE, allocator))
-                .planUncheckedView(new ViewMetadata(table.getHeader(), view));
+                .planUncheckedView(toView(table));
         if (!Cacheability.isRepeatable(root)) {
             throw new NyalaException(
                             SqlState.INVALID_OBJECT_DEFINITION,

@@ -92,7 +92,28 @@ record CatalogFunctions(CatalogView catalog) {
                 Comments.findRelationComment(catalog.getSnapshot(), (int) oid, ((Long) arguments.getLast()).intValue());
             case "pg_get_userbyid" -> catalog.getRoleName((int) oid);
             case "pg_table_is_visible" ->
-                catalog.findAnyRelation(oid).map(catalog::isVisible).orElse(null);
+                catalog.findAnyRelation(oid)
+                        .map(catalog::isVisible)
+                        .or(() -> CatalogIndex.findIndex(catalog.getSnapshot(), oid)
+                                .map(index ->
+                                        catalog.isVisible(CatalogRelation.of(catalog.getSnapshot(), index.table()))))
+                        .orElse(null);
+            case "pg_get_partkeydef" ->
+                catalog.findAnyRelation(oid)
+                        .map(relation -> relation.formatDumpedSource(catalog))
+                        .orElse(null);
+            case "pg_get_indexdef" ->
+                CatalogIndex.findIndex(catalog.getSnapshot(), oid)
+                        .map(index -> arguments.size() == 1
+                                ? index.formatStatements(catalog)
+                                : index.formatDescription(catalog, (Long) arguments.get(1)))
+                        .orElse(null);
+            case "pg_function_is_visible",
+                    "pg_get_function_result",
+                    "pg_get_function_arguments",
+                    "pg_get_function_identity_arguments",
+                    "pg_get_function_sqlbody",
+                    "pg_get_functiondef" -> CatalogRoutine.invokeFunction(catalog, name, oid);
             case "pg_get_constraintdef" ->
                 catalog.findAnyRelation(oid)
                         .map(ConstraintTables::formatDefinition)

@@ -6,6 +6,7 @@ import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.security.HiddenRows;
+import io.nyala.external.table.ExternalDefinition;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A table, a view or a system table, as the catalog relations list it.
  *
- * @param stored null for a system table
+ * @param stored null for a system table, and for a CatalogIndex
  */
 public record CatalogRelation(
         int oid,
@@ -67,7 +68,27 @@ public record CatalogRelation(
 
     /** Returns the relkind of pg_class. */
     String getKind() {
-        return MaterializedViews.isMaterialized(stored) ? "m" : isTable() ? "r" : "v";
+        return MaterializedViews.isMaterialized(stored) ? "m" : isTable() ? "r" : isIndex() ? "i" : "v";
+    }
+
+    boolean isIndex() {
+        return stored == null && oid >= MetadataSnapshot.FIRST_OBJECT_ID;
+    }
+
+    /**
+     * Returns the source of an external table for a session with an empty search path, as pg_dump has, and otherwise null.
+     * Such a session sees a partitioned table with this key, so that it dumps the policies and grants, but no rows.
+     */
+    @Nullable
+    String formatDumpedSource(CatalogView catalog) {
+        if (!(stored instanceof TableMetadata table)
+                || !table.isExternal()
+                || !catalog.getSearchPath().isEmpty()) {
+            return null;
+        }
+        ExternalDefinition definition = ExternalDefinition.of(table);
+        return "EXTERNAL " + (definition.isEnabled(ExternalDefinition.HAS_DECLARED_COLUMNS) ? "DECLARED" : "INFERRED")
+                + " (" + ExternalClauses.formatClauses(definition).strip() + ")";
     }
 
     /** Also true for a materialized view. */
@@ -121,8 +142,16 @@ public record CatalogRelation(
         if (view == null) {
             return null;
         }
+        return ViewPrinter.formatQuery(
+                createPrintingContext(catalog),
+                relation -> catalog.isVisible(of(catalog.getSnapshot(), relation)),
+                view,
+                namesColumns);
+    }
+
+    static AnalysisContext createPrintingContext(CatalogView catalog) {
         Map<List<String>, Optional<VirtualTable>> virtualTables = new HashMap<>();
-        AnalysisContext context = new AnalysisContext(
+        return new AnalysisContext(
                 catalog.getSnapshot(),
                 catalog.getEffectiveSearchPath(),
                 catalog.getRole().name(),
@@ -138,8 +167,6 @@ public record CatalogRelation(
                         catalog),
                 Parameters.NONE,
                 new ColumnAllocator());
-        return ViewPrinter.formatQuery(
-                context, relation -> catalog.isVisible(of(catalog.getSnapshot(), relation)), view, namesColumns);
     }
 
     Stream<Attribute> streamAttributes() {

@@ -3,7 +3,6 @@ package io.nyala.coordinator.system;
 import io.nyala.common.Futures;
 import io.nyala.coordinator.derived.AutomaticRollups;
 import io.nyala.coordinator.derived.RollupQuery;
-import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.object.CatalogObject;
@@ -55,29 +54,6 @@ final class DerivedDataTables {
                         .addColumns("is_automatic bool", Row::isAutomatic),
                 defineTable("indexes", "index_name", ObjectKind.INDEX)
                         .addColumns("column_name text", Row::getColumnName));
-    }
-
-    /** Definitions are public, as in PostgreSQL. */
-    static SystemTable<?> definePgIndexes() {
-        return SystemTable.ofSmall(
-                        "pg_indexes",
-                        catalog -> streamObjects(
-                                catalog.getSnapshot(), ObjectKind.INDEX, DerivedStatusResponse.getDefaultInstance()))
-                .addLookups(
-                        "schemaname name",
-                        (catalog, row) -> catalog.getSnapshot().getSchemaName(row.table))
-                .addColumns("tablename name", row -> row.table.getName())
-                .addColumns("indexname name", row -> row.object.name())
-                .addNulls("tablespace name")
-                .addLookups(
-                        "indexdef text",
-                        (catalog, row) -> "CREATE INDEX %s ON %s.%s (%s)"
-                                .formatted(
-                                        SqlQuoting.quoteIdentifier(row.object.name()),
-                                        SqlQuoting.quoteIdentifier(
-                                                catalog.getSnapshot().getSchemaName(row.table)),
-                                        SqlQuoting.quoteIdentifier(row.table.getName()),
-                                        SqlQuoting.quoteIdentifier(row.getColumnName())));
     }
 
     private static SystemTable<Row> defineTable(String tableName, String nameColumn, ObjectKind kind) {

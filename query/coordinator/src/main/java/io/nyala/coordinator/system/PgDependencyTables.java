@@ -7,7 +7,7 @@ import io.nyala.metadata.relation.ViewMetadata;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The relations of pg_catalog from which pg_dump and dbt learn what views depend on. A view's rule has the view's OID. */
+/** The relations of pg_catalog from which pg_dump and dbt learn what views and functions depend on. A view's rule has the view's OID. */
 final class PgDependencyTables {
     private static final String NORMAL = "n";
     private static final String INTERNAL = "i";
@@ -53,9 +53,7 @@ final class PgDependencyTables {
                                 "pg_depend",
                                 2,
                                 (catalog, restrictions) -> Stream.concat(
-                                        Stream.of(createMembership(
-                                                "pg_namespace",
-                                                SystemSchema.SYSTEM.toSchema().id())),
+                                        streamOtherDependencies(catalog),
                                         catalog.streamRelations(restrictions, "objid", "")
                                                 .flatMap(relation -> streamDependencies(catalog, relation))))
                         .addColumns("classid oid", dependency -> SystemTables.getCatalogOid(dependency.catalogName()))
@@ -67,6 +65,17 @@ final class PgDependencyTables {
                         .addColumns("refobjid oid", Dependency::referencedId)
                         .addColumns("refobjsubid int4", Dependency::columnId)
                         .addColumns("deptype char", Dependency::type));
+    }
+
+    private static Stream<Dependency> streamOtherDependencies(CatalogView catalog) {
+        return Stream.concat(
+                Stream.of(createMembership(
+                        "pg_namespace", SystemSchema.SYSTEM.toSchema().id())),
+                CatalogRoutine.streamRoutines(catalog)
+                        .flatMap(routine -> routine.function().calledIdsByName().values().stream()
+                                .flatMap(List::stream)
+                                .map(calledId -> new Dependency(
+                                        "pg_proc", (int) routine.oid(), "pg_proc", calledId, 0, NORMAL))));
     }
 
     private static Stream<Dependency> streamDependencies(CatalogView catalog, CatalogRelation relation) {

@@ -19,12 +19,8 @@ final class PgEmptyTables {
         return List.of(
                 ofEmpty("pg_attrdef", "oid adrelid oid, adnum int2, adbin text"),
                 ConstraintTables.defineConstraint(),
-                ofEmpty(
-                        "pg_index",
-                        "indexrelid indrelid oid, indnatts indnkeyatts int2, indkey indoption int2[], "
-                                + "indisunique indnullsnotdistinct indisprimary indisexclusion indimmediate indisclustered bool, "
-                                + "indisvalid indisready indislive indisreplident bool, indcollation indclass oid[], indexprs indpred text"),
-                DerivedDataTables.definePgIndexes(),
+                CatalogIndex.defineIndex(),
+                CatalogIndex.defineIndexesView(),
                 ofEmpty("pg_inherits", "inhrelid inhparent oid, inhseqno int4, inhdetachpending bool"),
                 ofEmpty(
                         "pg_partitioned_table",
@@ -48,9 +44,7 @@ final class PgEmptyTables {
     private static List<SystemTable<?>> defineOtherObjects() {
         return List.of(
                 ofEmpty("pg_aggregate", "aggfnoid aggtransfn aggfinalfn regproc, aggkind char, aggtranstype oid"),
-                ofEmpty(
-                        "pg_language",
-                        "oid lanowner lanplcallfoid laninline lanvalidator oid, lanname name, lanispl lanpltrusted bool, lanacl text[]"),
+                CatalogRoutine.defineLanguages(),
                 ofEmpty("pg_cast", "oid castsource casttarget castfunc oid, castcontext castmethod char"),
                 ofEmpty(
                         "pg_operator",

@@ -8,7 +8,6 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
-import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.metadata.table.Retention;
 import io.nyala.storage.layout.SortOrder;
 import io.nyala.vector.type.DataType;
@@ -36,7 +35,7 @@ final class PgRelationTables {
                 defineClass(),
                 defineAttribute(),
                 defineType(),
-                defineFunctions(),
+                CatalogRoutine.defineFunctions(),
                 defineTablesView(),
                 defineViewsView(),
                 defineTableStatistics("pg_stat_user_tables"),
@@ -58,13 +57,21 @@ final class PgRelationTables {
         return SystemTable.ofRelations(
                         "pg_class",
                         1,
-                        (catalog, restrictions) -> catalog.streamRelations(restrictions, "oid", "relname"))
+                        (catalog, restrictions) -> Stream.concat(
+                                catalog.streamRelations(restrictions, "oid", "relname"),
+                                CatalogIndex.streamRelations(catalog, restrictions)))
                 .addColumns("oid oid", CatalogRelation::oid)
                 .addColumns("relname name", CatalogRelation::name)
                 .addColumns("relnamespace oid", relation -> relation.schema().id())
                 .addColumns("relowner oid", CatalogRelation::ownerId)
-                .addColumns("relkind char", CatalogRelation::getKind)
-                .addColumns("relam oid", relation -> relation.isTable() ? ACCESS_METHOD_OID : 0)
+                .addLookups(
+                        "relkind char",
+                        (catalog, relation) -> relation.formatDumpedSource(catalog) == null ? relation.getKind() : "p")
+                .addColumns(
+                        "relam oid",
+                        relation -> relation.isTable()
+                                ? ACCESS_METHOD_OID
+                                : relation.isIndex() ? CatalogIndex.ACCESS_METHOD_OID : 0)
                 .addColumns("relnatts int2", CatalogRelation::getAttributeCount)
                 .addColumns(
                         "reltuples float4",
@@ -81,7 +88,8 @@ final class PgRelationTables {
                 .addConstants(
                         "reltype reloftype relfilenode reltablespace reltoastrelid relrewrite oid, relallvisible int4, relchecks int2",
                         0)
-                .addConstants("relhasindex relisshared relhasrules relhastriggers relhassubclass bool", false)
+                .addLookups("relhasindex bool", CatalogIndex::hasIndex)
+                .addConstants("relisshared relhasrules relhastriggers relhassubclass bool", false)
                 .addColumns(
                         "relrowsecurity bool",
                         relation -> relation.getRowSecurity().isEnabled())
@@ -102,15 +110,14 @@ final class PgRelationTables {
         if (!(relation.stored() instanceof TableMetadata table)) {
             return null;
         }
-        PrimaryKey key = PrimaryKey.of(table);
         List<String> options = Stream.of(
                         Map.entry("partitioned_by=", table.getPartitionKey()),
                         Map.entry("sort_by=", SortOrder.of(table).findColumns(table.getColumns())),
-                        Map.entry("primary_key=", key.listColumns(table)),
                         Map.entry(
                                 NESTED_TYPES_OPTION,
                                 table.getColumns().stream()
-                                        .filter(PgRelationTables::isListedAsJson)
+                                        .filter(column ->
+                                                isListedAsJson(column) && !MaterializedViews.isMaterialized(table))
                                         .toList()))
                 .filter(option -> !option.getValue().isEmpty())
                 .map(option -> option.getValue().stream()
@@ -118,9 +125,6 @@ final class PgRelationTables {
                                 + (option.getKey().equals(NESTED_TYPES_OPTION) ? " " + column.type() : ""))
                         .collect(Collectors.joining(",", option.getKey(), "")))
                 .collect(Collectors.toCollection(ArrayList::new));
-        if (key.isDefined()) {
-            options.add("primary_key_name=" + SqlQuoting.quoteIdentifier(key.name()));
-        }
         Retention.findFor(table).ifPresent(retention -> options.add("retention=" + retention.text()));
         return options.isEmpty() ? null : options;
     }
@@ -204,32 +208,13 @@ final class PgRelationTables {
                 .addNulls("typdefault typdefaultbin text, typacl text[]");
     }
 
-    /** Lists only the functions that pg_type refers to. */
-    private static SystemTable<String> defineFunctions() {
-        return SystemTable.ofSmall("pg_proc", _ -> CatalogTypes.FUNCTION_NAMES.stream())
-                .addColumns(
-                        "oid oid", name -> CatalogTypes.findFunctionOid(name).orElseThrow())
-                .addColumns("proname name, prosrc text", name -> name)
-                .addConstants(
-                        "pronamespace oid", SystemSchema.PG_CATALOG.toSchema().id())
-                .addConstants("proowner oid", Role.ADMINISTRATOR_ID)
-                .addConstants("prolang provariadic prorettype oid, pronargs pronargdefaults int2", 0)
-                .addConstants("proargtypes oid[]", List.of())
-                .addConstants("prokind char", "f")
-                .addConstants("provolatile char", "i")
-                .addConstants("proparallel char", "s")
-                .addConstants("prosecdef proleakproof proretset bool", false)
-                .addConstants("proisstrict bool", true)
-                .addNulls(
-                        "procost prorows float4, proallargtypes oid[], proargmodes char[], proargnames proconfig proacl text[], proargdefaults probin text");
-    }
-
     private static SystemTable<CatalogRelation> defineTablesView() {
         return defineRelationList(
                         "pg_tables", "tablename", relation -> relation.getKind().equals("r"))
                 .addLookups("tableowner name", (catalog, relation) -> catalog.getRoleName(relation.ownerId()))
                 .addNulls("tablespace name")
-                .addConstants("hasindexes hasrules hastriggers bool", false)
+                .addLookups("hasindexes bool", CatalogIndex::hasIndex)
+                .addConstants("hasrules hastriggers bool", false)
                 .addColumns(
                         "rowsecurity bool",
                         relation -> relation.getRowSecurity().isEnabled());
@@ -240,7 +225,7 @@ final class PgRelationTables {
                         "pg_matviews", "matviewname", relation -> MaterializedViews.isMaterialized(relation.stored()))
                 .addLookups("matviewowner name", (catalog, relation) -> catalog.getRoleName(relation.ownerId()))
                 .addNulls("tablespace name")
-                .addConstants("hasindexes bool", false)
+                .addLookups("hasindexes bool", CatalogIndex::hasIndex)
                 .addColumns("ispopulated bool", relation -> MaterializedViews.isPopulated(relation.stored()))
                 .addLookups("definition text", (catalog, relation) -> relation.formatViewQuery(catalog));
     }

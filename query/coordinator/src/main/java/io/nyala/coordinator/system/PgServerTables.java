@@ -162,11 +162,16 @@ final class PgServerTables {
     }
 
     private static SystemTable<String> defineAccessMethods() {
-        return SystemTable.ofSmall("pg_am", _ -> Stream.of(Setting.DEFAULT_TABLE_ACCESS_METHOD.getDefaultValue()))
-                .addConstants("oid oid", PgRelationTables.ACCESS_METHOD_OID)
+        return SystemTable.ofSmall(
+                        "pg_am", _ -> Stream.of(Setting.DEFAULT_TABLE_ACCESS_METHOD.getDefaultValue(), "btree"))
+                .addColumns(
+                        "oid oid",
+                        name -> name.equals("btree")
+                                ? CatalogIndex.ACCESS_METHOD_OID
+                                : PgRelationTables.ACCESS_METHOD_OID)
                 .addColumns("amname name", name -> name)
                 .addConstants("amhandler regproc", 0)
-                .addConstants("amtype char", "t");
+                .addColumns("amtype char", name -> name.equals("btree") ? "i" : "t");
     }
 
     private static SystemTable<String> defineCollations() {

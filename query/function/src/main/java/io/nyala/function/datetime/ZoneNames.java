@@ -59,6 +59,18 @@ public final class ZoneNames {
         return zone instanceof ZoneOffset offset ? ZoneId.ofOffset(UNNAMED_PREFIX, offset) : zone;
     }
 
+    /** Returns a name for which parseZone returns zone. The sign of an offset is the opposite of that in Java's ids. */
+    public static String formatZone(ZoneId zone) {
+        if (!(zone.normalized() instanceof ZoneOffset offset) || Regions.IDS_BY_NAME.containsValue(zone.getId())) {
+            return zone.getId();
+        }
+        int seconds = offset.getTotalSeconds();
+        return (zone instanceof ZoneOffset
+                        ? "<" + TimeZone.formatOffset(seconds) + ">"
+                        : zone.getId().split("[+-]", -1)[0])
+                + TimeZone.formatOffset(-seconds);
+    }
+
     /** Parses the zone in AT TIME ZONE or in a timestamp, where an abbreviation takes precedence. */
     public static TimeZone parseZoneArgument(String name) {
         return checkFound(findZone(name.toLowerCase(Locale.ROOT)), name);

@@ -109,7 +109,7 @@ public enum FunctionFamily {
             has_any_column_privilege has_schema_privilege has_database_privilege has_column_privilege pg_has_role \
             row_security_active \
             pg_get_expr pg_get_constraintdef pg_get_ruledef pg_get_triggerdef pg_get_indexdef pg_get_serial_sequence \
-            pg_get_function_result pg_get_function_arguments pg_get_function_identity_arguments pg_get_functiondef \
+            pg_get_function_result pg_get_function_arguments pg_get_function_identity_arguments pg_get_functiondef pg_get_function_sqlbody \
             pg_get_statisticsobjdef pg_get_statisticsobjdef_columns pg_get_partkeydef pg_tablespace_location \
             obj_description shobj_description col_description pg_function_is_visible pg_collation_is_visible \
             pg_relation_is_publishable pg_indexes_size pg_is_in_recovery pg_advisory_unlock_all \

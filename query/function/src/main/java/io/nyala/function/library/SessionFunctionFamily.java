@@ -122,9 +122,16 @@ final class SessionFunctionFamily {
         declareDelegate("acldefault(char, oid) text[]", "The privileges on a new object of a kind and an owner.");
         declareDelegate("pg_get_userbyid(oid) name", "The name of a role.");
         declareDelegate(
-                "pg_table_is_visible pg_type_is_visible(oid) bool",
+                "pg_table_is_visible pg_type_is_visible pg_function_is_visible(oid) bool",
                 "Whether the search path finds the object by its name alone.");
         declareDelegate("pg_get_viewdef(N, bool?) text for oid text", "The query of a view.");
+        declareDelegate(
+                "pg_get_indexdef(oid, int4?, bool?) text",
+                "The definition of an index or a rollup, or its column with a number.");
+        declareDelegate(
+                "pg_get_function_result pg_get_function_arguments pg_get_function_identity_arguments pg_get_function_sqlbody pg_get_functiondef(oid) text",
+                "A part or all of the definition of a SQL function.");
+        declareDelegate("pg_get_partkeydef(oid) text", "For pg_dump, the source of an external table.");
         declareDelegate(
                 "pg_table_size pg_relation_size pg_total_relation_size(regclass) int8",
                 "The bytes of one replica of a table's files.");
@@ -166,19 +173,14 @@ final class SessionFunctionFamily {
                 .evaluateRows(row -> row.getString(0));
         declareDelegate("pg_get_constraintdef(oid, bool?) text", "The definition of a primary key.");
         declareConstant("pg_get_ruledef pg_get_triggerdef(oid, bool?) text", absentObject, null);
-        declareConstant("pg_get_indexdef(oid, int4?, bool?) text", absentObject, null);
         declareConstant("pg_get_serial_sequence(text, text) text", absentObject, null);
         declareConstant(
-                "pg_get_function_result pg_get_function_arguments pg_get_function_identity_arguments pg_get_functiondef(oid) text",
-                absentObject,
-                null);
-        declareConstant(
-                "pg_get_statisticsobjdef pg_get_statisticsobjdef_columns pg_get_partkeydef pg_tablespace_location(oid) text",
+                "pg_get_statisticsobjdef pg_get_statisticsobjdef_columns pg_tablespace_location(oid) text",
                 absentObject,
                 null);
 
         declareConstant(
-                "pg_function_is_visible pg_collation_is_visible pg_operator_is_visible pg_opclass_is_visible pg_opfamily_is_visible "
+                "pg_collation_is_visible pg_operator_is_visible pg_opclass_is_visible pg_opfamily_is_visible "
                         + "pg_conversion_is_visible pg_statistics_obj_is_visible pg_ts_config_is_visible(oid) bool",
                 "True: all such objects are in pg_catalog.",
                 true);
@@ -195,7 +197,7 @@ final class SessionFunctionFamily {
                         true,
                         _ -> Collections.emptyIterator()));
         declareConstant("pg_relation_is_publishable(regclass) bool", "False: there is no logical replication.", false);
-        declareConstant("pg_indexes_size(regclass) int8", "0: tables have no indexes.", 0L);
+        declareConstant("pg_indexes_size(regclass) int8", "0. system.indexes has the sizes of indexes.", 0L);
         declareConstant("pg_advisory_unlock_all() text", "An empty text: there are no advisory locks.", "");
         declareConstant("pg_is_in_recovery() bool", "False: every worker accepts writes.", false);
 

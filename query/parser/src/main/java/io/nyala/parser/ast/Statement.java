@@ -21,6 +21,9 @@ public sealed interface Statement {
                 String bodyText)
                 implements Routine {}
 
+        record SetFunctionOwner(
+                QualifiedName name, @Nullable List<Parameter> parameters, String roleName) implements Routine {}
+
         record DropFunction(QualifiedName name, @Nullable List<Parameter> parameters, boolean ifExists)
                 implements Routine {}
     }
@@ -31,6 +34,7 @@ public sealed interface Statement {
     sealed interface External extends Statement {
         /**
          * @param columns empty if the statement lists none
+         * @param hasInferredColumns whether the source determines the columns. In a dump, columns then has the initial ones
          * @param partitionColumns null without PARTITIONED BY
          * @param source the format, and the location or else the catalog, namespace and table, by these words
          */
@@ -38,6 +42,7 @@ public sealed interface Statement {
                 QualifiedName name,
                 boolean ifNotExists,
                 List<ColumnDefinition> columns,
+                boolean hasInferredColumns,
                 @Nullable List<String> partitionColumns,
                 Map<String, String> source,
                 Map<String, String> options)

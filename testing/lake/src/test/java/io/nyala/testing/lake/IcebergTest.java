@@ -251,6 +251,15 @@ class IcebergTest extends LakeTestBase {
     }
 
     @Test
+    void dumpedDefinitionKeepsTheOrderOfItsColumns() throws Exception {
+        appendRow(createTable("t", SCHEMA, BY_REGION, 2), 1, "a", "north");
+        execute(
+                "CREATE TABLE t (code text, id int, gone int) PARTITION BY EXTERNAL INFERRED (STORED AS ICEBERG CATALOG rest NAMESPACE '%s' TABLE 't')"
+                        .formatted(schemaName));
+        assertThat(queryRows("TABLE t")).containsExactly("a|1|north");
+    }
+
+    @Test
     void metadataFileIsOneVersionAndAHintIsFollowed() throws Exception {
         Table table = createTable("t", SCHEMA, BY_REGION, 2);
         String create = "CREATE EXTERNAL TABLE %s STORED AS ICEBERG LOCATION 'file://%s'";

@@ -25,6 +25,7 @@ import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement.Routine;
 import io.nyala.parser.ast.TypeName;
 import io.nyala.vector.type.DataType;
@@ -35,17 +36,25 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** CREATE [OR REPLACE] FUNCTION and DROP FUNCTION. */
+/** CREATE [OR REPLACE] FUNCTION, ALTER FUNCTION and DROP FUNCTION. */
 public record FunctionCommand(Routine statement) implements Command {
     @Override
     public CommandResult execute(StatementContext context) {
-        String tag = statement instanceof Routine.CreateFunction ? "CREATE FUNCTION" : "DROP FUNCTION";
+        String tag = switch (statement) {
+            case Routine.CreateFunction _ -> "CREATE FUNCTION";
+            case Routine.SetFunctionOwner _ -> "ALTER FUNCTION";
+            case Routine.DropFunction _ -> "DROP FUNCTION";
+        };
         context.checkWritable(tag);
         context.getScope().getSnapshot().checkFeature(Feature.CATALOG_OBJECTS, tag);
         switch (statement) {
             case Routine.CreateFunction create -> createFunction(context, create);
-            case Routine.DropFunction drop -> dropFunction(context, drop);
+            case Routine.SetFunctionOwner alter -> setOwner(context, alter);
+            case Routine.DropFunction drop ->
+                findOwnFunction(context, drop.name(), drop.parameters(), drop.ifExists())
+                        .ifPresent(function -> dropFunction(context, function));
         }
         return CommandResult.ofTag(tag);
     }
@@ -118,15 +127,18 @@ public record FunctionCommand(Routine statement) implements Command {
                 function.encodeFunction())));
     }
 
-    private static void dropFunction(StatementContext context, Routine.DropFunction drop) {
+    private static Optional<CatalogObject> findOwnFunction(
+            StatementContext context,
+            QualifiedName fullName,
+            @Nullable List<Routine.Parameter> parameters,
+            boolean ifExists) {
         CatalogView catalog = context.getScope().catalog();
         MetadataSnapshot snapshot = catalog.getSnapshot();
-        String name = drop.name().getName();
-        String signature =
-                drop.parameters() == null ? null : SqlFunction.formatSignature(name, resolveTypes(drop.parameters()));
-        List<Schema> schemas = drop.name().getQualifier() == null
+        String name = fullName.getName();
+        String signature = parameters == null ? null : SqlFunction.formatSignature(name, resolveTypes(parameters));
+        List<Schema> schemas = fullName.getQualifier() == null
                 ? catalog.getSearchedSchemas()
-                : catalog.findSchema(drop.name().getQualifier()).stream().toList();
+                : catalog.findSchema(fullName.getQualifier()).stream().toList();
         List<CatalogObject> matches = schemas.stream()
                 .flatMap(schema -> SqlFunction.listOverloads(snapshot, schema.id(), name).stream())
                 .filter(object -> signature == null || object.name().equals(signature))
@@ -137,20 +149,39 @@ public record FunctionCommand(Routine statement) implements Command {
                     "function " + Objects.requireNonNullElse(signature, name) + " does not exist");
             Definitions.skipOrThrow(
                     context,
-                    drop.ifExists(),
+                    ifExists,
                     error,
                     schemas.stream()
                             .map(schema -> DefinitionKey.ofChildObjects(ObjectKind.FUNCTION, schema.id()))
                             .toList(),
                     false);
-            return;
+            return Optional.empty();
         } else if (signature == null && matches.size() > 1) {
             throw new NyalaException(SqlState.AMBIGUOUS_FUNCTION, "function name \"" + name + "\" is not unique")
                     .withHint("List the types of its parameters.");
         }
         CatalogObject function = matches.getFirst();
         checkOwner(catalog, function);
-        Optional<String> caller = findCaller(snapshot, function.id());
+        return Optional.of(function);
+    }
+
+    private static void setOwner(StatementContext context, Routine.SetFunctionOwner alter) {
+        CatalogObject function = findOwnFunction(context, alter.name(), alter.parameters(), false)
+                .orElseThrow();
+        int ownerId =
+                context.getScope().catalog().getAssumableRole(alter.roleName()).id();
+        context.addChange(new Change.ReplaceObject(new CatalogObject(
+                function.id(),
+                function.kind(),
+                function.parentId(),
+                function.name(),
+                ownerId,
+                function.columnIds(),
+                function.definition())));
+    }
+
+    private static void dropFunction(StatementContext context, CatalogObject function) {
+        Optional<String> caller = findCaller(context.getScope().getSnapshot(), function.id());
         if (caller.isPresent()) {
             throw new NyalaException(
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,

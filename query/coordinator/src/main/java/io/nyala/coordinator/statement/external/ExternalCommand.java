@@ -68,11 +68,15 @@ public record ExternalCommand(Statement.External statement) implements Command {
                 .toList();
         ExternalDefinition definition = new ExternalDefinition(ExternalOptions.parseOptions(create.options()))
                 .withProperties(create.source())
-                .withProperties(Map.of(ExternalDefinition.HAS_DECLARED_COLUMNS, Boolean.toString(!columns.isEmpty())));
+                .withProperties(Map.of(
+                        ExternalDefinition.HAS_DECLARED_COLUMNS, Boolean.toString(!create.hasInferredColumns())));
         checkSupported(!context.getScope().catalog().isTemporaryTarget(create.name()), "a temporary external table");
         checkSupported(columns.stream().noneMatch(Column::notNull), "a constraint on an external table");
         checkSupported(
-                !definition.isIceberg() || (columns.isEmpty() && create.partitionColumns() == null),
+                !definition.isIceberg()
+                        || (create.hasInferredColumns()
+                                && (create.partitionColumns() == null
+                                        || create.partitionColumns().isEmpty())),
                 "a column list or PARTITIONED BY for an Iceberg table");
         if (!Definitions.skipExisting(context, create.name(), create.ifNotExists())) {
             try (TableRefresher refresher = new TableRefresher(context, definition)) {

@@ -57,14 +57,16 @@ final class TableRefresher implements AutoCloseable {
     }
 
     /**
-     * @param declaredColumns empty if the source determines the columns
+     * @param declaredColumns empty if the source determines the columns. Those of a dump may be only the initial ones
      * @param declaredKey null if the source determines the partition key
      */
     void createTable(QualifiedName name, List<Column> declaredColumns, @Nullable List<String> declaredKey) {
         TableSource source = runCancellable(() -> openSource(false));
-        TableSource.Shape shape = runCancellable(() -> source instanceof ParquetTree tree && !declaredColumns.isEmpty()
-                ? new TableSource.Shape(declaredColumns, tree.findPartitionKey(declaredColumns))
-                : source.describeShape(null));
+        TableSource.Shape shape = runCancellable(() -> declaredColumns.isEmpty()
+                ? source.describeShape(null)
+                : new TableSource.Shape(
+                        declaredColumns,
+                        source instanceof ParquetTree tree ? tree.findPartitionKey(declaredColumns) : List.of()));
         int tableId = Definitions.createTable(
                         context,
                         name,
@@ -74,18 +76,25 @@ final class TableRefresher implements AutoCloseable {
                 .getId();
         context.addChange(
                 new Change.SetExtension(tableId, Extension.TABLE_EXTERNAL_DEFINITION, definition.encodeDefinition()));
+        if (!declaredColumns.isEmpty()) {
+            refreshColumns(context.getScope().getSnapshot().findTable(tableId).orElseThrow(), source);
+        }
         refreshFiles(tableId, source, true);
     }
 
     /** Returns whether it has added any change. */
     boolean refreshTable(TableMetadata table, boolean isFull) {
         TableSource source = runCancellable(() -> openSource(isFull));
+        return refreshFiles(table.getId(), source, refreshColumns(table, source));
+    }
+
+    private boolean refreshColumns(TableMetadata table, TableSource source) {
         List<Change> changes = ColumnChanges.listChanges(
                 table, runCancellable(() -> source.describeShape(table)).columns());
         if (!changes.isEmpty()) {
             context.addRefreshChanges(changes);
         }
-        return refreshFiles(table.getId(), source, !changes.isEmpty());
+        return !changes.isEmpty();
     }
 
     List<String> listNamespaceTables() {

@@ -4,9 +4,9 @@ import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
-import io.nyala.coordinator.statement.external.ExternalOptions;
 import io.nyala.coordinator.system.CatalogRelation;
 import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.system.ExternalClauses;
 import io.nyala.external.table.ExternalDefinition;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.column.Column;
@@ -63,7 +63,7 @@ public record ShowCreateCommand(Statement.ShowCreate show) implements Command {
         return "CREATE EXTERNAL TABLE " + name
                 + (definition.isEnabled(ExternalDefinition.HAS_DECLARED_COLUMNS) ? formatColumns(table) : "")
                 + (definition.isIceberg() ? "" : " PARTITIONED BY " + formatNames(table.getPartitionKey()))
-                + ExternalOptions.formatClauses(definition);
+                + ExternalClauses.formatClauses(definition);
     }
 
     private static String formatColumns(TableMetadata table) {

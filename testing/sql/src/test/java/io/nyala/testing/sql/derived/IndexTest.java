@@ -122,7 +122,7 @@ class IndexTest extends DerivedDataTestBase {
         assertThat(execute("SELECT index_name FROM system.indexes ORDER BY 1"))
                 .isEqualTo("[[by_id], [facts_code_idx], [facts_code_idx1]]");
         assertThat(execute("SELECT indexdef FROM pg_indexes WHERE indexname = 'by_id'"))
-                .isEqualTo("[[CREATE INDEX by_id ON %s.facts (id)]]", schemaName);
+                .isEqualTo("[[CREATE INDEX by_id ON %s.facts USING btree (id)]]", schemaName);
         assertFails("CREATE UNIQUE INDEX ON facts (id)", "0A000", "unique");
         execute("DROP INDEX by_id, %s.facts_code_idx; DROP INDEX IF EXISTS by_id".formatted(schemaName));
         assertFails("DROP INDEX by_id", "42704", "does not exist");

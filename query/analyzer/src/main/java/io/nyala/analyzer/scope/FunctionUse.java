@@ -1,0 +1,40 @@
+package io.nyala.analyzer.scope;
+
+import io.nyala.parser.SourceToken;
+import io.nyala.vector.type.DataType;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A call of a SQL function in a stored text, and what the text needs in order to name the same function today.
+ *
+ * @param qualifier the schema and a dot, or the empty string if the name suffices
+ * @param castTypes the types of the parameters if a later overload would take the call, and otherwise empty
+ */
+public record FunctionUse(int position, String qualifier, List<DataType> castTypes) {
+    /** Returns the new text of tokens, which are those of text, by their index. */
+    public Map<Integer, String> listReplacements(String text, List<SourceToken> tokens) {
+        Map<Integer, String> replacements = new HashMap<>();
+        int index = tokens.stream().map(SourceToken::position).toList().indexOf(position);
+        replacements.put(
+                index,
+                qualifier
+                        + text.substring(
+                                tokens.get(index).startIndex(),
+                                tokens.get(index).endIndex()));
+        int depth = 0;
+        for (Iterator<DataType> types = castTypes.iterator(); types.hasNext(); index++) {
+            String syntax = tokens.get(index).syntax();
+            if (depth == 0 && syntax.equals("(")) {
+                replacements.put(index, "(CAST(");
+            } else if (depth == 1 && syntax.matches("[,)]")) {
+                replacements.put(
+                        index, " AS " + types.next().formatDeclaration() + (types.hasNext() ? "), CAST(" : "))"));
+            }
+            depth += syntax.matches("[(\\[]") ? 1 : syntax.matches("[)\\]]") ? -1 : 0;
+        }
+        return replacements;
+    }
+}
