@@ -133,6 +133,7 @@ public final class RunReport {
         if (run.breakdowns().isEmpty()) {
             return;
         }
+        printProcessorTimes(output);
         output.println("medians: " + String.join(" ", QueryBreakdown.COLUMN_NAMES));
         groupQueries(measured, query -> query.queryClass().name().toLowerCase(Locale.ROOT))
                 .forEach((name, queries) -> printBreakdownRow(output, name, queries));
@@ -153,6 +154,16 @@ public final class RunReport {
                         .mapToDouble(breakdown -> breakdown.getValue("last_instance_start_ms"))
                         .sorted()
                         .toArray());
+    }
+
+    private void printProcessorTimes(PrintStream output) {
+        output.print("mean cpu_ms:");
+        groupQueries(measured, QueryOutcome::templateName)
+                .forEach((name, queries) -> findBreakdowns(queries)
+                        .mapToDouble(breakdown -> breakdown.getValue("cpu_ms"))
+                        .average()
+                        .ifPresent(millis -> output.printf(" %s=%.2f", name, millis)));
+        output.println();
     }
 
     private void printBreakdownRow(PrintStream output, String name, List<QueryOutcome> queries) {
