@@ -14,16 +14,20 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Runs plans over one local file as background queries of this worker, each on one thread at a time. */
+/** Runs plans over single files as background queries of this worker, each on one thread at a time. */
 public record LocalFileQuery(ExecutionEngine engine) implements EntryBuilder.FileQuery {
     private static final QueryShare SHARE = new QueryShare(ShareOwner.SYSTEM, true, 0, Long.MAX_VALUE, Long.MAX_VALUE);
 
     @Override
-    public void runPlan(PlanNode root, ScanSplit split, ZoneId zone, Predicate<Batch> consumer) {
+    public void runPlan(PlanNode root, List<ScanSplit> splits, ZoneId zone, Predicate<Batch> consumer) {
         FragmentAssignment assignment = new FragmentAssignment(
                 new Fragment(0, root, Fragment.Placement.COORDINATOR, Fragment.Output.RESULT, List.of(), 0, 0),
-                Map.of(0, List.of(split)),
+                IntStream.range(0, splits.size())
+                        .boxed()
+                        .collect(Collectors.toMap(scanId -> scanId, scanId -> List.of(splits.get(scanId)))),
                 Map.of(),
                 new LocalResultSink(consumer),
                 1,

@@ -40,6 +40,7 @@ public enum OptionalRule {
     SAMPLE_JOINS,
     REVISE_JOINS,
     SPREAD_FREQUENT_KEYS,
+    USE_JOIN_ROLLUPS,
     /** If disabled, the rules that depend on estimates apply wherever they are valid, so small test data reaches them. */
     CHECK_BENEFITS
 }

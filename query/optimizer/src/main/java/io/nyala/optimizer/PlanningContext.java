@@ -3,6 +3,7 @@ package io.nyala.optimizer;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.plan.ColumnAllocator;
+import java.util.EnumSet;
 import java.util.Set;
 
 /**
@@ -43,6 +44,13 @@ public record PlanningContext(
     public PlanningContext withAllocator(ColumnAllocator allocator) {
         return new PlanningContext(
                 snapshot, evaluationContext, allocator, workerCount, nodeMemoryBytes, disabledRules, derivedData);
+    }
+
+    public PlanningContext withoutRule(OptionalRule rule) {
+        Set<OptionalRule> rules = EnumSet.of(rule);
+        rules.addAll(disabledRules);
+        return new PlanningContext(
+                snapshot, evaluationContext, columnAllocator, workerCount, nodeMemoryBytes, rules, derivedData);
     }
 
     /** Whether to apply a valid rewrite for which the estimates say isBeneficial. */

@@ -102,7 +102,8 @@ final class PlanReader extends ExpressionReader {
                                 input.readBytes(),
                                 readList(input::readUInt32),
                                 input.readUInt32(),
-                                input.readBool())
+                                input.readBool(),
+                                null)
                         : null);
     }
 

@@ -2,6 +2,7 @@ package io.nyala.plan;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a TableScan emit one row per group of a rollup and file, in place of the rows of that group. A group may be divided
@@ -10,7 +11,13 @@ import java.util.List;
  * @param definition an encoded RollupDefinition
  * @param tableColumnIds the columns that definition reads
  * @param reductionLog2 the binary logarithm of the estimated number of table rows per group
- * @param isBuiltOnDemand whether only files that have been read before are covered
+ * @param isBuiltOnDemand whether the scan aggregates the files that have not been read before
+ * @param joined the query's scan of the second table, which selects the partners of each JoinedFile. It is not encoded
  */
 public record RollupReference(
-        String name, ByteString definition, List<Integer> tableColumnIds, int reductionLog2, boolean isBuiltOnDemand) {}
+        String name,
+        ByteString definition,
+        List<Integer> tableColumnIds,
+        int reductionLog2,
+        boolean isBuiltOnDemand,
+        @Nullable JoinedScan joined) {}

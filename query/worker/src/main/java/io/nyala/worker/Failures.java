@@ -5,6 +5,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.memory.MemoryContentionException;
 import io.nyala.execution.pipeline.RowLimitException;
+import io.nyala.execution.rollup.MissingEntryException;
 import io.nyala.rpc.ConnectionClosedException;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.worker.proto.Failure;
@@ -46,6 +47,7 @@ public final class Failures {
                 .setSqlState(cause.getSqlState().getCode())
                 .setMessage(cause.getMessage())
                 .setIsMemoryContention(isMemoryContention(cause))
+                .setIsMissingEntry(cause instanceof MissingEntryException)
                 .setAfterSilence(isCausedBySilence(cause))
                 .setHint(Objects.requireNonNullElse(cause.getHint(), ""))
                 .build();
@@ -65,6 +67,9 @@ public final class Failures {
     public static NyalaException createException(Failure failure) {
         if (failure.hasRowLimitIndex()) {
             return new RowLimitException(failure.getRowLimitIndex());
+        }
+        if (failure.getIsMissingEntry()) {
+            return new MissingEntryException();
         }
         if (failure.getIsMemoryContention()) {
             return new MemoryContentionException(failure.getMessage());

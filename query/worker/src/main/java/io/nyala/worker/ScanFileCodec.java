@@ -5,8 +5,10 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.DeletionVector;
+import io.nyala.metadata.file.JoinedFile;
 import io.nyala.metadata.file.ScanFile;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The encoding of ScanSpec.tagged_files: for each file, the tag of its variant and then its fields. Tags are never reused. */
@@ -15,6 +17,9 @@ public final class ScanFileCodec {
     private static final int EXTERNAL_FILE_TAG = 8;
     /** Precedes the tag of a DataFile that has a deletion vector. */
     private static final int DELETION_VECTOR_TAG = 16;
+
+    /** Precedes the partners of a JoinedFile, which its DataFile follows. */
+    private static final int JOINED_FILE_TAG = 24;
 
     private ScanFileCodec() {}
 
@@ -27,6 +32,14 @@ public final class ScanFileCodec {
     }
 
     private static void writeFile(CodedOutputStream output, ScanFile file) throws IOException {
+        if (file instanceof JoinedFile joined) {
+            output.writeUInt32NoTag(JOINED_FILE_TAG);
+            output.writeUInt32NoTag(joined.partners().size());
+            for (JoinedFile.Partner partner : joined.partners()) {
+                output.writeFixed64NoTag(partner.fileId());
+                output.writeFixed64NoTag(partner.fingerprint());
+            }
+        }
         DeletionVector vector = file.deletionVector();
         if (vector != null) {
             output.writeUInt32NoTag(DELETION_VECTOR_TAG);
@@ -38,15 +51,12 @@ public final class ScanFileCodec {
             output.writeUInt32NoTag(vector.file().replicaSetId());
             output.writeUInt32NoTag(vector.offset());
         }
-        switch (file) {
-            case DataFile dataFile -> {
-                output.writeUInt32NoTag(dataFile.isExternal() ? EXTERNAL_FILE_TAG : DATA_FILE_TAG);
-                if (dataFile.isExternal()) {
-                    output.writeBytesNoTag(dataFile.externalSource());
-                }
-                FileListCodec.writeDataFile(output, dataFile);
-            }
+        DataFile dataFile = file.getDataFile();
+        output.writeUInt32NoTag(dataFile.isExternal() ? EXTERNAL_FILE_TAG : DATA_FILE_TAG);
+        if (dataFile.isExternal()) {
+            output.writeBytesNoTag(dataFile.externalSource());
         }
+        FileListCodec.writeDataFile(output, dataFile);
     }
 
     private static ScanFile readFile(CodedInputStream input) throws IOException {
@@ -63,6 +73,13 @@ public final class ScanFileCodec {
                         input.readUInt32());
                 DataFile file = (DataFile) readFile(input);
                 yield file.withDeletionVector(file.fileId(), vector);
+            }
+            case JOINED_FILE_TAG -> {
+                List<JoinedFile.Partner> partners = new ArrayList<>();
+                for (int count = input.readUInt32(); count > 0; count--) {
+                    partners.add(new JoinedFile.Partner(input.readFixed64(), input.readFixed64()));
+                }
+                yield new JoinedFile(readFile(input).getDataFile(), partners);
             }
             default -> throw new IOException("unknown scan file tag " + tag);
         };

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Code that depends on where or how they are stored switches over the variants without a default, so the compiler lists
  * what a new variant must define: its encoding, cache key, holders and input.
  */
-public sealed interface ScanFile permits DataFile {
+public sealed interface ScanFile permits DataFile, JoinedFile {
     /** Identifies the rows within a snapshot. */
     long fileId();
 
@@ -35,4 +35,12 @@ public sealed interface ScanFile permits DataFile {
 
     /** Returns the number of rows that a scan without a filter returns. Results and row estimates refer to these. */
     long getLiveRowCount();
+
+    /** Returns the entry of the file in its table. */
+    default DataFile getDataFile() {
+        return switch (this) {
+            case DataFile data -> data;
+            case JoinedFile joined -> joined.file();
+        };
+    }
 }

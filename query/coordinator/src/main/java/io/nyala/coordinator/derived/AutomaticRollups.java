@@ -6,12 +6,14 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
-import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.Rollup;
 import io.nyala.plan.ExpressionPrinter;
+import io.nyala.plan.JoinedScan;
+import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.rollup.RollupDefinition;
 import io.nyala.runtime.cache.Cacheability;
@@ -41,12 +43,13 @@ public final class AutomaticRollups {
     }
 
     /** Describes the definition in the notation of EXPLAIN. Returns null if it is not valid. */
-    public static @Nullable String formatDefinition(CatalogObject object, TableMetadata table) {
-        RollupDefinition definition = findDefinition(object.definition(), table);
+    public static @Nullable String formatDefinition(CatalogObject object, MetadataSnapshot snapshot) {
+        RollupDefinition definition = findDefinition(object.definition(), snapshot);
         if (definition == null) {
             return null;
         }
-        Map<Column, Column> namedColumns = findNamedColumns(definition, table);
+        Map<Column, Column> namedColumns = new HashMap<>();
+        definition.listScans().forEach(scan -> namedColumns.putAll(findNamedColumns(scan, snapshot)));
         Function<List<Expression>, String> formatter = expressions -> expressions.stream()
                 .map(expression ->
                         ExpressionPrinter.formatExpression(Expressions.replaceColumns(expression, namedColumns)))
@@ -60,11 +63,22 @@ public final class AutomaticRollups {
                                 formatter.apply(measure.arguments()),
                                 whereFormatter.apply(measure.filter())))
                 .toList();
-        return "%s by [%s]%s"
+        JoinedScan joined = definition.joined();
+        return "%s by [%s]%s%s"
                 .formatted(
                         calls,
                         formatter.apply(definition.keys()),
-                        whereFormatter.apply(definition.source().filter()));
+                        whereFormatter.apply(definition.source().filter()),
+                        joined == null
+                                ? ""
+                                : " joined with %s%s"
+                                        .formatted(
+                                                snapshot.findTable((int)
+                                                                joined.scan().tableId())
+                                                        .orElseThrow()
+                                                        .getName(),
+                                                whereFormatter.apply(
+                                                        joined.scan().filter())));
     }
 
     static ByteString encodeDefinition(Rollup rollup) {
@@ -72,23 +86,28 @@ public final class AutomaticRollups {
     }
 
     /** Returns null unless the definition is valid. */
-    static @Nullable RollupDefinition findDefinition(ByteString bytes, TableMetadata table) {
+    static @Nullable RollupDefinition findDefinition(ByteString bytes, MetadataSnapshot snapshot) {
         if (!bytes.startsWith(RELEASE_PREFIX)) {
             return null;
         }
         ByteString encodedDefinition = bytes.substring(RELEASE_PREFIX.size());
         RollupDefinition definition = RollupDefinition.decodeDefinition(encodedDefinition);
-        return findNamedColumns(definition, table).size()
-                                == definition.source().columns().size()
+        return definition.listScans().stream().allMatch(scan -> hasColumns(scan, snapshot))
                         && definition.listExpressions().stream().noneMatch(Cacheability::hasHiddenInput)
                 ? definition
                 : null;
     }
 
-    private static Map<Column, Column> findNamedColumns(RollupDefinition definition, TableMetadata table) {
+    /** Whether the columns of a definition's scan exist with their types. */
+    static boolean hasColumns(PlanNode.TableScan scan, MetadataSnapshot snapshot) {
+        return findNamedColumns(scan, snapshot).size() == scan.columns().size();
+    }
+
+    private static Map<Column, Column> findNamedColumns(PlanNode.TableScan scan, MetadataSnapshot snapshot) {
         Map<Column, Column> namedColumns = new HashMap<>();
-        for (ScanColumn source : definition.source().columns()) {
-            table.getColumns().stream()
+        for (ScanColumn source : scan.columns()) {
+            snapshot.findTable((int) scan.tableId()).stream()
+                    .flatMap(table -> table.getColumns().stream())
                     .filter(column -> column.id() == source.tableColumnId()
                             && column.type().equals(source.column().type()))
                     .forEach(column ->

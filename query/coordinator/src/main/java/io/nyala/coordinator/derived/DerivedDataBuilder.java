@@ -10,6 +10,7 @@ import io.nyala.execution.index.IndexLayout;
 import io.nyala.execution.rollup.RollupBuilder;
 import io.nyala.execution.rollup.RollupLayout;
 import io.nyala.execution.scan.ScanSplit;
+import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.object.CatalogObject;
@@ -25,7 +26,9 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -184,7 +187,7 @@ final class DerivedDataBuilder implements AutoCloseable {
             maintainer = createMaintainer(builder, table);
             maintainersByDigest.put(builder.getDigest(), maintainer);
         }
-        maintainer.updateEntries(table, listLocalSetIds(snapshot));
+        maintainer.updateEntries(snapshot, table, listLocalSetIds(snapshot));
         return maintainer.getStatus();
     }
 
@@ -193,7 +196,12 @@ final class DerivedDataBuilder implements AutoCloseable {
         DerivedSet set = store.openSet(builder.getDigest());
         boolean isAutomatic = builder instanceof RollupBuilder(RollupLayout layout)
                 && layout.definition().isAutomatic();
-        SourceList sources = isAutomatic || table.isExternal() ? new RequestedSources(set) : new LocalSources(builder);
+        PairLister pairs = builder instanceof RollupBuilder(RollupLayout layout)
+                        && layout.definition().joined() != null
+                ? new PairLister(layout)
+                : null;
+        SourceList sources =
+                isAutomatic || table.isExternal() ? new RequestedSources(set, pairs) : new LocalSources(builder, pairs);
         if (sources instanceof RequestedSources requests) {
             set.setRequestListener(requests);
         }
@@ -203,17 +211,25 @@ final class DerivedDataBuilder implements AutoCloseable {
                 sources,
                 isAutomatic ? automaticBudget : declaredBudget,
                 environment.engine(),
-                this::isReadable);
+                this::locateSplit);
     }
 
     /** An attempt to open a replica that is still being restored would report it as lost. */
-    private boolean isReadable(ScanSplit split) {
-        DataFile file = (DataFile) split.file();
-        return !isClosed
-                && (file.isExternal()
-                        || environment
-                                .replicas()
-                                .isReplicaConfirmed(environment.membership().getLocalWorker(), file));
+    private Optional<ScanSplit> locateSplit(ScanSplit split) {
+        DataFile file = split.file().getDataFile();
+        if (isClosed || file.isExternal()) {
+            return isClosed ? Optional.empty() : Optional.of(split);
+        }
+        WorkerInfo localWorker = environment.membership().getLocalWorker();
+        List<String> holderNames = environment
+                .metadata()
+                .getSnapshot()
+                .getReplicaSet(file.replicaSetId())
+                .workerNames();
+        if (!holderNames.contains(localWorker.name())) {
+            return Optional.of(new ScanSplit(file, split.mapping(), holderNames));
+        }
+        return environment.replicas().isReplicaConfirmed(localWorker, file) ? Optional.of(split) : Optional.empty();
     }
 
     private BitSet listLocalSetIds(MetadataSnapshot snapshot) {

@@ -11,6 +11,7 @@ import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
+import io.nyala.plan.JoinedScan;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.rpc.Lane;
@@ -21,22 +22,27 @@ import io.nyala.runtime.proto.DerivedStatusResponse;
 import io.nyala.storage.ReplicaStatus;
 import io.nyala.storage.derived.DerivedStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's part in rollups and indexes: it derives their definitions, builds its share of them, and collects their state. Thread-safe. */
 public final class DerivedDataService {
     private static final int STATUS_MESSAGE = 170;
+    private static final int MAX_MISS_COUNT = 64;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
     private final Environment environment;
     private final RollupCatalog rollups = new RollupCatalog();
     private final Map<Integer, DerivedStatus> usesByObjectId = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> missCountsByObjectId = new ConcurrentHashMap<>();
     private final IndexServer indexes;
     private volatile @Nullable DerivedDataBuilder builder;
     private volatile @Nullable AdvisorService advisor;
@@ -91,21 +97,42 @@ public final class DerivedDataService {
         return indexes;
     }
 
-    /** Counts an execution of plan for the rollups that it reads. */
+    /** Counts a successful execution of plan for the rollups that it reads. */
     public void recordUses(MetadataSnapshot snapshot, DistributedPlan plan) {
+        for (CatalogObject rollup : listRollups(snapshot, plan, _ -> true)) {
+            recordUse(rollup);
+            missCountsByObjectId.remove(rollup.id());
+        }
+    }
+
+    /** Records that plan has ended with a MissingEntryException. */
+    public void recordMisses(MetadataSnapshot snapshot, DistributedPlan plan) {
+        listRollups(snapshot, plan, scan -> JoinedScan.findInScan(scan) != null)
+                .forEach(rollup -> missCountsByObjectId.merge(rollup.id(), 1L, Long::sum));
+    }
+
+    /** Whether the recent queries of rollup have all read files that it did not cover, as under continuous writes. */
+    boolean isMissedRepeatedly(CatalogObject rollup) {
+        return missCountsByObjectId.getOrDefault(rollup.id(), 0L) >= MAX_MISS_COUNT;
+    }
+
+    private static List<CatalogObject> listRollups(
+            MetadataSnapshot snapshot, DistributedPlan plan, Predicate<TableScan> isIncluded) {
+        List<CatalogObject> objects = new ArrayList<>();
         for (Fragment fragment :
                 snapshot.getObjects().getObjectsById().isEmpty() ? List.<Fragment>of() : plan.fragments()) {
             for (TableScan scan : PlanTraversal.findNodes(fragment.root(), TableScan.class)) {
-                if (scan.rollup() != null) {
+                if (scan.rollup() != null && isIncluded.test(scan)) {
                     snapshot.getObjects()
                             .findObject(
                                     ObjectKind.ROLLUP,
                                     (int) scan.tableId(),
                                     scan.rollup().name())
-                            .ifPresent(this::recordUse);
+                            .ifPresent(objects::add);
                 }
             }
         }
+        return objects;
     }
 
     /** Returns the sums over the workers that answer within REQUEST_TIMEOUT, with the lowest of their metadata versions. */
@@ -140,14 +167,10 @@ public final class DerivedDataService {
 
     private DerivedStatusResponse getLocalStatuses() {
         DerivedDataBuilder current = builder;
-        usesByObjectId
-                .keySet()
-                .retainAll(environment
-                        .metadata
-                        .getSnapshot()
-                        .getObjects()
-                        .getObjectsById()
-                        .keySet());
+        Set<Integer> objectIds =
+                environment.metadata.getSnapshot().getObjects().getObjectsById().keySet();
+        usesByObjectId.keySet().retainAll(objectIds);
+        missCountsByObjectId.keySet().retainAll(objectIds);
         DerivedStatusResponse uses = DerivedStatusResponse.newBuilder()
                 .setMetadataVersion(Long.MAX_VALUE)
                 .putAllStatusesByObjectId(usesByObjectId)

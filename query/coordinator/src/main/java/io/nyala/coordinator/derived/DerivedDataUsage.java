@@ -9,11 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** What the planning of one statement has learned about rollups and indexes. Confined to the statement's thread. */
 public final class DerivedDataUsage {
+    private static final int STATEMENTS_PER_RETRY = 8;
+
+    /** Whether the statement may use a rollup for which DerivedDataService.isMissedRepeatedly holds. */
+    final boolean triesMissedRollups = ThreadLocalRandom.current().nextInt(STATEMENTS_PER_RETRY) == 0;
+
     final Map<String, Supplier<String>> notesByPrefix = new TreeMap<>();
     final Set<Rollup> proposals = new HashSet<>();
 

@@ -3,8 +3,10 @@ package io.nyala.coordinator.derived;
 import com.google.protobuf.ByteString;
 import io.nyala.execution.derived.EntryBuilder;
 import io.nyala.execution.scan.ScanSplit;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.plan.routing.KeyRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -17,34 +19,42 @@ import org.jspecify.annotations.Nullable;
 /** The files of one table that this worker holds, by their source keys. It decodes only the manifests that a change affects. */
 final class LocalSources implements SourceList {
     private final EntryBuilder builder;
+    private final @Nullable PairLister pairs;
     private Map<Object, ManifestSources> sourcesByManifest = Map.of();
     private BitSet localSetIds = new BitSet();
     private @Nullable TableMetadata table;
-    private final Map<ByteString, ScanSplit> splitsBySourceKey = new HashMap<>();
+    private final Map<ByteString, List<ScanSplit>> splitsBySourceKey = new HashMap<>();
 
-    private record ManifestSources(BitSet setIds, Map<ByteString, ScanSplit> splitsBySourceKey) {}
+    /** @param keyRange that of the first join key, if there is one */
+    private record ManifestSources(
+            BitSet setIds, @Nullable KeyRange keyRange, Map<ByteString, List<ScanSplit>> splitsBySourceKey) {}
 
-    LocalSources(EntryBuilder builder) {
+    /** @param pairs for a rollup of two tables */
+    LocalSources(EntryBuilder builder, @Nullable PairLister pairs) {
+        this.pairs = pairs;
         this.builder = builder;
     }
 
     @Override
-    public Map<ByteString, ScanSplit> getSplitsBySourceKey() {
+    public Map<ByteString, List<ScanSplit>> getSplitsBySourceKey() {
         return splitsBySourceKey;
     }
 
     @Override
-    public boolean updateSources(TableMetadata newTable, BitSet newSetIds) {
+    public boolean updateSources(MetadataSnapshot snapshot, TableMetadata newTable, BitSet newSetIds) {
         BitSet changedSetIds = (BitSet) newSetIds.clone();
         changedSetIds.xor(localSetIds);
-        if (newTable == table && changedSetIds.isEmpty()) {
+        List<KeyRange> changedRanges = pairs == null ? List.of() : pairs.updatePartners(snapshot);
+        if (newTable == table && changedSetIds.isEmpty() && changedRanges.isEmpty()) {
             return false;
         }
         Map<Object, ManifestSources> newSources = new HashMap<>();
         List<ManifestSources> addedSources = new ArrayList<>();
         for (Manifest manifest : newTable.getManifests()) {
             ManifestSources sources = sourcesByManifest.get(manifest.getIdentity());
-            if (sources == null || sources.setIds.intersects(changedSetIds)) {
+            if (sources == null
+                    || sources.setIds.intersects(changedSetIds)
+                    || (sources.keyRange != null && changedRanges.stream().anyMatch(sources.keyRange::overlapsRange))) {
                 sources = listSources(newTable, manifest, newSetIds);
                 addedSources.add(sources);
             }
@@ -70,7 +80,9 @@ final class LocalSources implements SourceList {
     }
 
     private ManifestSources listSources(TableMetadata newTable, Manifest manifest, BitSet newSetIds) {
-        ManifestSources sources = new ManifestSources(new BitSet(), new HashMap<>());
+        PairLister.ManifestPairs manifestPairs = pairs == null ? null : pairs.openManifest(newTable, manifest);
+        ManifestSources sources = new ManifestSources(
+                new BitSet(), manifestPairs == null ? null : manifestPairs.keyRange, new HashMap<>());
         for (int index = 0; index < manifest.getFileCount() && !manifest.isExternal(); index++) {
             int setId = manifest.getReplicaSetId(index);
             sources.setIds.set(setId);
@@ -79,7 +91,11 @@ final class LocalSources implements SourceList {
                         manifest.getFile(index),
                         newTable.getColumnMapping(manifest.getColumnMappingId(index)),
                         List.of());
-                builder.listSourceKeys(split).forEach(key -> sources.splitsBySourceKey.put(key, split));
+                if (manifestPairs == null) {
+                    builder.listSourceKeys(split).forEach(key -> sources.splitsBySourceKey.put(key, List.of(split)));
+                } else {
+                    sources.splitsBySourceKey.putAll(manifestPairs.listSources(index, split));
+                }
             }
         }
         return sources;

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import io.nyala.common.HeapBudget;
 import io.nyala.execution.scan.ScanSplit;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ScanFile;
@@ -13,6 +14,7 @@ import io.nyala.storage.derived.DerivedSet;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,13 +30,16 @@ final class RequestedSources implements SourceList, DerivedSet.RequestListener {
     private static final int BYTES_PER_REQUEST = 600;
 
     private final Cache<ByteString, Request> requestsBySourceKey;
+    private final @Nullable PairLister pairs;
     private final AtomicBoolean hasChanged = new AtomicBoolean(true);
-    private Map<ByteString, ScanSplit> splitsBySourceKey = Map.of();
+    private Map<ByteString, List<ScanSplit>> splitsBySourceKey = Map.of();
 
     /** @param split null until the second request */
     private record Request(@Nullable ScanSplit split) {}
 
-    RequestedSources(DerivedSet set) {
+    /** @param pairs for a rollup of two tables */
+    RequestedSources(DerivedSet set, @Nullable PairLister pairs) {
+        this.pairs = pairs;
         requestsBySourceKey = Caffeine.newBuilder()
                 .expireAfterAccess(IDLE_TIMEOUT)
                 .maximumSize(HeapBudget.REQUESTED_ROLLUP_FILES.getLimitBytes() / BYTES_PER_REQUEST)
@@ -57,7 +62,7 @@ final class RequestedSources implements SourceList, DerivedSet.RequestListener {
 
     /** Forgets the files that table lacks: removed ones, and those of open transactions. */
     @Override
-    public boolean updateSources(TableMetadata table, BitSet localSetIds) {
+    public boolean updateSources(MetadataSnapshot snapshot, TableMetadata table, BitSet localSetIds) {
         requestsBySourceKey.cleanUp();
         if (!hasChanged.getAndSet(false)) {
             return false;
@@ -72,18 +77,19 @@ final class RequestedSources implements SourceList, DerivedSet.RequestListener {
                         .stream()
                         .map(DataFile::fileId)
                         .collect(Collectors.toSet());
-        List<ByteString> removedKeys = splits.entrySet().stream()
-                .filter(entry -> !fileIds.contains(entry.getValue().file().fileId()))
-                .map(Map.Entry::getKey)
-                .toList();
-        removedKeys.forEach(splits::remove);
+        Set<ByteString> removedKeys = new HashSet<>(splits.keySet());
+        splits.values().removeIf(split -> !fileIds.contains(split.file().fileId()));
+        splitsBySourceKey = pairs == null
+                ? splits.entrySet().stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, entry -> List.of(entry.getValue())))
+                : pairs.resolvePairs(snapshot, splits);
+        removedKeys.removeAll(splitsBySourceKey.keySet());
         requestsBySourceKey.invalidateAll(removedKeys);
-        splitsBySourceKey = splits;
         return true;
     }
 
     @Override
-    public Map<ByteString, ScanSplit> getSplitsBySourceKey() {
+    public Map<ByteString, List<ScanSplit>> getSplitsBySourceKey() {
         return splitsBySourceKey;
     }
 

@@ -110,8 +110,6 @@ final class RollupAdvisor {
     }
 
     private static boolean isValid(MetadataSnapshot snapshot, int tableId, ByteString definition) {
-        return snapshot.findTable(tableId)
-                .map(table -> AutomaticRollups.findDefinition(definition, table))
-                .isPresent();
+        return snapshot.findTable(tableId).isPresent() && AutomaticRollups.findDefinition(definition, snapshot) != null;
     }
 }

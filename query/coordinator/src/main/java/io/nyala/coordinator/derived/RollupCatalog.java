@@ -9,16 +9,18 @@ import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.Rollup;
+import io.nyala.plan.JoinedScan;
 import io.nyala.plan.rollup.RollupDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the rollups of a snapshot from their catalog objects, and caches them. Thread-safe. */
 public final class RollupCatalog {
     private static final int MAX_CACHED_COUNT = 2000;
 
-    private final Cache<Key, Derivation> derivations = Caffeine.newBuilder()
+    private final Cache<Key, CachedDerivation> derivations = Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_COUNT)
             .executor(Runnable::run)
             .build();
@@ -28,11 +30,24 @@ public final class RollupCatalog {
     /** @param rollup null if the query has become invalid, for the reason in error */
     record Derivation(@Nullable Rollup rollup, String error) {}
 
+    /** The Key does not cover a second table, so a failure holds only for its metadataVersion. */
+    private record CachedDerivation(Derivation derivation, long metadataVersion) {
+        boolean isValid(MetadataSnapshot snapshot) {
+            if (derivation.rollup == null) {
+                return metadataVersion == snapshot.getVersion();
+            }
+            JoinedScan joined = derivation.rollup.definition().joined();
+            return joined == null || AutomaticRollups.hasColumns(joined.scan(), snapshot);
+        }
+    }
+
     /** Returns the valid rollups of a table. */
-    List<Rollup> listRollups(MetadataSnapshot snapshot, int tableId) {
+    List<Rollup> listRollups(MetadataSnapshot snapshot, int tableId, Predicate<CatalogObject> isIncluded) {
         List<Rollup> rollups = new ArrayList<>();
         for (CatalogObject object : snapshot.getObjects().listChildren(tableId)) {
-            Rollup rollup = object.kind() == ObjectKind.ROLLUP ? deriveRollup(snapshot, object).rollup : null;
+            Rollup rollup = object.kind() == ObjectKind.ROLLUP && isIncluded.test(object)
+                    ? deriveRollup(snapshot, object).rollup
+                    : null;
             if (rollup != null) {
                 rollups.add(rollup);
             }
@@ -42,22 +57,30 @@ public final class RollupCatalog {
 
     Derivation deriveRollup(MetadataSnapshot snapshot, CatalogObject object) {
         TableMetadata table = snapshot.findTable(object.parentId()).orElseThrow();
-        return derivations.get(new Key(object, table.getColumns()), _ -> {
-            if (AutomaticRollups.isAutomatic(object)) {
-                RollupDefinition definition = AutomaticRollups.findDefinition(object.definition(), table);
-                return definition == null
-                        ? new Derivation(null, "a column or the release has changed")
-                        : new Derivation(new Rollup(object.name(), definition), "");
-            }
-            try {
-                return new Derivation(
-                        new Rollup(
-                                object.name(),
-                                RollupQuery.decodeQuery(object.definition()).deriveDefinition(snapshot, table)),
-                        "");
-            } catch (RuntimeException e) {
-                return new Derivation(null, NyalaException.from(e).getMessage());
-            }
-        });
+        Key key = new Key(object, table.getColumns());
+        CachedDerivation cached = derivations.getIfPresent(key);
+        if (cached == null || !cached.isValid(snapshot)) {
+            cached = new CachedDerivation(computeDerivation(snapshot, object, table), snapshot.getVersion());
+            derivations.put(key, cached);
+        }
+        return cached.derivation;
+    }
+
+    private static Derivation computeDerivation(MetadataSnapshot snapshot, CatalogObject object, TableMetadata table) {
+        if (AutomaticRollups.isAutomatic(object)) {
+            RollupDefinition definition = AutomaticRollups.findDefinition(object.definition(), snapshot);
+            return definition == null
+                    ? new Derivation(null, "a column or the release has changed")
+                    : new Derivation(new Rollup(object.name(), definition), "");
+        }
+        try {
+            return new Derivation(
+                    new Rollup(
+                            object.name(),
+                            RollupQuery.decodeQuery(object.definition()).deriveDefinition(snapshot, table)),
+                    "");
+        } catch (RuntimeException e) {
+            return new Derivation(null, NyalaException.from(e).getMessage());
+        }
     }
 }

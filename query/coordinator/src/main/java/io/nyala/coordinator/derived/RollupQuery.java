@@ -76,7 +76,13 @@ public record RollupQuery(String text, List<String> searchPath, ByteString bindi
                             "the query of a rollup must not depend on the clock, the session or a volatile function")
                     .withHint("That includes a conversion of text to a date or time, since the text may be 'today'.");
         }
-        return QueryPlanner.defineRollup(
+        RollupDefinition definition = QueryPlanner.defineRollup(
                 root, new PlanningContext(snapshot, context, allocator, 1, Long.MAX_VALUE, Set.of()));
+        if (definition.source().tableId() != table.getId()) {
+            throw new NyalaException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "the query of a rollup must aggregate its first table, \"" + table.getName() + "\"");
+        }
+        return definition;
     }
 }

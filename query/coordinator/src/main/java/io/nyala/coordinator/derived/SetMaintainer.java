@@ -1,11 +1,13 @@
 package io.nyala.coordinator.derived;
 
 import com.google.protobuf.ByteString;
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.execution.ExecutionEngine;
 import io.nyala.execution.LocalFileQuery;
 import io.nyala.execution.derived.EntryBuilder;
 import io.nyala.execution.scan.ScanSplit;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.runtime.proto.DerivedStatus;
 import io.nyala.storage.derived.DerivedEntry;
@@ -20,8 +22,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +40,11 @@ final class SetMaintainer {
     private final EntryBuilder builder;
     private final DerivedSet set;
     private final ExecutionEngine engine;
-    private final Predicate<ScanSplit> isReadable;
+    private final Function<ScanSplit, Optional<ScanSplit>> splitLocator;
     private final SourceList sources;
     private final BuildBudget budget;
     /** The newest files come first, since they are read most. */
-    private final Deque<Map.Entry<ByteString, ScanSplit>> pendingSources = new ArrayDeque<>();
+    private final Deque<Map.Entry<ByteString, List<ScanSplit>>> pendingSources = new ArrayDeque<>();
 
     private final Set<ByteString> failedKeys = new HashSet<>();
     private long retryDelayNanos = MIN_RETRY_DELAY.toNanos();
@@ -56,17 +59,18 @@ final class SetMaintainer {
             EntryBuilder.@Nullable Content content,
             @Nullable String error) {}
 
+    /** @param splitLocator adds the holders of a remote file, and returns nothing if the file cannot be read yet */
     SetMaintainer(
             EntryBuilder builder,
             DerivedSet set,
             SourceList sources,
             BuildBudget budget,
             ExecutionEngine engine,
-            Predicate<ScanSplit> isReadable) {
+            Function<ScanSplit, Optional<ScanSplit>> splitLocator) {
         this.builder = builder;
         this.set = set;
         this.engine = engine;
-        this.isReadable = isReadable;
+        this.splitLocator = splitLocator;
         this.sources = sources;
         this.budget = budget;
     }
@@ -88,8 +92,8 @@ final class SetMaintainer {
     }
 
     /** Works for about TIME_SLICE at most. */
-    void updateEntries(TableMetadata table, BitSet localSetIds) {
-        boolean hasChanged = sources.updateSources(table, localSetIds) || set.getLossCount() != lossCount;
+    void updateEntries(MetadataSnapshot snapshot, TableMetadata table, BitSet localSetIds) {
+        boolean hasChanged = sources.updateSources(snapshot, table, localSetIds) || set.getLossCount() != lossCount;
         if (failedKeys.isEmpty()) {
             retryDelayNanos = MIN_RETRY_DELAY.toNanos();
         } else if (System.nanoTime() - lastRetryNanos > retryDelayNanos) {
@@ -121,7 +125,7 @@ final class SetMaintainer {
         sources.getSplitsBySourceKey().entrySet().stream()
                 .filter(source -> set.findEntry(source.getKey()) == null && !failedKeys.contains(source.getKey()))
                 .sorted(Comparator.comparingLong(
-                        source -> source.getValue().file().fileId()))
+                        source -> source.getValue().getFirst().file().fileId()))
                 .forEachOrdered(pendingSources::addFirst);
     }
 
@@ -153,17 +157,23 @@ final class SetMaintainer {
         set.flushEntries();
     }
 
-    private Outcome buildEntry(ByteString sourceKey, ScanSplit split) {
-        if (!isReadable.test(split)) {
+    private Outcome buildEntry(ByteString sourceKey, List<ScanSplit> source) {
+        List<ScanSplit> splits =
+                source.stream().map(splitLocator).flatMap(Optional::stream).toList();
+        if (splits.size() < source.size()) {
             return new Outcome(sourceKey, null, "a replica has not been confirmed yet");
         }
         try {
-            EntryBuilder.Content content = builder.buildEntry(sourceKey, split, new LocalFileQuery(engine));
+            EntryBuilder.Content content = builder.buildEntry(sourceKey, splits, new LocalFileQuery(engine));
             return new Outcome(
                     sourceKey, content, content.bytes() == null ? "a file has too many distinct keys" : null);
         } catch (NyalaException e) {
             return new Outcome(
-                    sourceKey, e.getSqlState().isDataException() ? EntryBuilder.Content.SKIPPED : null, e.getMessage());
+                    sourceKey,
+                    e.getSqlState().isDataException() || e.hasKind(ErrorKind.SIZE_LIMIT)
+                            ? EntryBuilder.Content.SKIPPED
+                            : null,
+                    e.getMessage());
         }
     }
 
@@ -172,12 +182,12 @@ final class SetMaintainer {
                 .setFileCount(sources.getSplitsBySourceKey().size())
                 .setPendingFileCount(pendingSources.size())
                 .setSizeBytes(set.getSizeBytes());
-        sources.getSplitsBySourceKey().forEach((sourceKey, split) -> {
+        sources.getSplitsBySourceKey().forEach((sourceKey, splits) -> {
             DerivedEntry entry = set.findEntry(sourceKey);
             if (entry != null && entry.hasContent()) {
                 totals.setCoveredFileCount(totals.getCoveredFileCount() + 1)
-                        .setSourceRowCount(
-                                totals.getSourceRowCount() + split.file().getLiveRowCount())
+                        .setSourceRowCount(totals.getSourceRowCount()
+                                + splits.getFirst().file().getLiveRowCount())
                         .setStoredRowCount(totals.getStoredRowCount() + entry.rowCount());
             }
         });

@@ -2,8 +2,10 @@ package io.nyala.coordinator.derived;
 
 import com.google.protobuf.ByteString;
 import io.nyala.execution.scan.ScanSplit;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.TableMetadata;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -14,9 +16,10 @@ interface SourceList {
      *
      * @param localSetIds the replica sets that contain this worker
      */
-    boolean updateSources(TableMetadata table, BitSet localSetIds);
+    boolean updateSources(MetadataSnapshot snapshot, TableMetadata table, BitSet localSetIds);
 
-    Map<ByteString, ScanSplit> getSplitsBySourceKey();
+    /** Returns the argument of EntryBuilder.buildEntry for each entry. */
+    Map<ByteString, List<ScanSplit>> getSplitsBySourceKey();
 
     /** Returns the keys of the entries to keep. */
     default Set<ByteString> getRetainedKeys() {

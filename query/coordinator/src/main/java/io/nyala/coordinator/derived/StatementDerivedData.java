@@ -22,7 +22,11 @@ record StatementDerivedData(
     @Override
     public List<Rollup> listRollups(int tableId) {
         List<Rollup> rollups = settings.isEnabled(Setting.USE_ROLLUPS)
-                ? service.getRollups().listRollups(snapshot, tableId)
+                ? service.getRollups()
+                        .listRollups(
+                                snapshot,
+                                tableId,
+                                rollup -> usage.triesMissedRollups || !service.isMissedRepeatedly(rollup))
                 : List.of();
         return rollups.isEmpty() || settings.isEnabled(Setting.QUERY_CACHE)
                 ? rollups

@@ -5,6 +5,7 @@ import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.conflict.ReadSet;
+import io.nyala.coordinator.derived.DerivedDataService;
 import io.nyala.coordinator.derived.DerivedDataUsage;
 import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.security.HiddenRows;
@@ -13,6 +14,7 @@ import io.nyala.coordinator.security.UnreadableFiles;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.execution.pipeline.RowLimitException;
+import io.nyala.execution.rollup.MissingEntryException;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.materialized.MaterializedViews;
@@ -20,6 +22,7 @@ import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableHistory;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.KeyQuery;
+import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanChecks;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
@@ -102,7 +105,7 @@ public final class PlanRunner implements SourceQuery.Runner {
 
     private Plan optimizePlan(
             SnapshotScope planScope, PlanNode root, List<Expression.Column> resultColumns, PlanNode analyzedRoot) {
-        PlanningContext context = createPlanningContext(planScope);
+        PlanningContext context = createAdaptiveContext(planScope);
         AdaptivePlanner planner = new AdaptivePlanner(root, resultColumns, context);
         PlannedQuery query = prepared != null && prepared.recordPlanning()
                 ? session.getServices().preparedPlans().planQuery(session.getRoleId(), root, resultColumns, context)
@@ -112,6 +115,11 @@ public final class PlanRunner implements SourceQuery.Runner {
 
     @Override
     public PlanningContext createPlanningContext(SnapshotScope planScope) {
+        return createAdaptiveContext(planScope).withoutRule(OptionalRule.USE_JOIN_ROLLUPS);
+    }
+
+    /** Returns the context for a plan that an AdaptivePlanner can replace. */
+    private PlanningContext createAdaptiveContext(SnapshotScope planScope) {
         SessionServices services = session.getServices();
         return new PlanningContext(
                 planScope.getSnapshot(),
@@ -164,7 +172,7 @@ public final class PlanRunner implements SourceQuery.Runner {
                     .checkScans(
                             verified.query().scans(), () -> new PartitionPruner(createPlanningContext(plan.scope())));
         }
-        QueryResult result = runAdaptively(verified, options);
+        QueryResult result = runWithRollups(verified, options);
         derivedData.sendProposals(() -> statement.getTrackedQuery().getInfo().getCpuNanos());
         return result;
     }
@@ -200,29 +208,41 @@ public final class PlanRunner implements SourceQuery.Runner {
         return rows != null && rows.size() <= 1;
     }
 
-    private QueryResult runAdaptively(Plan plan, RunOptions options) {
-        session.getServices()
-                .derivedData()
-                .recordUses(plan.scope().getSnapshot(), plan.query().plan());
+    private QueryResult runWithRollups(Plan plan, RunOptions options) {
+        DerivedDataService service = session.getServices().derivedData();
+        PlannedQuery query = plan.query();
+        QueryResult result;
+        try {
+            result = runAdaptively(query, plan, options);
+        } catch (MissingEntryException _) {
+            service.recordMisses(plan.scope().getSnapshot(), query.plan());
+            query = Objects.requireNonNull(plan.planner()).reviseWithoutJoinRollups();
+            result = runAdaptively(query, plan, options);
+        }
+        service.recordUses(plan.scope().getSnapshot(), query.plan());
+        return result;
+    }
+
+    private QueryResult runAdaptively(PlannedQuery firstQuery, Plan plan, RunOptions options) {
         AdaptivePlanner planner = plan.planner();
         if (planner == null
                 || options.maxAttemptCount() == 1
-                || plan.query().checks().equals(PlanChecks.NONE)) {
-            return runRestricted(plan.query().withChecks(PlanChecks.NONE), plan, options);
+                || firstQuery.checks().equals(PlanChecks.NONE)) {
+            return runRestricted(firstQuery.withChecks(PlanChecks.NONE), plan, options);
         }
         CorrectionCache cache = session.getServices().runner().getCorrectionCache();
         String cacheTag = options.cacheTag();
         int fingerprint = cacheTag == null
                 ? 0
-                : CorrectionCache.computeFingerprint(plan.query().plan(), session.getRoleId(), cacheTag);
+                : CorrectionCache.computeFingerprint(firstQuery.plan(), session.getRoleId(), cacheTag);
         Corrections earlierCorrections = cacheTag == null ? null : cache.findCorrections(fingerprint);
         SampleRunner sampleRunner = sample -> fetchRows(sample, plan);
-        boolean isMeasured = earlierCorrections == null && plan.query().checks().isSampledFirst();
+        boolean isMeasured = earlierCorrections == null && firstQuery.checks().isSampledFirst();
         PlannedQuery query = Objects.requireNonNullElse(
                 earlierCorrections != null
                         ? planner.reviseByCorrections(earlierCorrections)
                         : isMeasured ? planner.reviseBySamples(sampleRunner) : null,
-                plan.query());
+                firstQuery);
         while (true) {
             if (isMeasured && cacheTag != null) {
                 cache.putCorrections(fingerprint, planner.getCorrections());
@@ -260,7 +280,7 @@ public final class PlanRunner implements SourceQuery.Runner {
                     .readBatches()
                     .forEachRemaining(batch ->
                             IntStream.range(0, batch.rowCount()).forEach(row -> rows.add(batch.getRow(types, row))));
-        } catch (RowLimitException _) {
+        } catch (RowLimitException | MissingEntryException _) {
             return null;
         } catch (NyalaException e) {
             if (e.getSqlState().isDataException() || e.hasKind(ErrorKind.ROW_FAILURE)) {

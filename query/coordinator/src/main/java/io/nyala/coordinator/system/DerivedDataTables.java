@@ -97,7 +97,7 @@ final class DerivedDataTables {
             return null;
         }
         return row.isAutomatic()
-                ? AutomaticRollups.formatDefinition(row.object, row.table)
+                ? AutomaticRollups.formatDefinition(row.object, catalog.getSnapshot())
                 : RollupQuery.decodeQuery(row.object.definition()).text();
     }
 

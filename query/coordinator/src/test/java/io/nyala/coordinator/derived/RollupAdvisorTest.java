@@ -86,6 +86,7 @@ class RollupAdvisorTest {
                 new ScanColumn(new Expression.Column(0, "", DataType.BIGINT), 1, -1));
         RollupDefinition definition = new RollupDefinition(
                 new TableScan(0, TABLE_ID, "", List.of(kind), Literal.TRUE, List.of(kind.column()), false),
+                null,
                 List.of(new Expression.Comparison(
                         ComparisonOperator.LESS, kind.column(), new Literal(shape, DataType.BIGINT))),
                 List.of(RollupDefinition.Measure.ROW_COUNT),

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.DeletionVector;
+import io.nyala.metadata.file.JoinedFile;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.codec.ValueCodec;
@@ -34,17 +35,15 @@ public final class CacheKeyBuilder {
      * recovered from an old state may issue an id again.
      */
     public CacheKeyBuilder addFile(PlanNode.TableScan scan, ScanFile file, ColumnMapping mapping) {
-        values.add(
-                switch (file) {
-                    case DataFile data ->
-                        List.of(
-                                data.fileId(),
-                                data.sizeBytes(),
-                                data.rowCount(),
-                                (long) data.checksum(),
-                                data.partitionValues());
-                });
-        if (file instanceof DataFile data && data.isExternal()) {
+        DataFile data = file.getDataFile();
+        values.add(List.of(
+                data.fileId(), data.sizeBytes(), data.rowCount(), (long) data.checksum(), data.partitionValues()));
+        if (file instanceof JoinedFile joined) {
+            values.add(joined.partners().stream()
+                    .map(partner -> List.of(partner.fileId(), partner.fingerprint()))
+                    .toList());
+        }
+        if (data.isExternal()) {
             values.add(data.externalSource());
         }
         DeletionVector vector = file.deletionVector();

@@ -9,17 +9,20 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Computes the entries of one rollup or index, each from one file. Thread-safe. */
+/** Computes the entries of one rollup or index, each from one file or a pair of files. Thread-safe. */
 public interface EntryBuilder {
     /** @param bytes null if the file is to be scanned in place of an entry */
     record Content(long rowCount, @Nullable ByteString bytes) {
         public static final Content SKIPPED = new Content(0, null);
     }
 
-    /** Runs a plan whose only scan reads one file, and blocks until it has ended. */
+    /** Runs a plan whose scans read one file each, and blocks until it has ended. */
     interface FileQuery {
-        /** @param consumer is called by one thread at a time, and returns false if it needs no more rows */
-        void runPlan(PlanNode root, ScanSplit split, ZoneId zone, Predicate<Batch> consumer);
+        /**
+         * @param splits by scanId
+         * @param consumer is called by one thread at a time, and returns false if it needs no more rows
+         */
+        void runPlan(PlanNode root, List<ScanSplit> splits, ZoneId zone, Predicate<Batch> consumer);
     }
 
     /** Returns the argument for DerivedStore.openSet. */
@@ -28,5 +31,5 @@ public interface EntryBuilder {
     /** Returns the key of each entry of a file. */
     List<ByteString> listSourceKeys(ScanSplit split);
 
-    Content buildEntry(ByteString sourceKey, ScanSplit split, FileQuery query);
+    Content buildEntry(ByteString sourceKey, List<ScanSplit> splits, FileQuery query);
 }

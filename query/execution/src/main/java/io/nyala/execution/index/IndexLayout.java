@@ -97,7 +97,8 @@ public record IndexLayout(int tableId, int columnId, DataType type, ByteString d
     }
 
     @Override
-    public EntryBuilder.Content buildEntry(ByteString sourceKey, ScanSplit split, EntryBuilder.FileQuery query) {
+    public EntryBuilder.Content buildEntry(ByteString sourceKey, List<ScanSplit> splits, EntryBuilder.FileQuery query) {
+        ScanSplit split = splits.getFirst();
         DataFile file = (DataFile) split.file();
         DataFile content = new DataFile(
                 file.getContentId(),
@@ -112,7 +113,10 @@ public record IndexLayout(int tableId, int columnId, DataType type, ByteString d
         LongArrayList postings =
                 new LongArrayList((int) Math.min(file.rowCount() - firstRow, IndexSource.MAX_ROW_COUNT));
         query.runPlan(
-                createScan(firstRow), new ScanSplit(content, split.mapping(), List.of()), ZoneOffset.UTC, batch -> {
+                createScan(firstRow),
+                List.of(new ScanSplit(content, split.mapping(), List.of())),
+                ZoneOffset.UTC,
+                batch -> {
                     FlatVector keys = batch.getColumn(0).toFlat();
                     long[] rowIndexes = ((LongVector) batch.getColumn(1).toFlat()).values();
                     for (int row = 0; row < batch.rowCount(); row++) {

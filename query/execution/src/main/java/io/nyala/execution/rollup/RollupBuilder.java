@@ -1,16 +1,22 @@
 package io.nyala.execution.rollup;
 
 import com.google.protobuf.ByteString;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.derived.EntryBuilder;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.registry.StateAggregates;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.plan.AggregateCall;
+import io.nyala.plan.JoinKey;
+import io.nyala.plan.JoinedScan;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.SortKey;
+import io.nyala.plan.rollup.RollupDefinition;
 import io.nyala.vector.Batch;
 import io.nyala.vector.StructVector;
 import io.nyala.vector.Vector;
@@ -20,7 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
-/** Computes the groups of one file, sorted by their keys. */
+/** Computes the groups of one file or pair of files, sorted by their keys. */
 public record RollupBuilder(RollupLayout layout) implements EntryBuilder {
     /** A scan holds a whole entry in memory. */
     private static final int MAX_ENTRY_BYTES = 32 << 20;
@@ -44,26 +50,49 @@ public record RollupBuilder(RollupLayout layout) implements EntryBuilder {
     }
 
     @Override
-    public EntryBuilder.Content buildEntry(ByteString sourceKey, ScanSplit split, EntryBuilder.FileQuery query) {
+    public EntryBuilder.Content buildEntry(ByteString sourceKey, List<ScanSplit> splits, EntryBuilder.FileQuery query) {
+        RollupDefinition definition = layout.definition();
+        if (splits.size() < definition.listScans().size()) {
+            throw new NyalaException(SqlState.PROGRAM_LIMIT_EXCEEDED, JoinedScan.PARTNER_LIMIT_MESSAGE);
+        }
+        ScanFile file = splits.getFirst().file();
+        // No scan can replace the entry of a pair.
+        boolean isOptional = definition.joined() == null;
         GroupEncoder encoder = new GroupEncoder(
-                layout.definition().keys().stream().map(Expression::type).toList(),
-                Math.max(MIN_GROUP_LIMIT, split.file().getPhysicalRowCount() / 2),
-                layout.definition().isAutomatic()
+                definition.keys().stream().map(Expression::type).toList(),
+                isOptional ? Math.max(MIN_GROUP_LIMIT, file.getPhysicalRowCount() / 2) : Long.MAX_VALUE,
+                isOptional && definition.isAutomatic()
                         ? Math.clamp(
-                                split.file().sizeBytes() / MIN_AUTOMATIC_SIZE_RATIO,
-                                MIN_AUTOMATIC_LIMIT_BYTES,
-                                MAX_ENTRY_BYTES)
+                                file.sizeBytes() / MIN_AUTOMATIC_SIZE_RATIO, MIN_AUTOMATIC_LIMIT_BYTES, MAX_ENTRY_BYTES)
                         : MAX_ENTRY_BYTES);
-        query.runPlan(createPlan(), split, layout.definition().zone(), encoder::addGroups);
+        query.runPlan(createPlan(createRows(splits)), splits, definition.zone(), encoder::addGroups);
         return encoder.isWithinLimits()
                 ? new EntryBuilder.Content(encoder.groupCount, encoder.content)
                 : EntryBuilder.Content.SKIPPED;
     }
 
+    /** A join builds its hash table from the smaller file. */
+    private PlanNode createRows(List<ScanSplit> splits) {
+        PlanNode rows = layout.definition().createRows();
+        return rows instanceof PlanNode.Join join
+                        && splits.getFirst().file().getLiveRowCount()
+                                < splits.getLast().file().getLiveRowCount()
+                ? new PlanNode.Join(
+                        join.kind(),
+                        join.right(),
+                        join.left(),
+                        join.keys().stream()
+                                .map(key -> new JoinKey(key.right(), key.left(), key.nullMatching()))
+                                .toList(),
+                        join.condition(),
+                        null,
+                        null)
+                : rows;
+    }
+
     /** A partial aggregate may emit a group several times, so this is a complete one that returns a record of states per measure. */
-    private PlanNode createPlan() {
-        Aggregate partial = layout.createAggregate(
-                layout.storedColumns(), layout.definition().source().filter());
+    private PlanNode createPlan(PlanNode rows) {
+        Aggregate partial = layout.createAggregate(layout.storedColumns(), _ -> rows);
         List<AggregateCall> calls = partial.calls().stream()
                 .map(call -> new AggregateCall(
                         StateAggregates.getStatesName(call.name()),

@@ -43,7 +43,7 @@ public record RollupLayout(
         return LAYOUTS.get(encodedDefinition);
     }
 
-    /** Identifies the entry of the file of split. */
+    /** Identifies the entry of the file of split. A JoinedFile must have one partner. */
     public ByteString computeSourceKey(ScanSplit split) {
         return new CacheKeyBuilder()
                 .addFile(definition.source(), split.file(), split.mapping())
@@ -51,11 +51,12 @@ public record RollupLayout(
     }
 
     /**
-     * Returns a partial aggregate of a projection of a scan, which emits at least columns for the rows that satisfy filter.
+     * Returns a partial aggregate of a projection of rows, which emits at least columns.
      *
      * @param columns some of storedColumns
+     * @param rowCreator receives the expressions that are evaluated on the rows
      */
-    Aggregate createAggregate(Collection<Column> columns, Expression filter) {
+    Aggregate createAggregate(Collection<Column> columns, Function<Collection<Expression>, PlanNode> rowCreator) {
         Map<Expression, Column> inputsByValue = new LinkedHashMap<>();
         for (int index = 0; index < definition.keys().size(); index++) {
             if (columns.contains(storedColumns.get(index))) {
@@ -82,13 +83,14 @@ public record RollupLayout(
             }
         }
         PlanNode rows = new PlanNode.Project(
-                createScan(inputsByValue.keySet(), filter),
+                rowCreator.apply(inputsByValue.keySet()),
                 List.copyOf(inputsByValue.values()),
                 List.copyOf(inputsByValue.keySet()));
         return new Aggregate(rows, keys, calls, PlanNode.AggregateStep.PARTIAL);
     }
 
-    private TableScan createScan(Collection<Expression> values, Expression filter) {
+    /** Returns a scan of the first table with the columns that values use. */
+    TableScan createScan(Collection<Expression> values, Expression filter) {
         TableScan source = definition.source();
         Set<Column> usedColumns = new HashSet<>();
         values.forEach(value -> Expressions.collectColumns(value, usedColumns));

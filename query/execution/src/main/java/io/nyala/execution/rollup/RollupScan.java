@@ -18,6 +18,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
+import io.nyala.metadata.file.JoinedFile;
 import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
@@ -38,7 +39,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
-/** The scan of a rollup on one worker. It reads the stored groups of the files that have some, and aggregates the other files. */
+/** The scan of a rollup on one worker. It reads the stored groups of the files that have some, and aggregates the other files.
+ * For a rollup of two tables, it throws MissingEntryException instead. */
 public final class RollupScan implements SourceFactory {
     /** The counter of the files whose groups came from the rollup. */
     public static final String COVERED_FILES_COUNTER = "rollup files";
@@ -78,17 +80,21 @@ public final class RollupScan implements SourceFactory {
         layout = RollupLayout.getLayout(Objects.requireNonNull(scan.rollup()).definition());
         outputs = bindColumns();
         for (ColumnFilter filter : runtimeFilters) {
-            if (filter.value() instanceof Column key && sourceValues.get(key) instanceof Column source) {
+            if (filter.value() instanceof Column key
+                    && sourceValues.get(key) instanceof Column source
+                    && !RollupDefinition.isJoinedColumn(source)) {
                 filters.add(new ColumnFilter(source, filter.filter()));
             }
         }
-        List<ScanSplit> splits = filters.isEmpty()
-                ? allSplits
-                : TableAccess.selectSplits(
-                        ExpressionRewrites.replaceFilter(layout.definition().source(), Literal.TRUE),
-                        allSplits,
-                        filters,
-                        context.evaluationContext());
+        List<ScanSplit> splits = separatePairs(
+                filters.isEmpty()
+                        ? allSplits
+                        : TableAccess.selectSplits(
+                                ExpressionRewrites.replaceFilter(
+                                        layout.definition().source(), Literal.TRUE),
+                                allSplits,
+                                filters,
+                                context.evaluationContext()));
         sourceFilter = Expressions.replaceColumns(scan.filter(), sourceValues);
         Expression translatedFilter = translateFilter();
         keyFilter = Objects.requireNonNullElse(translatedFilter, Literal.FALSE);
@@ -134,6 +140,23 @@ public final class RollupScan implements SourceFactory {
         }
     }
 
+    /** Returns one split for each entry. */
+    private static List<ScanSplit> separatePairs(List<ScanSplit> splits) {
+        List<ScanSplit> entrySplits = new ArrayList<>();
+        for (ScanSplit split : splits) {
+            if (split.file() instanceof JoinedFile joined) {
+                joined.partners()
+                        .forEach(partner -> entrySplits.add(new ScanSplit(
+                                new JoinedFile(joined.file(), List.of(partner)),
+                                split.mapping(),
+                                split.remoteWorkerNames())));
+            } else {
+                entrySplits.add(split);
+            }
+        }
+        return entrySplits;
+    }
+
     private @Nullable DerivedEntry requestEntry(DerivedSet set, ScanSplit split) {
         ByteString sourceKey = layout.computeSourceKey(split);
         if (split.remoteWorkerNames().isEmpty()) {
@@ -172,8 +195,11 @@ public final class RollupScan implements SourceFactory {
     }
 
     private SourceFactory aggregateFiles(List<ScanSplit> splits) {
+        if (layout.definition().joined() != null) {
+            throw new MissingEntryException();
+        }
         return new AggregatedFiles(
-                layout.createAggregate(outputs, sourceFilter),
+                layout.createAggregate(outputs, values -> layout.createScan(values, sourceFilter)),
                 outputs,
                 source -> tables.createScan(source, splits, filters, context),
                 context);

@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.DeletionVector;
+import io.nyala.metadata.file.JoinedFile;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.manifest.ExternalSource;
 import io.nyala.parquet.ParquetFormatException;
@@ -53,6 +54,7 @@ public record ScanSplit(
 
     CompletableFuture<OpenFile> openFile(FileReadAccess store, ReadAccount account) {
         return switch (file) {
+            case JoinedFile _ -> throw new IllegalStateException("a scan cannot open the JoinedFile " + file.fileId());
             case DataFile data ->
                 remoteWorkerNames.isEmpty()
                         ? store.openNonblocking(data, account)

@@ -16,6 +16,7 @@ import io.nyala.optimizer.tree.Predicates;
 import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.JoinKind;
+import io.nyala.plan.JoinedScan;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.DependentJoin;
@@ -177,15 +178,11 @@ public final class CardinalityEstimator {
         PrunedScan files = pruner.pruneScan(scan);
         // The selectivities refer to the whole table, and so already include what the bounds of files exclude.
         PrunedScan pruned = files.getPartitions();
-        TableStatistics statistics = pruned.getTable().getStatistics();
         ColumnSource source = new ColumnSource((double) pruned.getRowCount());
-        for (ScanColumn column : scan.columns()) {
-            ColumnEstimate estimate = ColumnEstimate.fromStatistics(
-                    column.column().type(),
-                    column.fieldPath().isEmpty() ? statistics.columnsById().get(column.tableColumnId()) : null,
-                    source,
-                    (double) statistics.rowCount());
-            columns.putEstimate(column.column(), estimate);
+        addTableEstimates(scan, source, columns);
+        JoinedScan joined = JoinedScan.findInScan(scan);
+        if (joined != null) {
+            addTableEstimates(joined.scan(), source, columns);
         }
         FilterSelectivity.applyConjuncts(pruned.getKeyConjuncts(), columns);
         for (ScanColumn column : scan.columns()) {
@@ -210,6 +207,18 @@ public final class CardinalityEstimator {
                 Math.max(1, files.getRowConjuncts(scan).isEmpty() ? fileRowCount : Math.min(fileRowCount, rowCount));
         source.filteredRowCount = Math.max(1, source.filteredRowCount * scan.getGroupShare());
         return source.filteredRowCount;
+    }
+
+    private void addTableEstimates(TableScan scan, ColumnSource source, ColumnEstimates columns) {
+        TableStatistics statistics = pruner.pruneScan(scan).getTable().getStatistics();
+        for (ScanColumn column : scan.columns()) {
+            ColumnEstimate estimate = ColumnEstimate.fromStatistics(
+                    column.column().type(),
+                    column.fieldPath().isEmpty() ? statistics.columnsById().get(column.tableColumnId()) : null,
+                    source,
+                    (double) statistics.rowCount());
+            columns.putEstimate(column.column(), estimate);
+        }
     }
 
     /** The extremes may be those of hidden rows. A partition key of time keeps rounded ones, or recent days would seem a third of the table. */

@@ -13,6 +13,7 @@ import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.partition.FilePairs;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.partition.ScanRanges;
@@ -88,6 +89,7 @@ final class FragmentBuilder {
             filter = scan.filter();
             files = pruner.listFiles(plannedScan, 1);
         }
+        files = FilePairs.addPartners(scan, files, pruner);
         if (files.isEmpty()) {
             return Branch.createOnCoordinator(Plans.createEmpty(scan.outputs()));
         }

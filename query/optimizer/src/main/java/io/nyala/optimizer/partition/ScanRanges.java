@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The range of one column in each file of a scan. A file without bounds may hold any value. */
 public final class ScanRanges {
@@ -99,12 +100,20 @@ public final class ScanRanges {
         return range -> startedSums[countStartedFiles(range.maximum())] - endedSums[countEndedFiles(range.minimum())];
     }
 
+    /** Returns null if bounds allow only NULL. */
+    public static @Nullable KeyRange findRange(ValueBounds bounds) {
+        if (!bounds.mayHaveValue()) {
+            return null;
+        }
+        return bounds.minimum() instanceof Long minimum && bounds.maximum() instanceof Long maximum
+                ? new KeyRange(minimum, maximum)
+                : KeyRange.ALL;
+    }
+
     private void addFile(long fileId, long fileRowCount, ValueBounds bounds) {
         nullableFileCount += bounds.mayHaveNull() ? 1 : 0;
-        if (bounds.mayHaveValue()) {
-            KeyRange range = bounds.minimum() instanceof Long minimum && bounds.maximum() instanceof Long maximum
-                    ? new KeyRange(minimum, maximum)
-                    : KeyRange.ALL;
+        KeyRange range = findRange(bounds);
+        if (range != null) {
             files.add(new FileRange(files.size(), range, fileRowCount));
             rangesByFileId.put(fileId, range);
             rowCount += fileRowCount;

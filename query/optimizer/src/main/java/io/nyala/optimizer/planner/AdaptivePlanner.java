@@ -1,6 +1,7 @@
 package io.nyala.optimizer.planner;
 
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanChecks;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
@@ -26,7 +27,7 @@ public final class AdaptivePlanner {
 
     private final PlanNode root;
     private final List<Column> resultColumns;
-    private final PlanningContext context;
+    private PlanningContext context;
     private Corrections corrections = new Corrections();
     private final List<PlannedQuery> revisions = new ArrayList<>(0);
     private @Nullable CheckedPlan latestPlan;
@@ -69,6 +70,14 @@ public final class AdaptivePlanner {
             corrections.forbidBroadcasts();
         }
         return addRevision(spreadFrequentKeys(planAgain(), runner).getQuery());
+    }
+
+    /** Returns the plan that replaces the latest one, which has read a rollup of two tables that lacks an entry. */
+    public PlannedQuery reviseWithoutJoinRollups() {
+        context = context.withoutRule(OptionalRule.USE_JOIN_ROLLUPS);
+        corrections = new Corrections();
+        stoppedAttemptCount = 0;
+        return addRevision(planAgain().getQuery());
     }
 
     /** Returns the plans that have replaced the first one, in order. */

@@ -13,6 +13,8 @@ import io.nyala.metadata.statistics.ColumnStatistics;
 import io.nyala.metadata.statistics.TableStatistics;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.Rollup;
+import io.nyala.optimizer.partition.PartitionPruner;
+import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.AggregateCalls;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.Plans;
@@ -46,7 +48,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites one aggregate to read one rollup in place of the scan of a FactPath. */
+/** Rewrites one aggregate to read one rollup in place of the start of a FactPath. */
 final class RollupMatch {
     /** Holds the row count of any group. */
     private static final DataType WEIGHT_TYPE = DataType.ofNumeric(DataType.MAX_LONG_PRECISION, 0);
@@ -58,7 +60,11 @@ final class RollupMatch {
     private final RollupDefinition definition;
     private final FactPath path;
     private final PlanningContext context;
+    private final PartitionPruner pruner;
     private final KeyTranslator translator;
+
+    /** The conditions on the second table, in terms of the keys. */
+    private final List<Expression> joinedConjuncts = new ArrayList<>();
     /** The outputs of the new scan, by their index among the stored columns. */
     private final SortedMap<Integer, ScanColumn> outputsByIndex = new TreeMap<>();
     /** The inputs of the new aggregate. */
@@ -68,11 +74,12 @@ final class RollupMatch {
     /** What the new scan evaluates for each row of a file that the rollup does not cover. */
     private final Set<Expression> evaluatedExpressions = new HashSet<>();
 
-    RollupMatch(Rollup rollup, FactPath path, PlanningContext context) {
+    RollupMatch(Rollup rollup, FactPath path, PlanningState state) {
         this.rollup = rollup;
         this.definition = rollup.definition();
         this.path = path;
-        this.context = context;
+        this.context = state.context();
+        this.pruner = state.pruner();
         translator = new KeyTranslator(definition, this::useKey, context.evaluationContext());
     }
 
@@ -96,10 +103,10 @@ final class RollupMatch {
 
     private void checkScanFilter() throws MismatchException {
         List<Expression> conjuncts = new ArrayList<>(path.listScanConjuncts());
-        List<Expression> required =
-                Expressions.splitConjuncts(definition.source().filter());
-        if (!conjuncts.containsAll(required)
-                || !isValidInZone(definition.source().filter())) {
+        List<Expression> required = definition.listScans().stream()
+                .flatMap(scan -> Expressions.splitConjuncts(scan.filter()).stream())
+                .toList();
+        if (!conjuncts.containsAll(required) || !required.stream().allMatch(this::isValidInZone)) {
             throw new MismatchException(() -> "the query lacks a condition of its WHERE clause");
         }
         conjuncts.removeAll(required);
@@ -110,6 +117,14 @@ final class RollupMatch {
         for (Expression conjunct : conjuncts) {
             if (checker.translateExpression(conjunct) == null) {
                 throw createKeyMismatch(conjunct);
+            }
+        }
+        if (path.joined != null) {
+            TableScan scan = path.joined.scan();
+            for (Expression conjunct : pruner.pruneScan(scan).getPartitions().getRowConjuncts(scan)) {
+                if (!required.contains(path.inlineExpression(conjunct))) {
+                    joinedConjuncts.add(translateExpression(conjunct));
+                }
             }
         }
     }
@@ -157,9 +172,11 @@ final class RollupMatch {
 
     /** Whether one node can hold a bitmap of all values of an integer. Unlike the rows of a DISTINCT, it cannot be divided. */
     private boolean fitsInMemory(Expression value) {
+        TableScan scan =
+                RollupDefinitions.usesJoinedTable(value) ? path.listScans().getLast() : path.scan;
         TableStatistics table =
-                ScanTableIds.getTable(context.snapshot(), path.scan.tableId()).getStatistics();
-        ColumnStatistics column = findScanColumn(value)
+                ScanTableIds.getTable(context.snapshot(), scan.tableId()).getStatistics();
+        ColumnStatistics column = findScanColumn(scan, value)
                 .map(source -> table.columnsById().get(source.tableColumnId()))
                 .orElse(null);
         double valueCount = (double) (column == null ? table.rowCount() : column.distinctCount());
@@ -173,8 +190,8 @@ final class RollupMatch {
                 <= MAX_BITMAP_SHARE * (double) context.nodeMemoryBytes();
     }
 
-    private Optional<ScanColumn> findScanColumn(Expression sourceValue) {
-        return path.scan.columns().stream()
+    private Optional<ScanColumn> findScanColumn(TableScan scan, Expression sourceValue) {
+        return scan.columns().stream()
                 .filter(column -> path.inlineExpression(column.column()).equals(sourceValue))
                 .findFirst();
     }
@@ -241,14 +258,17 @@ final class RollupMatch {
         return states;
     }
 
-    /** A key that is a column of the table keeps its identity, and with it its statistics and file bounds. */
+    /** A key that is a column keeps its identity, and with it its statistics, and in the first table its file bounds. */
     private Column useKey(int keyIndex) {
         Expression key = definition.keys().get(keyIndex);
         evaluatedExpressions.add(key);
         return outputsByIndex
                 .computeIfAbsent(
                         keyIndex,
-                        _ -> findScanColumn(key)
+                        _ -> findScanColumn(path.scan, key)
+                                .or(() -> findScanColumn(path.listScans().getLast(), key)
+                                        .map(joined -> new ScanColumn(
+                                                joined.column(), SystemColumns.convertRollupColumnIndex(keyIndex), -1)))
                                 .orElseGet(() -> createOutput(keyIndex, path.formatExpression(key), key.type())))
                 .column();
     }
@@ -270,7 +290,8 @@ final class RollupMatch {
                 scan.tableId(),
                 scan.tableName(),
                 List.copyOf(columns),
-                scan.filter(),
+                Expressions.combineConjuncts(
+                        Plans.concatenate(Expressions.splitConjuncts(scan.filter()), joinedConjuncts)),
                 Plans.mapList(outputsByIndex.values(), ScanColumn::column),
                 false,
                 new RollupReference(
@@ -278,14 +299,16 @@ final class RollupMatch {
                         rollup.encodedDefinition(),
                         definition.source().listTableColumnIds(),
                         reductionLog2,
-                        definition.isAutomatic()
-                                || ScanTableIds.getTable(context.snapshot(), scan.tableId())
-                                        .isExternal()));
+                        path.joined == null
+                                && (definition.isAutomatic()
+                                        || ScanTableIds.getTable(context.snapshot(), scan.tableId())
+                                                .isExternal()),
+                        path.joined));
     }
 
     /** Each rewritten operator passes on all of its input, and omits the outputs that the keys do not determine. */
     private PlanNode rewriteOperators(TableScan scan) throws MismatchException {
-        PlanNode oldInput = path.scan;
+        PlanNode oldInput = path.start;
         PlanNode newInput = scan;
         for (PlanNode node : path.operators) {
             newInput = rewriteOperator(node, oldInput, newInput);

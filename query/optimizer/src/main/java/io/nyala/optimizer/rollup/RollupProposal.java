@@ -15,7 +15,6 @@ import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Project;
-import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.rollup.RollupDefinition;
 import io.nyala.plan.rollup.RollupDefinition.Measure;
 import io.nyala.plan.rollup.TimeBucket;
@@ -40,9 +39,10 @@ final class RollupProposal {
     RollupProposal(FactPath path, PlanningContext context) {
         this.path = path;
         this.context = context;
-        for (ScanColumn column : Plans.filterList(path.scan.columns(), column -> column.partitionKeyIndex() >= 0)) {
-            partitionColumns.add(RollupDefinition.createSourceColumn(column).column());
-        }
+        path.listScans().stream()
+                .flatMap(scan -> scan.columns().stream())
+                .filter(column -> column.partitionKeyIndex() >= 0)
+                .forEach(column -> partitionColumns.add((Column) path.inlineExpression(column.column())));
     }
 
     RollupDefinition createDefinition(Grouping grouping) {
@@ -69,7 +69,7 @@ final class RollupProposal {
                 addKeys(measure.filter());
             }
         }
-        return RollupDefinitions.createDefinition(path.scan, List.copyOf(conjuncts), keys, measures, true, context);
+        return RollupDefinitions.createDefinition(path, List.copyOf(conjuncts), keys, measures, true, context);
     }
 
     /**

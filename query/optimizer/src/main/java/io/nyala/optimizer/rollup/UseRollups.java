@@ -1,36 +1,25 @@
 package io.nyala.optimizer.rollup;
 
-import io.nyala.function.expression.Expression;
-import io.nyala.function.expression.Expression.Column;
-import io.nyala.function.expression.Expression.Literal;
-import io.nyala.function.expression.Expressions;
 import io.nyala.metadata.ScanTableIds;
-import io.nyala.metadata.statistics.ColumnStatistics;
-import io.nyala.metadata.statistics.TableStatistics;
+import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.DerivedData;
+import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.Rollup;
-import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.rule.AggregateRollup;
 import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
-import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.Project;
-import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
-import io.nyala.plan.SystemColumns;
 import io.nyala.plan.rollup.RollupDefinition;
-import io.nyala.plan.rollup.TimeBucket;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.OptionalDouble;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /** Computes aggregates from the rollups of the scanned tables. See docs/rollups.md. */
@@ -39,6 +28,12 @@ public final class UseRollups implements OptimizerRule {
     private static final long MIN_PROPOSED_ROW_COUNT = 1_000_000;
 
     private static final double MIN_PROPOSED_REDUCTION = 6;
+
+    /** The rows of the second table per row of the first, from which a join is no lookup in a dimension. */
+    private static final double MIN_LARGE_JOIN_SHARE = 0.1;
+
+    /** The estimated size of a proposed rollup with less than MIN_PROPOSED_REDUCTION, over that of the joined files. */
+    private static final double MAX_JOIN_SIZE_SHARE = 0.25;
 
     private final PlanningState state;
     private final DerivedData derivedData;
@@ -65,46 +60,103 @@ public final class UseRollups implements OptimizerRule {
         Project results = AggregateRollup.splitAverages(aggregate, state.context());
         Grouping grouping = Grouping.ofAggregate((Aggregate) results.input());
         List<Candidate> candidates = new ArrayList<>();
-        List<FactPath> paths = FactPath.findPaths(grouping.sets().input(), this::isCandidate);
+        IdentityHashMap<Rollup, Supplier<String>> reasonsByRollup = new IdentityHashMap<>();
+        List<FactPath> paths = Plans.filterList(
+                FactPath.findPaths(grouping.sets().input(), this::isCandidate),
+                path -> path.joined == null || state.context().isEnabled(OptionalRule.USE_JOIN_ROLLUPS));
         for (FactPath path : paths) {
-            PrunedScan files = state.pruner().pruneScan(path.scan);
             for (Rollup rollup : listRollups(path.scan)) {
-                double reduction = estimateReduction(rollup.definition(), path.scan, files);
-                candidates.add(new Candidate(
-                        path, rollup, Math.getExponent(reduction), (double) files.getRowCount() * (1 - 1 / reduction)));
+                reasonsByRollup.putIfAbsent(
+                        rollup,
+                        () -> state.context().isEnabled(OptionalRule.USE_JOIN_ROLLUPS)
+                                ? "the query lacks its join"
+                                : "it does not cover all files, or use_join_rollups is disabled");
+                try {
+                    if (path.hasJoinOf(rollup.definition())) {
+                        candidates.add(createCandidate(path, rollup));
+                    }
+                } catch (MismatchException e) {
+                    reasonsByRollup.put(rollup, e.reason);
+                }
             }
         }
-
         candidates.sort(Comparator.comparingDouble(candidate -> -candidate.savedRowCount));
-        IdentityHashMap<Rollup, Supplier<String>> reasonsByRollup = new IdentityHashMap<>();
         for (Candidate candidate : candidates) {
             try {
                 return PlanTraversal.replaceInput(
                         results,
-                        new RollupMatch(candidate.rollup, candidate.path, state.context())
+                        new RollupMatch(candidate.rollup, candidate.path, state)
                                 .rewriteAggregate(grouping, candidate.reductionLog2));
             } catch (MismatchException e) {
                 reasonsByRollup.put(candidate.rollup, e.reason);
             }
         }
         reasonsByRollup.forEach(derivedData::recordMismatch);
-        Plans.filterList(paths, path -> mayPropose(path.scan)).forEach(path -> proposeRollup(path, grouping));
+        List<FactPath> proposingPaths = Plans.filterList(paths, path -> mayPropose(path.scan));
+        boolean hasProposal = false;
+        for (FactPath path : proposingPaths) {
+            hasProposal |= path.joined == null && tryPropose(path, grouping);
+        }
+        // A rollup of one table is cheaper to maintain, and also serves a query that reads new files.
+        for (FactPath path : proposingPaths) {
+            hasProposal = hasProposal || (mayProposeJoin(path) && tryPropose(path, grouping));
+        }
         return aggregate;
     }
 
-    private void proposeRollup(FactPath path, Grouping grouping) {
+    private Candidate createCandidate(FactPath path, Rollup rollup) throws MismatchException {
+        double reduction = new ReductionEstimator(path, state).estimateReduction(rollup.definition());
+        double rowCount = path.listScans().stream()
+                .mapToDouble(scan -> (double) state.pruner().pruneScan(scan).getRowCount())
+                .sum();
+        return new Candidate(
+                path,
+                rollup,
+                Math.getExponent(reduction),
+                rowCount - (double) state.pruner().pruneScan(path.scan).getRowCount() / reduction);
+    }
+
+    private boolean tryPropose(FactPath path, Grouping grouping) {
         RollupDefinition definition = new RollupProposal(path, state.context()).createDefinition(grouping);
-        if ((!path.hidesRows() || RollupProposal.isLeakproof(definition))
-                && estimateReduction(definition, path.scan, state.pruner().pruneScan(path.scan))
-                        >= MIN_PROPOSED_REDUCTION) {
-            Rollup rollup = new Rollup("", definition);
-            try {
-                new RollupMatch(rollup, path, state.context()).rewriteAggregate(grouping, 0);
-                derivedData.proposeRollup(rollup);
-            } catch (MismatchException _) {
-                // For example, a range of times does not consist of whole days.
+        try {
+            if ((path.hidesRows() && !RollupProposal.isLeakproof(definition)) || !isWorthwhile(path, definition)) {
+                return false;
             }
+            Rollup rollup = new Rollup("", definition);
+            new RollupMatch(rollup, path, state).rewriteAggregate(grouping, 0);
+            derivedData.proposeRollup(rollup);
+            return true;
+        } catch (MismatchException _) {
+            // For example, a range of times does not consist of whole days.
+            return false;
         }
+    }
+
+    /** Groups of few rows are still several times cheaper than a join of two large tables, so their size decides there. */
+    private boolean isWorthwhile(FactPath path, RollupDefinition definition) throws MismatchException {
+        ReductionEstimator estimator = new ReductionEstimator(path, state);
+        double reduction = estimator.estimateReduction(definition);
+        if (reduction >= MIN_PROPOSED_REDUCTION || path.joined == null) {
+            return reduction >= MIN_PROPOSED_REDUCTION;
+        }
+        PrunedScan first = state.pruner().pruneScan(path.scan);
+        PrunedScan second = state.pruner().pruneScan(path.joined.scan());
+        return (double) second.getRowCount() >= MIN_LARGE_JOIN_SHARE * (double) first.getRowCount()
+                && estimator.estimateGroupBytes(definition) * (double) first.getRowCount() / reduction
+                        <= MAX_JOIN_SIZE_SHARE * (double) (first.getSizeBytes() + second.getSizeBytes());
+    }
+
+    /** A build copies the files of the second table, so that must be the smaller one. */
+    private boolean mayProposeJoin(FactPath path) {
+        if (path.joined == null || ScanTableIds.isHistorical(path.joined.scan().tableId())) {
+            return false;
+        }
+        TableMetadata first = state.pruner().pruneScan(path.scan).getTable();
+        TableMetadata second = state.pruner().pruneScan(path.joined.scan()).getTable();
+        return !first.isExternal()
+                && !second.isExternal()
+                && !second.isTemporary()
+                && second.getStatistics().rowCount() <= first.getStatistics().rowCount();
     }
 
     private boolean isCandidate(TableScan scan) {
@@ -122,52 +174,5 @@ public final class UseRollups implements OptimizerRule {
 
     private List<Rollup> listRollups(TableScan scan) {
         return derivedData.listRollups((int) scan.tableId());
-    }
-
-    /** Estimates the rows per group of an average one of files. */
-    private double estimateReduction(RollupDefinition definition, TableScan scan, PrunedScan files) {
-        List<ScanColumn> columns = Plans.filterList(definition.source().columns(), SystemColumns::isStored);
-        List<Column> outputs = Plans.mapList(columns, ScanColumn::column);
-        Set<Column> storedColumns = Set.copyOf(outputs);
-        List<Expression> conjuncts = Plans.filterList(
-                Expressions.splitConjuncts(definition.source().filter()),
-                conjunct -> Predicates.usesOnly(conjunct, storedColumns));
-        Estimate source = state.estimator()
-                .estimateNode(Plans.addFilter(scan.withColumns(columns, Literal.TRUE, outputs), conjuncts));
-        double selectivity = source.rowCount()
-                / (double) Math.max(1, files.getTable().getStatistics().rowCount());
-        double rowCount = Math.max(1, (double) files.getRowCount() / Math.max(1, files.getFileCount()));
-        List<Expression> otherKeys = new ArrayList<>();
-        double groupCount = 1;
-        for (Expression key : Plans.filterList(definition.keys(), key -> Predicates.usesAny(key, storedColumns))) {
-            OptionalDouble bucketCount =
-                    estimateBucketsPerFile(key, columns, files.getTable().getStatistics());
-            groupCount *= bucketCount.orElse(1);
-            if (bucketCount.isEmpty()) {
-                otherKeys.add(key);
-            }
-        }
-        groupCount *= source.columns().estimateGroupCount(otherKeys, rowCount * selectivity);
-        return Math.max(1, rowCount / Math.max(1, groupCount));
-    }
-
-    /** Estimates a key that truncates a timestamp column, assuming that the files divide its range. */
-    private static OptionalDouble estimateBucketsPerFile(
-            Expression key, List<ScanColumn> columns, TableStatistics table) {
-        TimeBucket bucket = TimeBucket.findBucket(key);
-        for (ScanColumn column : columns) {
-            ColumnStatistics statistics = table.columnsById().get(column.tableColumnId());
-            if (bucket != null
-                    && bucket.operand().equals(column.column())
-                    && statistics != null
-                    && statistics.minimum() instanceof Long minimum
-                    && statistics.maximum() instanceof Long maximum) {
-                return OptionalDouble.of(1
-                        + ((double) maximum - minimum)
-                                / bucket.estimateMicros()
-                                / (double) Math.max(1, table.fileCount()));
-            }
-        }
-        return OptionalDouble.empty();
     }
 }

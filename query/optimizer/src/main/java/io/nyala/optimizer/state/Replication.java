@@ -6,6 +6,7 @@ import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
+import io.nyala.plan.JoinedScan;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SharedScan;
 import io.nyala.plan.PlanNode.TableScan;
@@ -39,7 +40,10 @@ public final class Replication {
     private static boolean preventsReplication(PlanNode node, PartitionPruner pruner) {
         if (node instanceof TableScan scan) {
             TableStatistics statistics = pruner.pruneScan(scan).getTable().getStatistics();
-            return statistics.sizeBytes() > MAX_TABLE_BYTES || statistics.fileCount() > MAX_FILE_COUNT;
+            return statistics.sizeBytes() > MAX_TABLE_BYTES
+                    || statistics.fileCount() > MAX_FILE_COUNT
+                    // Only the holders of a file have its entries.
+                    || JoinedScan.findInScan(scan) != null;
         }
         return node instanceof VirtualScan
                 || node instanceof WorkTableScan

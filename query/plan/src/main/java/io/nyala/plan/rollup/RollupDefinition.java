@@ -7,10 +7,13 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.plan.Fragment;
+import io.nyala.plan.JoinKind;
+import io.nyala.plan.JoinedScan;
 import io.nyala.plan.PlanCodec;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanTraversal;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.time.ZoneId;
@@ -18,20 +21,28 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a rollup stores for each file: the states of measures by keys, over the rows of source. It contains no names, so renames
  * leave it equal. Its stored columns are the keys, followed by the states of each measure.
  *
  * @param source a scan whose columns are results of createSourceColumn
+ * @param joined the second table, whose columns are results of createJoinedColumn. An entry then belongs to a pair of files
  * @param zone the time zone of all expressions; UTC if none depends on it
  * @param isAutomatic whether the cluster has chosen it. It then covers only files that queries read repeatedly
  */
 public record RollupDefinition(
-        TableScan source, List<Expression> keys, List<Measure> measures, ZoneId zone, boolean isAutomatic) {
+        TableScan source,
+        @Nullable JoinedScan joined,
+        List<Expression> keys,
+        List<Measure> measures,
+        ZoneId zone,
+        boolean isAutomatic) {
     /** No query allocates ids from here on. */
     private static final int FIRST_SOURCE_ID = 1 << 30;
 
+    private static final int FIRST_JOINED_ID = FIRST_SOURCE_ID + (1 << 28);
     private static final int FIRST_STORED_ID = 3 << 29;
 
     /** An aggregate call over the rows for which filter is true. */
@@ -64,15 +75,19 @@ public record RollupDefinition(
 
     /** Returns the column that stands for column in every definition. */
     public static ScanColumn createSourceColumn(ScanColumn column) {
-        return new ScanColumn(
-                new Column(
-                        FIRST_SOURCE_ID + column.tableColumnId(),
-                        "",
-                        column.column().type()),
-                column.tableColumnId(),
-                column.partitionKeyIndex());
+        return renumberColumn(column, FIRST_SOURCE_ID);
     }
 
+    /** Like createSourceColumn, for the second table. */
+    public static ScanColumn createJoinedColumn(ScanColumn column) {
+        return renumberColumn(column, FIRST_JOINED_ID);
+    }
+
+    public static boolean isJoinedColumn(Column column) {
+        return column.id() >= FIRST_JOINED_ID && column.id() < FIRST_STORED_ID;
+    }
+
+    /** Whether column belongs to either table. */
     public static boolean isSourceColumn(Column column) {
         return column.id() >= FIRST_SOURCE_ID && column.id() < FIRST_STORED_ID;
     }
@@ -93,7 +108,10 @@ public record RollupDefinition(
         List<Call> calls =
                 project.expressions().stream().skip(1).map(Call.class::cast).toList();
         return new RollupDefinition(
-                (TableScan) project.input(),
+                PlanTraversal.findNodes(project, TableScan.class).getFirst(),
+                project.input() instanceof PlanNode.Join join
+                        ? new JoinedScan((TableScan) join.right(), join.keys())
+                        : null,
                 calls.getFirst().arguments(),
                 calls.stream()
                         .skip(1)
@@ -113,7 +131,7 @@ public record RollupDefinition(
                 .toList();
         return PlanCodec.encodeFragment(new Fragment(
                 0,
-                new PlanNode.Project(source, outputs, calls),
+                new PlanNode.Project(createRows(), outputs, calls),
                 Fragment.Placement.SOURCE,
                 Fragment.Output.LOCAL,
                 List.of(),
@@ -121,9 +139,20 @@ public record RollupDefinition(
                 0));
     }
 
+    /** Returns the rows that the rollup aggregates. The scanId of each scan is its index in listScans. */
+    public PlanNode createRows() {
+        return joined == null
+                ? source
+                : new PlanNode.Join(JoinKind.INNER, source, joined.scan(), joined.keys(), Literal.TRUE, null, null);
+    }
+
+    public List<TableScan> listScans() {
+        return joined == null ? List.of(source) : List.of(source, joined.scan());
+    }
+
     public List<Expression> listExpressions() {
         List<Expression> expressions = new ArrayList<>(keys);
-        expressions.add(source.filter());
+        listScans().forEach(scan -> expressions.add(scan.filter()));
         measures.forEach(measure -> expressions.addAll(measure.listExpressions()));
         return expressions;
     }
@@ -143,6 +172,13 @@ public record RollupDefinition(
         measures.forEach(measure ->
                 offsets.add(offsets.getLast() + measure.getStateTypes().size()));
         return offsets;
+    }
+
+    private static ScanColumn renumberColumn(ScanColumn column, int firstId) {
+        return new ScanColumn(
+                new Column(firstId + column.tableColumnId(), "", column.column().type()),
+                column.tableColumnId(),
+                column.partitionKeyIndex());
     }
 
     private static boolean hasZonedType(Expression expression) {

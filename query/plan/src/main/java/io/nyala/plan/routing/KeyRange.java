@@ -24,6 +24,10 @@ public record KeyRange(long minimum, long maximum) {
         return merged;
     }
 
+    public boolean overlapsRange(KeyRange other) {
+        return minimum <= other.maximum && other.minimum <= maximum;
+    }
+
     public KeyRange getMidpoint() {
         long midpoint = minimum + ((maximum - minimum) >>> 1);
         return new KeyRange(midpoint, midpoint);

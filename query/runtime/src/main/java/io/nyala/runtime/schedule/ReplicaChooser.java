@@ -3,7 +3,6 @@ package io.nyala.runtime.schedule;
 import io.nyala.common.NyalaException;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
-import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.runtime.cache.FileAffinity;
@@ -357,9 +356,7 @@ final class ReplicaChooser {
         if (input.exclusions().isReplicaExcluded(candidate.worker.name(), file.getContentId())) {
             return Double.POSITIVE_INFINITY;
         }
-        return switch (file) {
-            case DataFile data -> input.replicaConfirmations().test(candidate.worker, data) ? 1 : UNCONFIRMED_PENALTY;
-        };
+        return input.replicaConfirmations().test(candidate.worker, file.getDataFile()) ? 1 : UNCONFIRMED_PENALTY;
     }
 
     private double getPenalty(WorkerInfo worker) {

@@ -2,7 +2,6 @@ package io.nyala.runtime.schedule;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ScanFile;
 import java.util.List;
 
@@ -19,9 +18,7 @@ public interface ReplicaSets {
 
     /** Returns the id of the replica set that stores the bytes of file in the query's snapshot. */
     static int getReplicaSetId(ScanFile file) {
-        return switch (file) {
-            case DataFile data -> data.replicaSetId();
-        };
+        return file.getDataFile().replicaSetId();
     }
 
     /** @param isLost whether every replica is missing or corrupt, and not merely unreachable */

@@ -12,6 +12,7 @@ import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
@@ -19,6 +20,7 @@ import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
+import java.util.List;
 
 /** CREATE ROLLUP. Its commit waits for the build. */
 public record CreateRollupCommand(Statement.CreateRollup create) implements Command {
@@ -41,14 +43,16 @@ public record CreateRollupCommand(Statement.CreateRollup create) implements Comm
             throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "the query of a rollup cannot call a SQL function")
                     .withHint("Write out its body. Queries that call the function can still use the rollup.");
         }
-        TableMetadata table = getTable(snapshot, view.query());
-        scope.catalog().checkOwner(table);
+        List<TableMetadata> tables = listTables(snapshot, view.query());
+        tables.forEach(scope.catalog()::checkOwner);
+        TableMetadata table = tables.getFirst();
         RollupQuery query = new RollupQuery(
                 create.queryText(),
                 scope.catalog().getSearchPath(),
                 view.bindings().toBytes(),
                 scope.evaluationContext().zone());
         query.deriveDefinition(snapshot, table);
+        checkSchema(snapshot.getSchemaName(table));
         String name = create.name().getName();
         CatalogObject existing = TableObjects.findObject(snapshot, ObjectKind.ROLLUP, table.getSchemaId(), name)
                 .orElse(null);
@@ -67,32 +71,41 @@ public record CreateRollupCommand(Statement.CreateRollup create) implements Comm
                     table.getId(),
                     name,
                     0,
-                    view.query().dependencies().getFirst().columnIds(),
+                    view.query().dependencies().stream()
+                            .filter(dependency -> dependency.relationId() == table.getId())
+                            .findFirst()
+                            .orElseThrow()
+                            .columnIds(),
                     query.encodeQuery())));
         }
         return CommandResult.ofTag(TAG);
     }
 
-    private TableMetadata getTable(MetadataSnapshot snapshot, AnalyzedQuery query) {
-        TableMetadata table = query.dependencies().size() == 1
-                ? snapshot.findTable(query.dependencies().getFirst().relationId())
-                        .orElse(null)
-                : null;
-        if (table == null
-                || table.isTemporary()
+    /** Returns the tables in the order of the FROM clause. */
+    private static List<TableMetadata> listTables(MetadataSnapshot snapshot, AnalyzedQuery query) {
+        List<TableMetadata> tables = PlanTraversal.findNodes(query.root(), PlanNode.TableScan.class).stream()
+                .map(scan -> ScanTableIds.getTable(snapshot, scan.tableId()))
+                .toList();
+        if (tables.isEmpty()
+                || tables.stream().anyMatch(table -> table.isTemporary() || (table.isExternal() && tables.size() > 1))
+                || query.dependencies().stream()
+                        .anyMatch(dependency ->
+                                snapshot.findTable(dependency.relationId()).isEmpty())
                 || PlanTraversal.containsNode(query.root(), PlanNode.VirtualScan.class::isInstance)) {
             throw new NyalaException(
                             SqlState.FEATURE_NOT_SUPPORTED,
-                            "the query of a rollup must read one permanent table, and no view")
+                            "the query of a rollup must read one permanent table or two that are not external, and no view")
                     .withHint("Group by the join keys: a query that joins through them uses the rollup.");
         }
-        String schemaName = snapshot.getSchemaName(table);
+        return tables;
+    }
+
+    private void checkSchema(String schemaName) {
         if (create.name().getQualifier() != null
                 && !schemaName.equals(create.name().getQualifier())) {
             throw new NyalaException(
                     SqlState.INVALID_OBJECT_DEFINITION,
                     "a rollup must be in the schema of its table, \"" + schemaName + "\"");
         }
-        return table;
     }
 }

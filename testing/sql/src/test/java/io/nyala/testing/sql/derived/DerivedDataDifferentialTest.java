@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,6 +20,7 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
     private static final int ROUND_COUNT = Integer.getInteger("nyala.derived.rounds", 28);
     private static final int QUERIES_PER_ROUND = 12;
     private static final int LOOKUPS_PER_ROUND = 6;
+    private static final int JOINS_PER_ROUND = 4;
     private static final int EVENT_COUNT = 14;
     private static final List<String> ZONES = List.of("Europe/Berlin", "Europe/Berlin", "UTC", "Asia/Kathmandu");
     private static final List<String> KEYS = List.of(
@@ -79,6 +81,9 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
             List.of("JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN");
 
     private final Random random = new Random(Long.getLong("nyala.derived.seed", 1));
+    /** A generator of its own, so that the joins do not change the sequence of the other queries and the events. */
+    private final Random joinRandom = new Random(Long.getLong("nyala.derived.seed", 1));
+
     private final List<String> versions = new ArrayList<>();
     private int nextId = 10_000;
     private int pricePrecision = 8;
@@ -93,6 +98,12 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
                 CREATE INDEX ON facts (code); CREATE INDEX ON facts (id); CREATE INDEX ON facts (kind); CREATE INDEX ON facts (at);
                 CREATE ROLLUP hourly AS SELECT date_trunc('hour', at), ratio, avg(price), count(DISTINCT customer) FROM facts GROUP BY 1, 2;
                 CREATE ROLLUP filtered AS SELECT kind, status, avg(price), avg(quantity), min(code) FROM facts WHERE quantity > 3 GROUP BY 1, 2""");
+        createScanTable();
+        execute("""
+        CREATE ROLLUP scanned AS SELECT dock, kind, status, at::date, sum(fee), avg(price), min(code), count(DISTINCT customer)
+        FROM scans JOIN facts ON id = fact_id GROUP BY 1, 2, 3, 4;
+        CREATE ROLLUP docked AS SELECT dock, kind, sum(fee), avg(price), avg(quantity)
+        FROM facts JOIN scans ON id = fact_id WHERE fee > 50 GROUP BY 1, 2""");
         for (int round = 0; round < ROUND_COUNT; round++) {
             versions.add(LocalCluster.executeSql(session, "SELECT max(metadata_version) FROM system.queries")
                     .getFirst()
@@ -106,11 +117,20 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
             for (int index = 0; index < QUERIES_PER_ROUND; index++) {
                 checkResult(generateAggregation());
             }
+            for (int index = 0; index < JOINS_PER_ROUND; index++) {
+                checkResult(generateJoin());
+            }
             execute("SET disabled_optimizer_rules = check_benefits");
             for (int index = 0; index < LOOKUPS_PER_ROUND; index++) {
                 checkResult(generateLookup());
             }
             execute(random.nextBoolean() ? "COMMIT" : "ROLLBACK");
+            if (round % 4 == 0) {
+                execute(
+                        round % 8 == 0
+                                ? "DELETE FROM scans WHERE fee = " + round
+                                : "INSERT INTO scans " + selectScans(2 * nextId - 900, 2 * nextId + 900));
+            }
         }
         assertThat(execute("SELECT min(use_count) > 0, sum(use_count) > %d FROM system.rollups"
                         .formatted(ROUND_COUNT * QUERIES_PER_ROUND / 4)))
@@ -189,6 +209,24 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
                         String.join(" AND ", conditions),
                         keys.isEmpty() ? "" : choose(List.of("", "", "", "ROLLUP ", "CUBE ")),
                         String.join(", ", keys));
+    }
+
+    private String generateJoin() {
+        Function<List<String>, String> chooser = choices -> choices.get(joinRandom.nextInt(choices.size()));
+        return "SELECT %s, %s, sum(fee) FROM facts %s f JOIN scans ON id = fact_id WHERE %s AND %s GROUP BY 1"
+                .formatted(
+                        chooser.apply(
+                                List.of("dock", "shift", "kind + dock", "part", "status", "date_trunc('month', at)")),
+                        chooser.apply(List.of(
+                                "count(*)",
+                                "avg(price)",
+                                "sum(kind)",
+                                "min(code)",
+                                "avg(quantity)",
+                                "count(DISTINCT customer)")),
+                        joinRandom.nextInt(6) == 0 ? "FOR SYSTEM_VERSION AS OF " + chooser.apply(versions) : "",
+                        chooser.apply(List.of("fee > 50", "fee > 50", "dock <> 1", "shift > 0")),
+                        joinRandom.nextBoolean() ? "true" : chooser.apply(CONDITIONS));
     }
 
     private String generateLookup() {

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three workers, and for each test a schema with a table of facts in four partitions, and two dimensions. */
+/** Four workers, so that each lacks some files, and for each test a schema with a table of facts in four partitions, and two dimensions. */
 abstract class DerivedDataTestBase {
     private static final long HEAP_BYTES = 512 << 20;
     static LocalCluster cluster;
@@ -39,7 +39,7 @@ abstract class DerivedDataTestBase {
     static void startCluster(@TempDir Path directory) {
         cluster = LocalCluster.start(
                         directory,
-                        3,
+                        4,
                         1,
                         HEAP_BYTES,
                         Map.of("compaction-delay", "2s", "query-threads", "3", "automatic-rollup-space", "100m"))
@@ -80,6 +80,17 @@ abstract class DerivedDataTestBase {
                     timestamp '2024-12-29 00:00' + i * 41 %% 7200 * interval '1 minute', nullif(i * 13 %% 1000, 5) / 4.0,
                     nullif(i %% 9, 8), (i %% 3 - 1)::float8 * (i %% 2), i * i::bigint %% 501 - 250, %s
                 FROM generate_series(%d, %d) i""".formatted(partExpression, firstId, lastId);
+    }
+
+    /** Creates a table with two rows for most facts, in files with nearly disjoint ranges of fact_id. */
+    void createScanTable() throws SQLException {
+        execute("CREATE TABLE scans (fact_id int, dock int, fee int, shift int) PARTITIONED BY (shift)");
+        execute("INSERT INTO scans " + selectScans(1, 15_000));
+    }
+
+    static String selectScans(int firstIndex, int lastIndex) {
+        return "SELECT nullif(i / 2, 77), nullif(i %% 5, 4), i * 31 %% 100, i / 5001 FROM generate_series(%d, %d) i"
+                .formatted(firstIndex, lastIndex);
     }
 
     String execute(String sql) throws SQLException {

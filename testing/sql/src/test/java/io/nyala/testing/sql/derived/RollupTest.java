@@ -209,7 +209,10 @@ class RollupTest extends DerivedDataTestBase {
     void refusesWhatItCannotKeepExact() throws SQLException {
         for (String query : List.of(
                 "* FROM facts",
-                "count(*) FROM facts JOIN kinds USING (kind)",
+                "count(*) FROM facts LEFT JOIN kinds USING (kind)",
+                "count(*) FROM facts JOIN kinds USING (kind) JOIN statuses USING (status)",
+                "count(*) FROM facts JOIN kinds ON id = factor AND part < factor",
+                "count(*) FROM facts JOIN kinds ON id + 1 = factor",
                 "count(*) FROM facts a, facts b",
                 "count(*) FROM facts HAVING count(*) > 1",
                 "count(*) FROM facts GROUP BY kind LIMIT 1",
