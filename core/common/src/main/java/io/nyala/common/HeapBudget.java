@@ -36,6 +36,9 @@ public enum HeapBudget {
     ENCODED_RESULTS(128),
     /** The identities of the files of indexed tables. */
     INDEX_MANIFEST_CACHE(50),
+    /** The identities of the files in one shard of an index. */
+    INDEX_SHARD(32),
+
     /** The postings that are sorted at once for a shard of an index. */
     INDEX_RUN(64, 0, 32 << 20);
 

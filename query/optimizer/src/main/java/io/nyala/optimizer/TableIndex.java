@@ -17,7 +17,19 @@ public interface TableIndex {
      * @param uncoveredFiles those of which any row may have one
      * @param blocksByFile for others, the blocks of SystemColumns.BLOCK_ROW_COUNT rows that may
      */
-    record Candidates(BitSet uncoveredFiles, Map<Integer, BitSet> blocksByFile) {}
+    record Candidates(BitSet uncoveredFiles, Map<Integer, BitSet> blocksByFile) {
+        public static final Candidates NONE = new Candidates(new BitSet(), Map.of());
+
+        public static Candidates ofAllFiles(Manifest manifest) {
+            BitSet files = new BitSet();
+            files.set(0, manifest.getFileCount());
+            return new Candidates(files, Map.of());
+        }
+
+        public boolean isEmpty() {
+            return uncoveredFiles.isEmpty() && blocksByFile.isEmpty();
+        }
+    }
 
     /** Blocks. Returns one entry for each of manifests. A failure only makes files uncovered. */
     List<Candidates> findCandidates(TableMetadata table, List<Manifest> manifests, FlatVector keys);

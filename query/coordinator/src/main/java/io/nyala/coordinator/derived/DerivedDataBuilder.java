@@ -23,6 +23,7 @@ import io.nyala.storage.derived.DerivedSet;
 import io.nyala.storage.derived.DerivedStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -164,12 +165,12 @@ final class DerivedDataBuilder implements AutoCloseable {
                                 new RollupBuilder(RollupLayout.getLayout(rollup.encodedDefinition())),
                                 digests);
             }
-            IndexLayout layout = indexes.findLayout(snapshot, object);
-            if (layout == null) {
-                return null;
+            List<DerivedStatus> parts = new ArrayList<>();
+            for (IndexLayout layout : indexes.listLayouts(snapshot, object)) {
+                parts.add(updateSet(snapshot, object, layout, digests));
+                parts.addAll(shards.updateShards(snapshot, layout));
             }
-            DerivedStatus status = updateSet(snapshot, object, layout, digests);
-            return shards.updateShards(snapshot, layout).stream().reduce(status, DerivedDataService::addStatuses);
+            return parts.stream().reduce(DerivedDataService::addStatuses).orElse(null);
         } catch (IOException | NyalaException e) {
             return DerivedStatus.newBuilder()
                     .setError("cannot write: " + e.getMessage())

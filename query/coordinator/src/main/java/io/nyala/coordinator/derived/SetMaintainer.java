@@ -34,6 +34,9 @@ final class SetMaintainer {
     /** A large build yields to other definitions and to newer files after this time. */
     private static final Duration TIME_SLICE = Duration.ofSeconds(1);
 
+    /** A change takes a pass over all local files, of about 0.5 µs each. This keeps those passes at a few percent of a thread. */
+    private static final long LISTING_INTERVAL_NANOS_PER_FILE = 20_000;
+
     private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(10);
 
@@ -49,6 +52,7 @@ final class SetMaintainer {
     private final Set<ByteString> failedKeys = new HashSet<>();
     private long retryDelayNanos = MIN_RETRY_DELAY.toNanos();
     private long lastRetryNanos = System.nanoTime();
+    private long listingNanos = System.nanoTime();
     private long lossCount;
     private String error = "";
     private DerivedStatus status = DerivedStatus.getDefaultInstance();
@@ -93,7 +97,11 @@ final class SetMaintainer {
 
     /** Works for about TIME_SLICE at most. */
     void updateEntries(MetadataSnapshot snapshot, TableMetadata table, BitSet localSetIds) {
-        boolean hasChanged = sources.updateSources(snapshot, table, localSetIds) || set.getLossCount() != lossCount;
+        boolean hasChanged = set.getLossCount() != lossCount;
+        if (System.nanoTime() - listingNanos >= LISTING_INTERVAL_NANOS_PER_FILE * status.getFileCount()) {
+            hasChanged |= sources.updateSources(snapshot, table, localSetIds);
+            listingNanos = System.nanoTime();
+        }
         if (failedKeys.isEmpty()) {
             retryDelayNanos = MIN_RETRY_DELAY.toNanos();
         } else if (System.nanoTime() - lastRetryNanos > retryDelayNanos) {

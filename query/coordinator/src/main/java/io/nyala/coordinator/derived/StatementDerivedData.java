@@ -58,12 +58,16 @@ record StatementDerivedData(
     @Override
     public @Nullable TableIndex findIndex(int tableId, int columnId, DataType type) {
         for (CatalogObject object : snapshot.getObjects().listChildren(tableId)) {
-            IndexLayout layout = object.columnIds().indexOf(columnId) == 0
-                    ? service.getIndexes().getCatalog().findLayout(snapshot, object)
-                    : null;
-            if (layout != null && layout.type().equals(type) && settings.isEnabled(Setting.USE_INDEXES)) {
-                return (table, manifests, keys) -> recordLookup(
-                        object, new IndexClient(service.getIndexes(), layout).findCandidates(table, manifests, keys));
+            for (IndexLayout layout : object.columnIds().contains(columnId)
+                    ? service.getIndexes().getCatalog().listLayouts(snapshot, object)
+                    : List.<IndexLayout>of()) {
+                if (layout.columnId() == columnId
+                        && layout.type().equals(type)
+                        && settings.isEnabled(Setting.USE_INDEXES)) {
+                    return (table, manifests, keys) -> recordLookup(
+                            object,
+                            new IndexClient(service.getIndexes(), layout).findCandidates(table, manifests, keys));
+                }
             }
         }
         return null;

@@ -10,28 +10,30 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.statistics.TableStatistics;
+import io.nyala.optimizer.partition.IndexPruner;
 import io.nyala.runtime.proto.IndexLookupRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Caches the layouts of indexes, and their sources in each manifest. Thread-safe. */
 public final class IndexCatalog {
-    /** The definition of every index in the catalog: its format version. The first column of the object is the indexed one. */
+    /** The definition of every index in the catalog: its format version.  */
     public static final ByteString DEFINITION =
             new BinaryWriter().writeFields(1).toBytes();
     /** A smaller table is scanned faster than its index is asked. pandas indexes every table that it writes. */
     public static final long MIN_ROW_COUNT = 5000;
 
-    /** The owner of a shard has an entry in its heap for each file of the table. */
-    public static final long MAX_FILE_COUNT = 250_000;
+    /** The owner of a shard has each file of the table in one Run and in one ManifestSources, which take 44 bytes. */
+    public static final long MAX_FILE_COUNT = HeapBudget.INDEX_SHARD.getLimitBytes() / 44;
 
     private static final int MAX_LAYOUT_COUNT = 5000;
-    private static final int BYTES_PER_FILE = 150;
+    private static final int BYTES_PER_SOURCE = 24;
+    private static final int BYTES_PER_MANIFEST = 300;
 
     private final Cache<List<Object>, IndexLayout> layouts = Caffeine.newBuilder()
             .maximumSize(MAX_LAYOUT_COUNT)
@@ -40,31 +42,33 @@ public final class IndexCatalog {
     private final Cache<ManifestKey, ManifestSources> manifests = Caffeine.newBuilder()
             .maximumWeight(HeapBudget.INDEX_MANIFEST_CACHE.getLimitBytes())
             .weigher((ManifestKey _, ManifestSources sources) ->
-                    BYTES_PER_FILE * (1 + sources.sourcesByFile().size()))
+                    BYTES_PER_MANIFEST + BYTES_PER_SOURCE * sources.sources.getCount())
             .executor(Runnable::run)
             .build();
 
     private record ManifestKey(ByteString indexDigest, BlobId manifestId) {}
 
-    /** Returns null if object is no index, or one of a table that is too small. */
-    public @Nullable IndexLayout findLayout(MetadataSnapshot snapshot, CatalogObject object) {
+    /**
+     * Returns a layout for the first column of an index, and for each further one in which a lookup can be selective. Returns none
+     * if object is no index, or its table is too small or too large.
+     */
+    public List<IndexLayout> listLayouts(MetadataSnapshot snapshot, CatalogObject object) {
         if (object.kind() != ObjectKind.INDEX || !object.definition().equals(DEFINITION)) {
-            return null;
+            return List.of();
         }
         TableMetadata table = snapshot.findTable(object.parentId()).orElseThrow();
-        if (table.getStatistics().rowCount() < MIN_ROW_COUNT
-                || table.getStatistics().fileCount() > MAX_FILE_COUNT) {
-            return null;
+        TableStatistics statistics = table.getStatistics();
+        if (statistics.rowCount() < MIN_ROW_COUNT || statistics.fileCount() > MAX_FILE_COUNT) {
+            return List.of();
         }
-        Column column = table.getColumns().stream()
-                .filter(candidate -> candidate.id() == object.columnIds().getFirst())
-                .findFirst()
-                .orElseThrow();
-        return IndexLayout.supportsType(column.type())
-                ? layouts.get(
+        return table.getColumns().stream()
+                .filter(column -> object.columnIds().contains(column.id()) && IndexLayout.supportsType(column.type()))
+                .filter(column -> column.id() == object.columnIds().getFirst()
+                        || IndexPruner.isSelective(statistics, column.id(), 1))
+                .map(column -> layouts.get(
                         List.of(table.getId(), column.id(), column.type()),
-                        _ -> IndexLayout.createLayout(table.getId(), column.id(), column.type()))
-                : null;
+                        _ -> IndexLayout.createLayout(table.getId(), column.id(), column.type())))
+                .toList();
     }
 
     static BlobId getManifestId(Manifest manifest) {
@@ -74,20 +78,28 @@ public final class IndexCatalog {
     ManifestSources getSources(IndexLayout layout, TableMetadata table, Manifest manifest) {
         return manifests.get(
                 new ManifestKey(layout.digest(), getManifestId(manifest)),
-                _ -> ManifestSources.indexSources(manifest.getFiles().stream()
-                        .map(file -> layout.listSources(file, table.getColumnMapping(file.columnMappingId())))
-                        .toList()));
+                _ -> new ManifestSources(listSourcesByFile(layout, table, manifest)));
     }
 
-    /** Returns null unless the request, the cache or the table in snapshot has the manifest. */
+    static List<List<IndexSource>> listSourcesByFile(IndexLayout layout, TableMetadata table, Manifest manifest) {
+        return manifest.getFiles().stream()
+                .map(file -> layout.listSources(file, table.getColumnMapping(file.columnMappingId())))
+                .toList();
+    }
+
+    /** Returns null unless sentFiles, the cache or the table in snapshot has the manifest. */
     @Nullable
-    ManifestSources findSources(IndexLayout layout, IndexLookupRequest.Manifest request, MetadataSnapshot snapshot) {
-        ManifestKey key = new ManifestKey(layout.digest(), new BlobId(request.getIdHigh(), request.getIdLow()));
-        ManifestSources sources = request.getFileSourcesCount() == 0
+    ManifestSources findSources(
+            IndexLayout layout,
+            BlobId manifestId,
+            IndexLookupRequest.@Nullable FileSources sentFiles,
+            MetadataSnapshot snapshot) {
+        ManifestKey key = new ManifestKey(layout.digest(), manifestId);
+        ManifestSources sources = sentFiles == null
                 ? manifests.getIfPresent(key)
                 : manifests.get(
                         key,
-                        _ -> ManifestSources.indexSources(request.getFileSourcesList().stream()
+                        _ -> new ManifestSources(sentFiles.getFilesList().stream()
                                 .map(IndexSource::decodeSources)
                                 .toList()));
         return sources != null

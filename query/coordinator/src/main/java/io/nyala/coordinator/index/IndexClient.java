@@ -19,6 +19,7 @@ import io.nyala.vector.FlatVector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -53,21 +54,18 @@ public record IndexClient(IndexServer server, IndexLayout layout) implements Tab
                 .collect(Collectors.groupingBy(hash -> (int) (hash >> (Postings.HASH_BITS - bitCount))))
                 .forEach((prefix, hashes) -> responses.add(askTargets(
                         listTargets(bitCount, prefix), target -> lookUpHashes(target, hashes, table, manifests))));
-        List<Candidates> candidates = manifests.stream()
-                .map(_ -> new Candidates(new BitSet(), new HashMap<>()))
-                .toList();
+        List<Candidates> candidates = new ArrayList<>(Collections.nCopies(manifests.size(), Candidates.NONE));
         for (CompletableFuture<IndexLookupResponse> future : responses) {
             IndexLookupResponse response = Futures.awaitResult(future);
-            for (int index = 0; index < manifests.size(); index++) {
-                if (isComplete(response)) {
-                    addCandidates(response.getManifests(index), candidates.get(index));
-                } else {
-                    candidates
-                            .get(index)
-                            .uncoveredFiles()
-                            .set(0, manifests.get(index).getFileCount());
-                }
+            if (!isComplete(response)) {
+                return manifests.stream().map(Candidates::ofAllFiles).toList();
             }
+            response.getManifestsByIndexMap().forEach((index, manifest) -> {
+                if (candidates.get(index).isEmpty()) {
+                    candidates.set(index, new Candidates(new BitSet(), new HashMap<>()));
+                }
+                addCandidates(manifest, candidates.get(index));
+            });
         }
         return candidates;
     }
@@ -116,12 +114,10 @@ public record IndexClient(IndexServer server, IndexLayout layout) implements Tab
                 IndexLookupRequest.newBuilder().setShard(target.shard).addAllHashes(hashes);
         for (Manifest manifest : manifests) {
             BlobId id = IndexCatalog.getManifestId(manifest);
-            request.addManifests(IndexLookupRequest.Manifest.newBuilder()
-                    .setIdHigh(id.high())
-                    .setIdLow(id.low()));
+            request.addManifestIds(id.high()).addManifestIds(id.low());
         }
         return sendRequest(target.owner, request.build())
-                .thenCompose(response -> isComplete(response) || response.getManifestsCount() == 0
+                .thenCompose(response -> isComplete(response) || !response.getIsAnswered()
                         ? CompletableFuture.completedFuture(response)
                         : CompletableFuture.runAsync(
                                         () -> addUnknownFiles(request, response, table, manifests),
@@ -134,15 +130,18 @@ public record IndexClient(IndexServer server, IndexLayout layout) implements Tab
             IndexLookupResponse response,
             TableMetadata table,
             List<Manifest> manifests) {
-        for (int index = 0; index < manifests.size(); index++) {
-            if (response.getManifests(index).getIsUnknown()) {
-                request.getManifestsBuilder(index)
-                        .addAllFileSources(
-                                server.catalog.getSources(layout, table, manifests.get(index)).sourcesByFile().stream()
-                                        .map(IndexSource::encodeSources)
-                                        .toList());
+        response.getManifestsByIndexMap().forEach((index, manifest) -> {
+            if (manifest.getIsUnknown()) {
+                request.putSourcesByManifest(
+                        index,
+                        IndexLookupRequest.FileSources.newBuilder()
+                                .addAllFiles(
+                                        IndexCatalog.listSourcesByFile(layout, table, manifests.get(index)).stream()
+                                                .map(IndexSource::encodeSources)
+                                                .toList())
+                                .build());
             }
-        }
+        });
     }
 
     private CompletableFuture<IndexLookupResponse> sendRequest(WorkerInfo owner, IndexLookupRequest request) {
@@ -154,13 +153,14 @@ public record IndexClient(IndexServer server, IndexLayout layout) implements Tab
     }
 
     private static boolean isComplete(IndexLookupResponse response) {
-        return response.getManifestsCount() > 0
-                && response.getManifestsList().stream().noneMatch(IndexLookupResponse.Manifest::getIsUnknown);
+        return response.getIsAnswered()
+                && response.getManifestsByIndexMap().values().stream()
+                        .noneMatch(IndexLookupResponse.Manifest::getIsUnknown);
     }
 
     private static int countUncoveredFiles(IndexLookupResponse response) {
         return isComplete(response)
-                ? response.getManifestsList().stream()
+                ? response.getManifestsByIndexMap().values().stream()
                         .mapToInt(manifest -> getUncoveredFiles(manifest).cardinality())
                         .sum()
                 : Integer.MAX_VALUE;

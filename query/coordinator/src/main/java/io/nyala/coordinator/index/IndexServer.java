@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import io.nyala.common.share.ShareOwner;
 import io.nyala.execution.index.IndexSource;
 import io.nyala.execution.index.Postings;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.rpc.Payloads;
 import io.nyala.runtime.proto.IndexLookupRequest;
 import io.nyala.runtime.proto.IndexLookupResponse;
@@ -16,12 +17,12 @@ import io.nyala.storage.derived.DerivedEntry;
 import io.nyala.storage.derived.DerivedSet;
 import io.nyala.storage.read.ReadAccount;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class IndexServer {
     /** With more blocks, a scan is about as fast. */
     private static final int MAX_BLOCK_COUNT = 100_000;
+
+    private static final IndexLookupResponse.Manifest UNKNOWN_MANIFEST =
+            IndexLookupResponse.Manifest.newBuilder().setIsUnknown(true).build();
 
     final IndexCluster cluster;
     final IndexCatalog catalog = new IndexCatalog();
@@ -49,30 +53,46 @@ public final class IndexServer {
 
     IndexLookupResponse lookUpHashes(IndexLookupRequest request) {
         ShardContent content = contentsByShard.get(request.getShard());
-        Map<IndexSource, IntArrayList> blocksBySource =
-                content == null ? null : findBlocks(content, request.getHashesList());
-        IndexLookupResponse.Builder response = IndexLookupResponse.newBuilder();
+        Map<IndexSource, IntArrayList> blocksBySource = content == null ? null : findBlocks(content, request);
         if (content == null || blocksBySource == null) {
-            return response.build();
+            return IndexLookupResponse.getDefaultInstance();
         }
-        for (IndexLookupRequest.Manifest manifest : request.getManifestsList()) {
-            ManifestSources sources = catalog.findSources(
-                    content.layout, manifest, cluster.metadata().getSnapshot());
-            IndexLookupResponse.Manifest.Builder result =
-                    IndexLookupResponse.Manifest.newBuilder().setIsUnknown(sources == null);
-            if (sources != null) {
-                result.setUncoveredFiles(content.getUncoveredFiles(sources));
-                blocksBySource.forEach((source, blocks) -> {
-                    Integer fileIndex = sources.fileIndexesBySource().get(source);
-                    if (fileIndex != null) {
-                        result.addAllFileIndexes(Collections.nCopies(blocks.size(), fileIndex))
-                                .addAllBlocks(blocks);
-                    }
-                });
+        IndexLookupResponse.Builder response = IndexLookupResponse.newBuilder().setIsAnswered(true);
+        for (int index = 0; index < request.getManifestIdsCount() / 2; index++) {
+            BlobId manifestId = new BlobId(request.getManifestIds(2 * index), request.getManifestIds(2 * index + 1));
+            Coverage coverage = content.coverageByManifest().get(manifestId);
+            if (coverage == null) {
+                ManifestSources sources = catalog.findSources(
+                        content.layout(),
+                        manifestId,
+                        request.getSourcesByManifestMap().get(index),
+                        cluster.metadata().getSnapshot());
+                coverage = sources == null ? null : content.computeCoverage(sources);
             }
-            response.addManifests(result);
+            IndexLookupResponse.Manifest result =
+                    coverage == null ? UNKNOWN_MANIFEST : findCandidates(coverage, blocksBySource);
+            if (result != null) {
+                response.putManifestsByIndex(index, result);
+            }
         }
         return response.build();
+    }
+
+    /** Returns null if no file of the manifest can have a key. */
+    private static IndexLookupResponse.@Nullable Manifest findCandidates(
+            Coverage coverage, Map<IndexSource, IntArrayList> blocksBySource) {
+        IndexLookupResponse.Manifest.Builder result = IndexLookupResponse.Manifest.newBuilder();
+        blocksBySource.forEach((source, blocks) -> {
+            int ordinal = coverage.manifest().sources.findOrdinal(source);
+            if (ordinal >= 0) {
+                result.addAllFileIndexes(Collections.nCopies(
+                                blocks.size(), coverage.manifest().getFileIndex(ordinal)))
+                        .addAllBlocks(blocks);
+            }
+        });
+        return result.getBlocksCount() == 0 && coverage.missingOrdinals().isEmpty()
+                ? null
+                : result.setUncoveredFiles(coverage.encodeUncoveredFiles()).build();
     }
 
     PostingsResponse readPostings(PostingsRequest request) {
@@ -82,40 +102,39 @@ public final class IndexServer {
         PostingsResponse.Builder response = PostingsResponse.newBuilder();
         for (IndexSource source : IndexSource.decodeSources(request.getSources())) {
             DerivedEntry entry = set == null ? null : set.findEntry(IndexSource.encodeSources(List.of(source)));
-            LongArrayList postings = set == null || entry == null || !entry.hasContent()
-                    ? null
-                    : Postings.readPostings(
+            Postings postings = new Postings(Postings.HASH_BITS, 0);
+            boolean isRead = set != null
+                    && entry != null
+                    && entry.hasContent()
+                    && Postings.readPostings(
                             set,
                             entry,
                             Postings.HASH_BITS,
                             firstHash,
                             firstHash + IndexCluster.getMaxHash(shard),
-                            ReadAccount.MAINTENANCE);
-            response.addBuckets(
-                    postings == null
-                            ? ByteString.EMPTY
-                            : Postings.encodeBucket(postings.elements(), 0, postings.size()));
+                            ReadAccount.MAINTENANCE,
+                            postings::addPosting);
+            response.addBuckets(isRead ? postings.encodeBucket() : ByteString.EMPTY);
         }
         return response.build();
     }
 
-    private static @Nullable Map<IndexSource, IntArrayList> findBlocks(ShardContent content, List<Long> hashes) {
+    private static @Nullable Map<IndexSource, IntArrayList> findBlocks(
+            ShardContent content, IndexLookupRequest request) {
         ReadAccount account = new ReadAccount(ShareOwner.SYSTEM, _ -> false, _ -> {});
-        Map<IndexSource, IntArrayList> blocksBySource = new HashMap<>();
-        int blockCount = 0;
-        for (Map.Entry<ByteString, List<IndexSource>> run : content.sourcesByRunKey.entrySet()) {
-            for (long hash : hashes) {
-                long storedHash = hash & IndexCluster.getMaxHash(content.shard);
-                LongArrayList postings = content.readRun(run.getKey(), storedHash, storedHash, account);
-                if (postings == null || blockCount + postings.size() > MAX_BLOCK_COUNT) {
+        Map<IndexSource, IntArrayList> blocksBySource = new LinkedHashMap<>();
+        AtomicInteger blockCount = new AtomicInteger();
+        for (Run run : content.runs()) {
+            Postings.Receiver receiver = (_, ordinal, block) -> {
+                IndexSource source = run.sources().asList().get(ordinal);
+                blocksBySource.computeIfAbsent(source, _ -> new IntArrayList()).add(source.getFileBlock(block));
+                blockCount.incrementAndGet();
+            };
+            for (long hash : request.getHashesList()) {
+                long storedHash = hash & IndexCluster.getMaxHash(request.getShard());
+                if (!run.readPostings(storedHash, storedHash, account, receiver)
+                        || blockCount.get() > MAX_BLOCK_COUNT) {
                     return null;
-                }
-                blockCount += postings.size();
-                for (long posting : postings.toLongArray()) {
-                    IndexSource source = run.getValue().get(Postings.getOrdinal(posting));
-                    blocksBySource
-                            .computeIfAbsent(source, _ -> new IntArrayList())
-                            .add(source.getFileBlock(posting));
                 }
             }
         }

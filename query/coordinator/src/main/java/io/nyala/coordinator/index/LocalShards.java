@@ -42,8 +42,10 @@ public final class LocalShards {
             IndexShardId shard = IndexCluster.createShardId(layout, bitCount, prefix);
             if (server.cluster.listOwners(shard).stream().anyMatch(server.cluster::isLocal)) {
                 OwnedShard owned = shardsById.get(shard);
-                ByteString digest =
-                        new CacheKeyBuilder().addValue(shard.toByteString()).buildKey();
+                ByteString digest = new CacheKeyBuilder()
+                        .addValue(shard.toByteString())
+                        .addValue(Run.FORMAT_VERSION)
+                        .buildKey();
                 ShardMaintainer maintainer = owned == null
                         ? new ShardMaintainer(server, layout, shard, store.openSet(digest))
                         : owned.maintainer;

@@ -11,18 +11,19 @@ import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.runtime.proto.DerivedStatus;
 import io.nyala.runtime.proto.DerivedStatusResponse;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** system.rollups and system.indexes. They list those of the tables of which the role may read every row. */
 final class DerivedDataTables {
     private record Row(CatalogObject object, TableMetadata table, DerivedStatus status) {
-        String getColumnName() {
-            return table.getColumns().stream()
-                    .filter(column -> column.id() == object.columnIds().getFirst())
-                    .findFirst()
-                    .orElseThrow()
-                    .name();
+        String formatColumns(UnaryOperator<String> formatter) {
+            return object.columnIds().stream()
+                    .flatMap(id -> table.getColumns().stream().filter(column -> column.id() == id))
+                    .map(column -> formatter.apply(column.name()))
+                    .collect(Collectors.joining(", "));
         }
 
         boolean isAutomatic() {
@@ -53,7 +54,7 @@ final class DerivedDataTables {
                                                 .getId())
                         .addColumns("is_automatic bool", Row::isAutomatic),
                 defineTable("indexes", "index_name", ObjectKind.INDEX)
-                        .addColumns("column_name text", Row::getColumnName));
+                        .addColumns("column_name text", row -> row.formatColumns(name -> name)));
     }
 
     private static SystemTable<Row> defineTable(String tableName, String nameColumn, ObjectKind kind) {

@@ -22,7 +22,6 @@ import io.nyala.vector.LongVector;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,8 +109,8 @@ public record IndexLayout(int tableId, int columnId, DataType type, ByteString d
                 file.partitionValues(),
                 file.externalSource());
         long firstRow = (long) IndexSource.decodeSources(sourceKey).getFirst().partIndex() * IndexSource.MAX_ROW_COUNT;
-        LongArrayList postings =
-                new LongArrayList((int) Math.min(file.rowCount() - firstRow, IndexSource.MAX_ROW_COUNT));
+        Postings postings =
+                new Postings(Postings.HASH_BITS, (int) Math.min(file.rowCount() - firstRow, IndexSource.MAX_ROW_COUNT));
         query.runPlan(
                 createScan(firstRow),
                 List.of(new ScanSplit(content, split.mapping(), List.of())),
@@ -121,13 +120,13 @@ public record IndexLayout(int tableId, int columnId, DataType type, ByteString d
                     long[] rowIndexes = ((LongVector) batch.getColumn(1).toFlat()).values();
                     for (int row = 0; row < batch.rowCount(); row++) {
                         if (!keys.isNull(row)) {
-                            postings.add(Postings.createPosting(hashKey(keys, row), 0, (int)
-                                    ((rowIndexes[row] - firstRow) / SystemColumns.BLOCK_ROW_COUNT)));
+                            postings.addPosting(hashKey(keys, row), 0, (int)
+                                    ((rowIndexes[row] - firstRow) / SystemColumns.BLOCK_ROW_COUNT));
                         }
                     }
                     return true;
                 });
-        return Postings.encodePostings(postings, Postings.HASH_BITS);
+        return postings.encodeEntry();
     }
 
     private TableScan createScan(long firstRow) {

@@ -25,8 +25,8 @@ public record IndexSource(long contentId, long fingerprint, int partIndex) {
         return reader.readList(() -> new IndexSource(reader.readLong(), reader.readLong(), reader.readInt()));
     }
 
-    /** Returns the index within the file of the block of posting. */
-    public int getFileBlock(long posting) {
-        return partIndex * Postings.MAX_BLOCK_COUNT + Postings.getBlock(posting);
+    /** Returns the index within the file of a block of this source. */
+    public int getFileBlock(int block) {
+        return partIndex * Postings.MAX_BLOCK_COUNT + block;
     }
 }

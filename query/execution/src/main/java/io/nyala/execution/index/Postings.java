@@ -19,43 +19,54 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Sorted postings, each a long with the hash of a key, the ordinal of a source and a block of that source's rows.
+ * Collects and encodes postings on one thread. Each has the hash of a key, the ordinal of a source and a block of that source's rows.
  *
  * <p>Their stored form is divided into buckets of equal hash ranges. It starts with the offset and the checksum of each bucket and
  * the end offset, so a lookup takes two reads and no memory. A bucket is a batch with a column per field.
  */
 public final class Postings {
     public static final int HASH_BITS = 39;
-    public static final int MAX_ORDINAL_COUNT = 1 << 14;
-    static final int MAX_BLOCK_COUNT = 1 << 10;
+    private static final int BLOCK_BITS = 10;
+    static final int MAX_BLOCK_COUNT = 1 << BLOCK_BITS;
 
-    private static final int HASH_SHIFT = Long.SIZE - 1 - HASH_BITS;
+    /** A posting is sorted as one long, so its hash and its ordinal share these bits. */
+    public static final int HASH_AND_ORDINAL_BITS = Long.SIZE - 1 - BLOCK_BITS;
+
     private static final int MIN_POSTINGS_PER_BUCKET = 256;
     private static final int SLOT_BYTES = 2 * Integer.BYTES;
 
-    private Postings() {}
+    private final int hashBits;
+    private final int ordinalBits;
+    private final LongArrayList postings;
 
-    public static long createPosting(long hash, int ordinal, int block) {
-        return (hash << HASH_SHIFT) + (long) ordinal * MAX_BLOCK_COUNT + block;
+    public interface Receiver {
+        void addPosting(long hash, int ordinal, int block);
     }
 
-    public static long getHash(long posting) {
-        return posting >> HASH_SHIFT;
+    public Postings(int hashBits, int expectedCount) {
+        this.hashBits = hashBits;
+        ordinalBits = HASH_AND_ORDINAL_BITS - hashBits;
+        postings = new LongArrayList(expectedCount);
     }
 
-    public static int getOrdinal(long posting) {
-        return (int) (posting / MAX_BLOCK_COUNT % MAX_ORDINAL_COUNT);
+    /** Keeps the lowest hashBits bits of hash. */
+    public void addPosting(long hash, int ordinal, int block) {
+        postings.add(((((hash & ((1L << hashBits) - 1)) << ordinalBits) + ordinal) << BLOCK_BITS) + block);
     }
 
-    public static int getBlock(long posting) {
-        return (int) (posting % MAX_BLOCK_COUNT);
+    public int getCount() {
+        return postings.size();
     }
 
-    /** Sorts postings, and encodes the distinct ones. Their hashes have hashBits bits. */
-    public static EntryBuilder.Content encodePostings(LongArrayList postings, int hashBits) {
+    /** Encodes all postings as the argument of decodeBucket. */
+    public ByteString encodeBucket() {
+        return encodeRange(postings.elements(), 0, postings.size());
+    }
+
+    /** Sorts the postings, and encodes the distinct ones. */
+    public EntryBuilder.Content encodeEntry() {
         long[] values = postings.elements();
         Arrays.sort(values, 0, postings.size());
         int count = 0;
@@ -74,7 +85,7 @@ public final class Postings {
             while (end < count && getHash(values[end]) >> shift == bucket) {
                 end++;
             }
-            buckets.add(encodeBucket(values, start, end));
+            buckets.add(encodeRange(values, start, end));
             slots.putInt(offset)
                     .putInt(DerivedFile.computeChecksum(buckets.getLast().asReadOnlyByteBuffer()) + bucket + 1);
             offset += buckets.getLast().size();
@@ -83,9 +94,15 @@ public final class Postings {
                 count, ByteString.copyFrom(slots.putInt(offset).flip()).concat(ByteString.copyFrom(buckets)));
     }
 
-    /** Blocks. Returns the postings of entry with a hash from firstHash to lastHash, or null if they cannot be read. */
-    public static @Nullable LongArrayList readPostings(
-            DerivedSet set, DerivedEntry entry, int hashBits, long firstHash, long lastHash, ReadAccount account) {
+    /** Blocks. Passes the postings of entry with a hash from firstHash to lastHash to receiver. Returns false if they cannot be read. */
+    public static boolean readPostings(
+            DerivedSet set,
+            DerivedEntry entry,
+            int hashBits,
+            long firstHash,
+            long lastHash,
+            ReadAccount account,
+            Receiver receiver) {
         int shift = getBucketShift(entry.rowCount(), hashBits);
         int firstBucket = (int) (firstHash >> shift);
         int bucketCount = (int) (lastHash >> shift) - firstBucket + 1;
@@ -98,7 +115,7 @@ public final class Postings {
                         account))
                 .orElse(null);
         if (slots == null) {
-            return null;
+            return false;
         }
         Predicate<ByteBuffer> verifier = bytes -> IntStream.range(0, bucketCount)
                 .allMatch(
@@ -108,21 +125,24 @@ public final class Postings {
                         entry, slots.getInt(0), slots.getInt(slotBytes) - slots.getInt(0), verifier, account))
                 .orElse(null);
         if (buckets == null) {
-            return null;
+            return false;
         }
-        LongArrayList postings = new LongArrayList();
         for (int index = 0; index < bucketCount; index++) {
-            decodeBucket(sliceBucket(buckets, slots, index), firstHash, lastHash, postings);
+            decodeBucket(sliceBucket(buckets, slots, index), firstHash, lastHash, receiver);
         }
-        return postings;
+        return true;
     }
 
-    public static ByteString encodeBucket(long[] postings, int start, int end) {
+    private long getHash(long posting) {
+        return posting >> (ordinalBits + BLOCK_BITS);
+    }
+
+    private ByteString encodeRange(long[] values, int start, int end) {
         long[][] fields = new long[3][end - start];
         for (int row = 0; row < end - start; row++) {
-            fields[0][row] = getHash(postings[start + row]);
-            fields[1][row] = getOrdinal(postings[start + row]);
-            fields[2][row] = getBlock(postings[start + row]);
+            fields[0][row] = getHash(values[start + row]);
+            fields[1][row] = (values[start + row] >> BLOCK_BITS) & ((1L << ordinalBits) - 1);
+            fields[2][row] = values[start + row] % MAX_BLOCK_COUNT;
         }
         return CachedRows.encodeBatch(new Batch(
                 Arrays.stream(fields)
@@ -131,15 +151,15 @@ public final class Postings {
                 end - start));
     }
 
-    /** Appends the postings with a hash from firstHash to lastHash to postings. */
-    public static void decodeBucket(ByteBuffer bytes, long firstHash, long lastHash, LongArrayList postings) {
+    /** Passes the postings with a hash from firstHash to lastHash to receiver. */
+    public static void decodeBucket(ByteBuffer bytes, long firstHash, long lastHash, Receiver receiver) {
         Batch batch = BatchCodec.decodeBatch(bytes);
         long[] hashes = ((LongVector) batch.getColumn(0)).values();
         long[] ordinals = ((LongVector) batch.getColumn(1)).values();
         long[] blocks = ((LongVector) batch.getColumn(2)).values();
         for (int row = 0; row < batch.rowCount(); row++) {
             if (hashes[row] >= firstHash && hashes[row] <= lastHash) {
-                postings.add(createPosting(hashes[row], (int) ordinals[row], (int) blocks[row]));
+                receiver.addPosting(hashes[row], (int) ordinals[row], (int) blocks[row]);
             }
         }
     }

@@ -8,6 +8,7 @@ import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.statistics.ColumnStatistics;
+import io.nyala.metadata.statistics.TableStatistics;
 import io.nyala.optimizer.DerivedData;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
@@ -23,6 +24,7 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -60,12 +62,20 @@ public final class IndexPruner {
         if (index == null) {
             return null;
         }
-        ColumnStatistics statistics =
-                files.getTable().getStatistics().columnsById().get(column.tableColumnId());
-        boolean isSelective = statistics == null
-                || statistics.distinctCount() == 0
-                || keyCount <= MAX_SELECTIVITY * (double) statistics.distinctCount();
+        boolean isSelective = isSelective(files.getTable().getStatistics(), column.tableColumnId(), keyCount);
         return context.acceptsRewrite(isSelective && files.getRowCount() >= MIN_ROW_COUNT) ? index : null;
+    }
+
+    /** Whether keyCount values of a column are expected in few of its blocks. */
+    public static boolean isSelective(TableStatistics table, int columnId, double keyCount) {
+        return estimateSelectivity(table, columnId, keyCount) <= MAX_SELECTIVITY;
+    }
+
+    private static double estimateSelectivity(TableStatistics table, int columnId, double keyCount) {
+        ColumnStatistics column = table.columnsById().get(columnId);
+        return column == null || column.distinctCount() == 0
+                ? MAX_SELECTIVITY
+                : keyCount / (double) column.distinctCount();
     }
 
     List<FileSelection> selectFiles(TableScan scan, PrunedScan partitions) {
@@ -73,6 +83,9 @@ public final class IndexPruner {
         List<FileSelection> selections = new ArrayList<>();
         for (FileSelection selection : partitions.getSelections()) {
             Candidates candidates = candidatesByManifest.get(selection.manifest());
+            if (candidates != null && candidates.isEmpty()) {
+                continue;
+            }
             FileSelection narrowed = candidates == null ? selection : narrowSelection(selection, candidates);
             if (narrowed.fileCount() > 0) {
                 selections.add(narrowed);
@@ -148,7 +161,7 @@ public final class IndexPruner {
         return new FileSelection(selection.manifest(), fileIndexes, fileIndexes.length, selection.isMatching());
     }
 
-    /** Uses the first conjunct that has an index. Returns no entries if there is none. */
+    /** Uses the most selective conjunct that has an index. Returns no entries if there is none. */
     private Map<Manifest, Candidates> findCandidates(TableScan scan, PrunedScan partitions) {
         if (context.derivedData() == DerivedData.NONE
                 || !context.isEnabled(OptionalRule.PRUNE_PARTITIONS)
@@ -156,7 +169,13 @@ public final class IndexPruner {
             return Map.of();
         }
         List<Column> columns = Plans.mapList(scan.columns(), ScanColumn::column);
-        for (List<KeyLookup> alternatives : KeyLookup.findLookups(scan.filter(), columns, TableIndex.MAX_KEY_COUNT)) {
+        List<List<KeyLookup>> lookups =
+                new ArrayList<>(KeyLookup.findLookups(scan.filter(), columns, TableIndex.MAX_KEY_COUNT));
+        lookups.sort(Comparator.comparingDouble(alternatives -> estimateSelectivity(
+                partitions.getTable().getStatistics(),
+                scan.columns().get(alternatives.getFirst().columnIndex()).tableColumnId(),
+                alternatives.getFirst().keys().size())));
+        for (List<KeyLookup> alternatives : lookups) {
             ScanColumn column = scan.columns().get(alternatives.getFirst().columnIndex());
             FlatVector keys = alternatives.getFirst().keys();
             TableIndex index = alternatives.size() == 1 ? findIndex(partitions, column, keys.size()) : null;

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** CREATE INDEX. An index that is not unique changes no result, so one that cannot be built gives a notice and no error. */
@@ -41,6 +42,7 @@ public record CreateIndexCommand(Statement.CreateIndex create) implements Comman
                 .map(name -> Definitions.getColumn(table, name))
                 .filter(column -> IndexLayout.supportsType(column.type())
                         && !table.getPartitionKey().contains(column))
+                .distinct()
                 .toList();
         if (table.isTemporary() || table.isExternal()) {
             sendNotice(context, "no index was created: a temporary or external table cannot have one");
@@ -48,24 +50,26 @@ public record CreateIndexCommand(Statement.CreateIndex create) implements Comman
             sendNotice(context, "no index was created: not all nodes have been upgraded");
         } else if (table.getStatistics().fileCount() > IndexCatalog.MAX_FILE_COUNT) {
             sendNotice(
-                    context, "no index was created: the table has more than " + IndexCatalog.MAX_FILE_COUNT + " files");
+                    context,
+                    "no index was created: the table has more than " + IndexCatalog.MAX_FILE_COUNT
+                            + " files, the limit for this heap size");
         } else if (columns.isEmpty()) {
             sendNotice(
                     context,
                     "no index was created: it needs a column outside the partition key, of an integer type, text, varchar, uuid, bytea, date or a timestamp type");
         } else {
-            createIndex(context, table, columns.getFirst());
+            createIndex(context, table, columns);
         }
         return CommandResult.ofTag(TAG);
     }
 
-    private void createIndex(StatementContext context, TableMetadata table, Column column) {
+    private void createIndex(StatementContext context, TableMetadata table, List<Column> columns) {
         Function<String, Optional<CatalogObject>> finder = name ->
                 TableObjects.findObject(context.getScope().getSnapshot(), ObjectKind.INDEX, table.getSchemaId(), name);
         String name = Objects.requireNonNullElseGet(
                 create.name(),
                 () -> IntStream.iterate(0, number -> number + 1)
-                        .mapToObj(number -> generateName(table, column, number))
+                        .mapToObj(number -> generateName(table, columns.getFirst(), number))
                         .filter(candidate -> finder.apply(candidate).isEmpty())
                         .findFirst()
                         .orElseThrow());
@@ -75,8 +79,11 @@ public record CreateIndexCommand(Statement.CreateIndex create) implements Comman
             TableObjects.skipExistingObject(context, existing, true);
             return;
         }
-        if (create.columnNames().size() > 1) {
-            sendNotice(context, "index \"%s\" has only the column \"%s\"".formatted(name, column.name()));
+        if (columns.size() < create.columnNames().size()) {
+            sendNotice(
+                    context,
+                    "index \"%s\" has only the columns (%s)"
+                            .formatted(name, columns.stream().map(Column::name).collect(Collectors.joining(", "))));
         }
         context.addChange(new Change.CreateObject(new CatalogObject(
                 context.allocateObjectId(),
@@ -84,7 +91,7 @@ public record CreateIndexCommand(Statement.CreateIndex create) implements Comman
                 table.getId(),
                 name,
                 0,
-                List.of(column.id()),
+                columns.stream().map(Column::id).toList(),
                 IndexCatalog.DEFINITION)));
     }
 

@@ -92,6 +92,19 @@ class IndexTest extends DerivedDataTestBase {
     }
 
     @Test
+    void lookupUsesTheMostSelectiveOfSeveralColumns() throws SQLException {
+        assertThat(readNotice("CREATE INDEX by_code ON facts (kind, status, code)"))
+                .isEmpty();
+        assertThat(execute("SELECT column_name, coverage FROM system.indexes")).isEqualTo("[[kind, status, code, 1]]");
+        execute("SET disabled_optimizer_rules = check_benefits");
+        for (String sql : List.of(LOOKUP, "SELECT id FROM facts WHERE kind = 1 AND code = 'code 7919'")) {
+            assertThat(execute("EXPLAIN " + sql)).contains("Index by_code: files with a key: 1, files not covered: 0");
+            checkResult(sql);
+        }
+        assertThat(execute("EXPLAIN SELECT id FROM facts WHERE status = 's1'")).doesNotContain("Index");
+    }
+
+    @Test
     void creationEndsDuringSteadyLoads() throws Exception {
         FutureTask<String> creation =
                 new FutureTask<>(() -> readNotice("SET statement_timeout = '60s'; CREATE INDEX ON facts (code)"));
@@ -114,7 +127,7 @@ class IndexTest extends DerivedDataTestBase {
                         "CREATE INDEX CONCURRENTLY IF NOT EXISTS by_id ON facts USING btree (id DESC NULLS LAST)"))
                 .isEmpty();
         assertThat(readNotice("CREATE INDEX by_id ON facts (code)")).contains("already exists, skipping");
-        assertThat(readNotice("CREATE INDEX ON facts (part, code, id)")).contains("has only the column \"code\"");
+        assertThat(readNotice("CREATE INDEX ON facts (part, code, id)")).contains("has only the columns (code, id)");
         assertThat(readNotice("CREATE INDEX ON facts (code)")).isEmpty();
         assertThat(readNotice("CREATE INDEX ON facts (part, ratio)")).contains("no index was created");
         assertThat(readNotice("CREATE TEMP TABLE scratch (id int); CREATE INDEX ON scratch (id)"))

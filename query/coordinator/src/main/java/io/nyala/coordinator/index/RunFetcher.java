@@ -1,0 +1,123 @@
+package io.nyala.coordinator.index;
+
+import com.google.protobuf.ByteString;
+import io.nyala.common.Futures;
+import io.nyala.execution.index.IndexSource;
+import io.nyala.execution.index.Postings;
+import io.nyala.health.MembershipView;
+import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.Manifest;
+import io.nyala.rpc.Lane;
+import io.nyala.runtime.proto.IndexShardId;
+import io.nyala.runtime.proto.PostingsRequest;
+import io.nyala.runtime.proto.PostingsResponse;
+import io.nyala.storage.derived.DerivedSet;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches the postings of missing sources from the holders of their files. Confined to one thread. */
+final class RunFetcher {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+    private static final int MAX_SOURCE_COUNT = 1 << (Postings.HASH_AND_ORDINAL_BITS - Postings.HASH_BITS);
+
+    private final IndexServer server;
+    private final IndexShardId shard;
+    private final MetadataSnapshot snapshot;
+    private final int roundIndex;
+    private final Map<WorkerInfo, List<IndexSource>> sourcesByHolder = new HashMap<>();
+    private int sourceCount;
+    private long postingCount;
+
+    /** @param roundIndex makes the holders of a file take turns */
+    RunFetcher(IndexServer server, IndexShardId shard, MetadataSnapshot snapshot, int roundIndex) {
+        this.server = server;
+        this.shard = shard;
+        this.snapshot = snapshot;
+        this.roundIndex = roundIndex;
+    }
+
+    boolean isFull() {
+        return sourceCount == MAX_SOURCE_COUNT || postingCount >= ShardMaintainer.MAX_SEGMENT_POSTING_COUNT;
+    }
+
+    /** Adds missing sources in random order until isFull, so that unavailable ones do not block the others. */
+    void addSources(Manifest manifest, Coverage coverage) {
+        MembershipView view = server.cluster.membership().getView();
+        int[] ordinals = IntArrays.shuffle(coverage.missingOrdinals().stream().toArray(), ThreadLocalRandom.current());
+        for (int index = 0; index < ordinals.length && !isFull(); index++) {
+            int fileIndex = coverage.manifest().getFileIndex(ordinals[index]);
+            int setId = manifest.getReplicaSetId(fileIndex);
+            List<String> names = snapshot.getReplicaSet(setId).workerNames().stream()
+                    .filter(view::isAlive)
+                    .toList();
+            if (!names.isEmpty()) {
+                WorkerInfo holder = Objects.requireNonNull(
+                        view.findWorker(names.get(Math.floorMod(roundIndex + setId, names.size()))));
+                sourcesByHolder
+                        .computeIfAbsent(holder, _ -> new ArrayList<>())
+                        .add(coverage.manifest().sources.asList().get(ordinals[index]));
+                sourceCount++;
+                postingCount +=
+                        Math.min(manifest.getRowCount(fileIndex), IndexSource.MAX_ROW_COUNT) >> shard.getBitCount();
+            }
+        }
+    }
+
+    /** Blocks. Returns a run of one segment, or null if no holder had the postings of any source. */
+    @Nullable
+    Run fetchRun(DerivedSet set) throws IOException {
+        Map<List<IndexSource>, CompletableFuture<PostingsResponse>> responses = new HashMap<>();
+        sourcesByHolder.forEach((holder, sources) -> responses.put(sources, requestPostings(holder, sources)));
+        Map<IndexSource, ByteString> bucketsBySource = new HashMap<>();
+        responses.forEach((sources, future) -> {
+            List<ByteString> buckets = Futures.awaitResult(future).getBucketsList();
+            for (int index = 0; index < buckets.size(); index++) {
+                bucketsBySource.put(sources.get(index), buckets.get(index));
+            }
+        });
+        bucketsBySource.values().removeIf(ByteString::isEmpty);
+        if (bucketsBySource.isEmpty()) {
+            return null;
+        }
+        Run run = Run.createRun(
+                set,
+                new SourceSet(bucketsBySource.keySet().stream()),
+                IndexCluster.getHashBits(shard),
+                postingCount,
+                Integer.MAX_VALUE);
+        Postings postings =
+                new Postings(run.getSegmentHashBits(), (int) (postingCount * bucketsBySource.size() / sourceCount));
+        bucketsBySource.forEach((source, bucket) -> {
+            int ordinal = run.sources().findOrdinal(source);
+            Postings.decodeBucket(
+                    bucket.asReadOnlyByteBuffer(),
+                    0,
+                    Long.MAX_VALUE,
+                    (hash, _, block) -> postings.addPosting(hash, ordinal, block));
+        });
+        run.writeSegment(0, postings);
+        return run;
+    }
+
+    private CompletableFuture<PostingsResponse> requestPostings(WorkerInfo holder, List<IndexSource> sources) {
+        PostingsRequest request = PostingsRequest.newBuilder()
+                .setShard(shard)
+                .setSources(IndexSource.encodeSources(sources))
+                .build();
+        CompletableFuture<PostingsResponse> response = server.cluster.isLocal(holder)
+                ? CompletableFuture.supplyAsync(() -> server.readPostings(request), Thread::startVirtualThread)
+                : holder.getConnection(server.cluster.transport(), Lane.BULK)
+                        .request(IndexCluster.POSTINGS_MESSAGE, request, PostingsResponse.parser(), REQUEST_TIMEOUT);
+        return response.exceptionally(_ -> PostingsResponse.getDefaultInstance());
+    }
+}
