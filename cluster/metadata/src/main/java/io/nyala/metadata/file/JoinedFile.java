@@ -1,8 +1,5 @@
 package io.nyala.metadata.file;
 
-import io.nyala.metadata.blob.BlobId;
-import io.nyala.metadata.codec.BinaryWriter;
-import io.nyala.metadata.column.ColumnMapping;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,23 +10,7 @@ public record JoinedFile(DataFile file, List<Partner> partners) implements ScanF
      *
      * @param fingerprint covers all that determines its rows, since a recovered catalog may issue fileId again
      */
-    public record Partner(long fileId, long fingerprint) {
-        /** @param columnIds the columns that the rollup reads */
-        public static Partner ofFile(DataFile file, ColumnMapping mapping, List<Integer> columnIds) {
-            BinaryWriter identity = new BinaryWriter()
-                    .writeFields(file.sizeBytes(), file.rowCount(), file.checksum())
-                    .writeValue(file.partitionValues());
-            columnIds.forEach(columnId ->
-                    identity.writeValue(mapping.findName(columnId)).writeValue(mapping.findReadOptions(columnId)));
-            DeletionVector vector = file.deletionVector();
-            if (vector != null) {
-                identity.writeFields(vector.contentId(), vector.file().checksum(), vector.offset());
-            }
-            return new Partner(
-                    file.fileId(),
-                    BlobId.computeId(identity.toBytes().asReadOnlyByteBuffer()).high());
-        }
-    }
+    public record Partner(long fileId, long fingerprint) {}
 
     @Override
     public long fileId() {

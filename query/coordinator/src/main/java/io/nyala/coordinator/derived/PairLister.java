@@ -139,7 +139,7 @@ final class PairLister {
     }
 
     private ByteString computeSourceKey(List<ScanSplit> pair) {
-        JoinedFile.Partner partner = JoinedFile.Partner.ofFile(
+        JoinedFile.Partner partner = FilePairs.identifyPartner(
                 pair.getLast().file().getDataFile(),
                 pair.getLast().mapping(),
                 joined.scan().listTableColumnIds());

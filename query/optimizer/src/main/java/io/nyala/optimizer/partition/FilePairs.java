@@ -1,8 +1,12 @@
 package io.nyala.optimizer.partition;
 
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.bounds.ColumnBounds;
+import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.JoinedFile;
 import io.nyala.metadata.file.JoinedFile.Partner;
 import io.nyala.metadata.file.Manifest;
@@ -104,7 +108,7 @@ public final class FilePairs {
             List<DataFile> partners =
                     pairs.listPartners(boundsByFileId.getOrDefault(file.fileId(), ValueBounds.UNKNOWN));
             if (!partners.isEmpty()) {
-                joinedFiles.add(new JoinedFile(file.getDataFile(), Plans.mapList(partners, pairs::identifyPartner)));
+                joinedFiles.add(new JoinedFile(file.getDataFile(), Plans.mapList(partners, pairs::createPartner)));
             }
         }
         return joinedFiles;
@@ -124,7 +128,23 @@ public final class FilePairs {
                 .toList();
     }
 
-    public Partner identifyPartner(DataFile file) {
-        return Partner.ofFile(file, table.getColumnMapping(file.columnMappingId()), columnIds);
+    /** @param columnIds the columns that the rollup reads */
+    public static Partner identifyPartner(DataFile file, ColumnMapping mapping, List<Integer> columnIds) {
+        BinaryWriter identity = new BinaryWriter()
+                .writeFields(file.sizeBytes(), file.rowCount(), file.checksum())
+                .writeValue(file.partitionValues());
+        columnIds.forEach(columnId ->
+                identity.writeValue(mapping.findName(columnId)).writeValue(mapping.findReadOptions(columnId)));
+        DeletionVector vector = file.deletionVector();
+        if (vector != null) {
+            identity.writeFields(vector.contentId(), vector.file().checksum(), vector.offset());
+        }
+        return new Partner(
+                file.fileId(),
+                BlobId.computeId(identity.toBytes().asReadOnlyByteBuffer()).high());
+    }
+
+    private Partner createPartner(DataFile file) {
+        return identifyPartner(file, table.getColumnMapping(file.columnMappingId()), columnIds);
     }
 }

@@ -1,6 +1,7 @@
 package io.nyala.runtime.schedule;
 
 import io.nyala.common.NyalaException;
+import io.nyala.metadata.file.JoinedFile;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.plan.DistributedPlan;
@@ -216,7 +217,8 @@ public final class FragmentScheduler {
             chooser.expectWork(files.stream().mapToDouble(workEstimator).sum());
             for (ScanFile file : files) {
                 double workNanos = workEstimator.applyAsDouble(file);
-                Participant node = affinity == null ? null : chooser.findStateHolder(file, affinity);
+                Participant node =
+                        affinity == null || file instanceof JoinedFile ? null : chooser.findStateHolder(file, affinity);
                 if (node == null) {
                     node = chooser.chooseReplica(scan.tableName(), file, workNanos, mayCopy, skewNanos);
                 } else {

@@ -3,6 +3,7 @@ package io.nyala.runtime.schedule;
 import io.nyala.common.NyalaException;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
+import io.nyala.metadata.file.JoinedFile;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.runtime.cache.FileAffinity;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -135,6 +137,14 @@ final class ReplicaChooser {
             addWork(holder, workNanos);
             return holder;
         }
+        if (file instanceof JoinedFile) {
+            // An automatic rollup has entries only on the replicas that queries choose, and one missing entry ends the
+            // attempt.
+            Participant holder = Objects.requireNonNullElse(
+                    findFastHolder(file, findPreferredReplica(file).worker.name()), best);
+            addWork(holder, workNanos);
+            return holder;
+        }
         Participant preferred = isWide ? findPreferredReplica(file) : null;
         if (preferred != null
                 && isWithinEvenShare(preferred, best, workNanos)
@@ -155,9 +165,11 @@ final class ReplicaChooser {
     @Nullable
     Participant findStateHolder(ScanFile file, FileAffinity affinity) {
         String holderName = affinity.findWorkerName(file.getContentId());
-        if (holderName == null) {
-            return null;
-        }
+        return holderName == null ? null : findFastHolder(file, holderName);
+    }
+
+    /** Returns the replica of file with holderName, unless another replica is much faster. */
+    private @Nullable Participant findFastHolder(ScanFile file, String holderName) {
         Participant holder = null;
         double minSlowdown = Double.POSITIVE_INFINITY;
         for (Participant candidate : getReplicaCandidates(file)) {
