@@ -5,6 +5,9 @@ import io.nyala.benchmark.client.FairnessCommand;
 import io.nyala.benchmark.client.ModificationCommand;
 import io.nyala.benchmark.client.OverloadCommand;
 import io.nyala.benchmark.disk.ColdScanCommand;
+import io.nyala.benchmark.disk.DeviceScanCommand;
+import io.nyala.benchmark.disk.ImportCommand;
+import io.nyala.benchmark.disk.RefillCommand;
 import io.nyala.benchmark.freight.FreightCommand;
 import io.nyala.benchmark.kernel.KernelCommand;
 import io.nyala.benchmark.kernel.OperatorCommand;
@@ -25,7 +28,9 @@ import picocli.CommandLine.Command;
             ClientPathsCommand.class,
             ColdScanCommand.class,
             FairnessCommand.class,
+            DeviceScanCommand.class,
             FreightCommand.class,
+            ImportCommand.class,
             MetadataCommand.class,
             ModificationCommand.class,
             KernelCommand.class,
@@ -33,6 +38,7 @@ import picocli.CommandLine.Command;
             OperatorCommand.class,
             OverloadCommand.class,
             PruningCommand.class,
+            RefillCommand.class,
             SyntheticCommand.class,
             TpcCommand.class,
         })

@@ -18,7 +18,17 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A local cluster that is started and stopped through bin/nyala, as a user would. */
 public final class BenchmarkCluster implements AutoCloseable {
-    public record Worker(String name, long pid, String sqlUrl, String httpUrl, Path importDirectory) {}
+    public record Worker(String name, long pid, String sqlUrl, String httpUrl, Path importDirectory) {
+        public double getCpuSeconds() {
+            return ProcessHandle.of(pid)
+                            .orElseThrow()
+                            .info()
+                            .totalCpuDuration()
+                            .orElseThrow()
+                            .toMillis()
+                    / 1e3;
+        }
+    }
 
     private final Path nyalaCommand;
     private final Path directory;

@@ -5,7 +5,7 @@ import java.util.stream.IntStream;
 
 /** Queries of the table shipments, whose partitions each hold one file with 13 columns of doubles, sorted by id. */
 enum ColdQuery {
-    LOOKUP("*", "id = 100000"),
+    LOOKUP("id, tracking_number, status, m1, m2, m3, m4, m5, m6, m7, m8, m9, m10, m11, m12, m13", "id = 100000"),
     ABSENT_KEY("id", "tracking_number = 'T5000000000X'"),
     THREE_COLUMNS(formatSums(IntStream.of(1, 5, 9)), "true"),
     SELECTIVE_FILTER(formatSums(IntStream.of(5, 9)), "m1 BETWEEN 0.5 AND 0.50001"),

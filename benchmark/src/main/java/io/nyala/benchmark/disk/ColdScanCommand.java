@@ -1,20 +1,18 @@
 package io.nyala.benchmark.disk;
 
+import static io.nyala.benchmark.disk.ShipmentFiles.MEASURE_COUNT;
+import static io.nyala.benchmark.disk.ShipmentFiles.ROWS_PER_GROUP;
+import static io.nyala.benchmark.disk.ShipmentFiles.ROWS_PER_PAGE;
+import static io.nyala.benchmark.disk.TimedResult.runQuery;
+
 import io.nyala.benchmark.cluster.BenchmarkCluster;
 import io.nyala.benchmark.disk.DiskEmulator.Field;
-import io.nyala.parquet.write.BatchFileWriter;
-import io.nyala.vector.Batch;
-import io.nyala.vector.type.DataType;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,14 +27,9 @@ import picocli.CommandLine.Option;
         description = "Times queries of uncached files on one worker with emulated disks. Needs Linux and gcc.",
         showDefaultValues = true)
 public final class ColdScanCommand implements Callable<Integer> {
-    private static final int ROWS_PER_GROUP = BatchFileWriter.ROW_GROUP_ROW_COUNT;
-    private static final int ROWS_PER_PAGE = 16_384;
-    private static final int MEASURE_COUNT = 13;
     private static final int CONCURRENT_SCAN_COUNT = 8;
     private static final List<ColdQuery> TIMED_QUERIES =
             List.of(ColdQuery.LOOKUP, ColdQuery.ABSENT_KEY, ColdQuery.THREE_COLUMNS, ColdQuery.SELECTIVE_FILTER);
-
-    private record Result(List<String> values, double elapsedMillis) {}
 
     @Option(names = "--dir", required = true, description = "A new directory for the cluster.")
     private Path directory = Path.of("");
@@ -83,7 +76,9 @@ public final class ColdScanCommand implements Callable<Integer> {
                 emulator.getEnvironment())) {
             BenchmarkCluster.Worker worker = cluster.listWorkers().getFirst();
             try (Connection connection = BenchmarkCluster.openConnection(worker.sqlUrl())) {
-                long fileBytes = importFiles(connection, root.resolve("sample.parquet"), worker.importDirectory());
+                Path samplePath = ShipmentFiles.writeSample(root.resolve("sample.parquet"), rowGroupCount);
+                ShipmentFiles.importFiles(cluster, samplePath, TIMED_QUERIES.size() * fileCount + 1, true);
+                long fileBytes = Files.size(samplePath);
                 for (int index = 0; index < 40; index++) {
                     for (ColdQuery query : TIMED_QUERIES) {
                         runQuery(connection, query.formatStatement(TIMED_QUERIES.size() * fileCount, 1));
@@ -96,45 +91,13 @@ public final class ColdScanCommand implements Callable<Integer> {
                         for (ColdQuery query : TIMED_QUERIES) {
                             measureQuery(connection, emulator, model, query, fileBytes);
                         }
+                        measureInterference(connection, emulator, model, worker.sqlUrl());
                     }
-                    measureInterference(connection, emulator, model, worker.sqlUrl());
                 }
             }
         }
         System.out.println("Reads that blocked a query thread: " + emulator.getValue(Field.QUERY_THREAD_WAITS));
         return 0;
-    }
-
-    /** Returns the size of each file. */
-    private long importFiles(Connection connection, Path samplePath, Path importDirectory)
-            throws IOException, SQLException {
-        List<String> names = new ArrayList<>(List.of("id", "tracking_number", "status"));
-        List<DataType> types = new ArrayList<>(List.of(DataType.BIGINT, DataType.TEXT, DataType.BIGINT));
-        for (int number = 1; number <= MEASURE_COUNT; number++) {
-            names.add("m" + number);
-            types.add(DataType.DOUBLE);
-        }
-        SplittableRandom random = new SplittableRandom(1);
-        try (BatchFileWriter writer = new BatchFileWriter(samplePath, names, types)) {
-            List<List<Object>> rows = new ArrayList<>();
-            for (long id = 1; id <= (long) rowGroupCount * ROWS_PER_GROUP; id++) {
-                rows.add(new ArrayList<>(List.of(id, "T" + random.nextLong(900_000_000_000L), id % 7)));
-                random.doubles(MEASURE_COUNT).forEach(rows.getLast()::add);
-                if (rows.size() == ROWS_PER_PAGE) {
-                    writer.writeBatch(Batch.fromRows(types, rows));
-                    rows.clear();
-                }
-            }
-            writer.finishFile();
-        }
-        for (int index = 0; index <= TIMED_QUERIES.size() * fileCount; index++) {
-            Path partitionDirectory = Files.createDirectories(importDirectory.resolve("shipments/file_index=" + index));
-            Files.createLink(partitionDirectory.resolve("data.parquet"), samplePath);
-        }
-        try (Statement statement = connection.createStatement()) {
-            statement.execute("CREATE TABLE shipments FROM FILES 'shipments' (KEEP_HARD_LINKS) MOVE");
-        }
-        return Files.size(samplePath);
     }
 
     private void measureQuery(
@@ -148,14 +111,10 @@ public final class ColdScanCommand implements Callable<Integer> {
         double cachedMillis = 0;
         for (int index = 0; index < queryCount; index++) {
             String sql = query.formatStatement(TIMED_QUERIES.indexOf(query) * fileCount + index, filesPerQuery);
-            Result cold = runQuery(connection, sql);
-            Result cached = runQuery(connection, sql);
-            if (!cold.values.equals(cached.values)) {
-                throw new IllegalStateException(
-                        "%s returned %s cold and %s cached".formatted(sql, cold.values, cached.values));
-            }
-            coldMillis += cold.elapsedMillis / queryCount;
-            cachedMillis += cached.elapsedMillis / queryCount;
+            TimedResult cold = runQuery(connection, sql);
+            TimedResult cached = runQuery(connection, sql).checkValues(cold.values());
+            coldMillis += cold.elapsedMillis() / queryCount;
+            cachedMillis += cached.elapsedMillis() / queryCount;
         }
         double bytesPerFile = (double) (emulator.getValue(Field.DISK_BYTES) - initialBytes) / fileCount;
         long[] busyNanos = emulator.getBusyNanos();
@@ -197,7 +156,7 @@ public final class ColdScanCommand implements Callable<Integer> {
                                                 ROWS_PER_PAGE,
                                                 TIMED_QUERIES.size() * fileCount,
                                                 query.condition))
-                        .values;
+                        .values();
                 yield new Demand(
                         rowGroupCount + 2 * Double.parseDouble(counts.getFirst()),
                         columnBytes + 2 * Double.parseDouble(counts.getLast()) * Double.BYTES * ROWS_PER_PAGE);
@@ -213,7 +172,7 @@ public final class ColdScanCommand implements Callable<Integer> {
         long startNanos = System.nanoTime();
         List<Double> lookupMillis = new ArrayList<>();
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
-            List<Future<Result>> scans = new ArrayList<>();
+            List<Future<TimedResult>> scans = new ArrayList<>();
             for (int index = 0; index < CONCURRENT_SCAN_COUNT; index++) {
                 String sql = ColdQuery.ALL_MEASURES.formatStatement(fileCount + index * filesPerScan, filesPerScan);
                 scans.add(executor.submit(() -> {
@@ -223,10 +182,10 @@ public final class ColdScanCommand implements Callable<Integer> {
                 }));
             }
             do {
-                lookupMillis.add(
-                        runQuery(connection, ColdQuery.LOOKUP.formatStatement(lookupMillis.size(), 1)).elapsedMillis);
+                lookupMillis.add(runQuery(connection, ColdQuery.LOOKUP.formatStatement(lookupMillis.size(), 1))
+                        .elapsedMillis());
             } while (lookupMillis.size() < fileCount && !scans.stream().allMatch(Future::isDone));
-            for (Future<Result> scan : scans) {
+            for (Future<TimedResult> scan : scans) {
                 scan.get();
             }
         }
@@ -241,19 +200,5 @@ public final class ColdScanCommand implements Callable<Integer> {
                 lookupMillis.get(lookupMillis.size() / 2),
                 lookupMillis.getLast(),
                 lookupMillis.size());
-    }
-
-    private static Result runQuery(Connection connection, String sql) throws SQLException {
-        long startNanos = System.nanoTime();
-        List<String> values = new ArrayList<>();
-        try (Statement statement = connection.createStatement();
-                ResultSet rows = statement.executeQuery(sql)) {
-            while (rows.next()) {
-                for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
-                    values.add(String.valueOf(rows.getString(column)));
-                }
-            }
-        }
-        return new Result(values, (System.nanoTime() - startNanos) / 1e6);
     }
 }
