@@ -1,24 +1,16 @@
 package io.nyala.benchmark.disk;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.nyala.benchmark.cluster.BenchmarkCluster;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,9 +20,7 @@ import picocli.CommandLine.Option;
         description = "Times queries of more data than fits in memory, on one worker and the real device. Needs Linux.",
         showDefaultValues = true)
 public final class DeviceScanCommand implements Callable<Integer> {
-    private static final int READ_BYTES = 1 << 20;
-    private static final int READ_THREAD_COUNT = 32;
-    private static final int READS_PER_THREAD = 100;
+    private static final int READER_COUNT = 32;
 
     @Option(names = "--dir", required = true, description = "A new directory on the device.")
     private Path directory = Path.of("");
@@ -62,8 +52,10 @@ public final class DeviceScanCommand implements Callable<Integer> {
             ShipmentFiles.importFiles(cluster, samplePath, fileCount, false);
             long fileBytes = Files.size(samplePath);
             List<Path> paths;
-            try (Stream<Path> stream =
-                    Files.find(root.resolve("cluster/data/worker-1/files"), 3, (_, attributes) -> attributes.size() == fileBytes)) {
+            try (Stream<Path> stream = Files.find(
+                    root.resolve("cluster/data/worker-1/files"),
+                    3,
+                    (_, attributes) -> attributes.size() == fileBytes)) {
                 paths = stream.toList();
             }
             BenchmarkCluster.Worker worker = cluster.listWorkers().getFirst();
@@ -71,10 +63,10 @@ public final class DeviceScanCommand implements Callable<Integer> {
                 Map<ColdQuery, List<String>> expectedValues = new EnumMap<>(ColdQuery.class);
                 for (int round = 0; round < roundCount; round++) {
                     double bytesPerSecond = measureDevice(paths);
-                    System.out.printf("Direct random reads of 1 MiB: %.0f MB/s%n", bytesPerSecond / 1e6);
+                    System.out.printf("Concurrent direct reads of 1 MiB: %.0f MB/s%n", bytesPerSecond / 1e6);
                     for (ColdQuery query :
                             List.of(ColdQuery.ALL_MEASURES, ColdQuery.SELECTIVE_FILTER, ColdQuery.THREE_COLUMNS)) {
-                        evictFiles(evictsFiles ? paths : List.of());
+                        runDd(evictsFiles ? paths : List.of(), "iflag=nocache", "count=0");
                         TimedResult result = measureQuery(connection, worker, query, bytesPerSecond);
                         result.checkValues(expectedValues.computeIfAbsent(query, _ -> result.values()));
                     }
@@ -108,42 +100,29 @@ public final class DeviceScanCommand implements Callable<Integer> {
                 .sum();
     }
 
-    private static void evictFiles(List<Path> paths) throws IOException, InterruptedException {
-        for (Path path : paths) {
-            int status = new ProcessBuilder("dd", "if=" + path, "iflag=nocache", "count=0", "status=none")
-                    .inheritIO()
-                    .start()
-                    .waitFor();
-            if (status != 0) {
-                throw new IOException("dd exited with status " + status + " for " + path);
-            }
-        }
+    /** Returns the bytes per second of concurrent reads that bypass the page cache. */
+    private static double measureDevice(List<Path> paths) throws IOException {
+        List<Path> readPaths = paths.stream().limit(READER_COUNT).toList();
+        long startNanos = System.nanoTime();
+        runDd(readPaths, "iflag=direct", "bs=1M");
+        return 1e9
+                * (double) (readPaths.size() * Files.size(paths.getFirst()))
+                / (double) (System.nanoTime() - startNanos);
     }
 
-    /** Returns the bytes per second of concurrent reads that bypass the page cache. */
-    private static double measureDevice(List<Path> paths) throws Exception {
-        Callable<Long> reader = () -> {
-            ByteBuffer buffer = ByteBuffer.allocateDirect(2 * READ_BYTES)
-                    .alignedSlice(READ_BYTES)
-                    .slice(0, READ_BYTES);
-            ThreadLocalRandom random = ThreadLocalRandom.current();
-            long byteCount = 0;
-            for (int index = 0; index < READS_PER_THREAD; index++) {
-                try (FileChannel channel = FileChannel.open(
-                        paths.get(random.nextInt(paths.size())), StandardOpenOption.READ, ExtendedOpenOption.DIRECT)) {
-                    byteCount +=
-                            channel.read(buffer.clear(), random.nextLong(channel.size() / READ_BYTES) * READ_BYTES);
-                }
+    /** Runs one process per path, all at once. */
+    private static void runDd(List<Path> paths, String flagOperand, String sizeOperand) throws IOException {
+        List<Process> processes = new ArrayList<>();
+        for (Path path : paths) {
+            processes.add(
+                    new ProcessBuilder("dd", "if=" + path, "of=/dev/null", flagOperand, sizeOperand, "status=none")
+                            .inheritIO()
+                            .start());
+        }
+        for (Process process : processes) {
+            if (process.onExit().join().exitValue() != 0) {
+                throw new IOException("dd with " + flagOperand + " exited with status " + process.exitValue());
             }
-            return byteCount;
-        };
-        try (ExecutorService executor = Executors.newCachedThreadPool()) {
-            long startNanos = System.nanoTime();
-            long byteCount = 0;
-            for (Future<Long> result : executor.invokeAll(Collections.nCopies(READ_THREAD_COUNT, reader))) {
-                byteCount += result.get();
-            }
-            return 1e9 * (double) byteCount / (double) (System.nanoTime() - startNanos);
         }
     }
 }

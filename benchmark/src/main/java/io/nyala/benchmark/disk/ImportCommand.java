@@ -19,13 +19,13 @@ import picocli.CommandLine.Option;
         description = "Measures the processor time of IMPORT FILES on one worker, for files of 11 columns from DuckDB.",
         showDefaultValues = true)
 public final class ImportCommand implements Callable<Integer> {
-    private static final String ROWS_QUERY = """
-            SELECT id, 'T' || hash(id, 1) %% 900000000000 AS tracking_number, (hash(id, 2) %% 1000000)::integer AS customer_id,
-                (hash(id, 3) %% 500)::integer AS depot_id, ['booked', 'loaded', 'in transit', 'delivered'][1 + (hash(id, 4) %% 4)::integer] AS status,
-                'City ' || hash(id, 5) %% 3000 AS city, TIMESTAMP '2026-01-01' + to_microseconds(id * 40000 + (hash(id, 6) %% 40000)::bigint) AS shipped_at,
-                DATE '2026-01-01' + (hash(id, 7) %% 30)::integer AS due_date, hash(id, 8) / 1e16 AS weight_kg,
-                (hash(id, 9) %% 10000000 / 100)::decimal(12, 2) AS price, CASE WHEN hash(id, 10) %% 4 > 0 THEN md5(id::text) END AS note
-            FROM range(%d) AS ids (id)""";
+    private static final String SELECT_CLAUSE = """
+            SELECT id, 'T' || hash(id, 1) % 900000000000 AS tracking_number, (hash(id, 2) % 1000000)::integer AS customer_id,
+                (hash(id, 3) % 500)::integer AS depot_id, ['booked', 'loaded', 'in transit', 'delivered'][1 + (hash(id, 4) % 4)::integer] AS status,
+                'City ' || hash(id, 5) % 3000 AS city, TIMESTAMP '2026-01-01' + to_microseconds(id * 40000 + (hash(id, 6) % 40000)::bigint) AS shipped_at,
+                DATE '2026-01-01' + (hash(id, 7) % 30)::integer AS due_date, hash(id, 8) / 1e16 AS weight_kg,
+                (hash(id, 9) % 10000000 / 100)::decimal(12, 2) AS price, CASE WHEN hash(id, 10) % 4 > 0 THEN md5(id::text) END AS note
+            """;
     private static final String CHECK_QUERY = "SELECT count(note), sum(price), max(tracking_number) FROM ";
 
     /** An import reads a source twice if it has changed within this time. */
@@ -65,8 +65,8 @@ public final class ImportCommand implements Callable<Integer> {
             BenchmarkCluster.Worker worker = cluster.listWorkers().getFirst();
             for (String codec : codecs) {
                 Path samplePath = root.resolve(codec + ".parquet");
-                generator.execute("COPY (%s) TO '%s' (COMPRESSION %s)"
-                        .formatted(ROWS_QUERY.formatted(rowCount), samplePath, codec));
+                generator.execute("COPY (%s FROM range(%d) AS ids (id)) TO '%s' (COMPRESSION %s)"
+                        .formatted(SELECT_CLAUSE, rowCount, samplePath, codec));
                 List<String> expectedValues = TimedResult.runQuery(
                                 duckDb, CHECK_QUERY + "'%s', range(%d)".formatted(samplePath, fileCount))
                         .values();

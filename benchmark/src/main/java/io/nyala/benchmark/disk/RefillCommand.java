@@ -46,7 +46,7 @@ public final class RefillCommand implements Callable<Integer> {
     private int fileCount = 200;
 
     @Option(names = "--rate", description = "Cold queries per second: lookups, and scans of four files.")
-    private double queriesPerSecond = 20;
+    private double queriesPerSecond = 15;
 
     @Option(names = "--seconds", description = "The duration of the warm-up, and of the queries before the refill.")
     private int baselineSeconds = 20;

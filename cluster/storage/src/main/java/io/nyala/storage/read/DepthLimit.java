@@ -10,10 +10,15 @@ final class DepthLimit {
     static final int MAX_DEPTH = 64;
     static final long TARGET_NANOS = 80_000_000;
 
-    /** The target for this many reads after a short query has met another query's reads. It costs some throughput. */
-    static final int CONTENDED_READ_COUNT = 1000;
+    /** The target for this many reads after those of two accounts have met. It costs an array a quarter of its throughput. */
+    static final int CONTENDED_READ_COUNT = 128;
 
-    static final long CONTENDED_TARGET_NANOS = 40_000_000;
+    static final long CONTENDED_TARGET_NANOS = 25_000_000;
+
+    /** The target of a single device, and of an array until this many reads have ended without contention. */
+    private static final int RECOVERY_READ_COUNT = 512;
+
+    private static final long RECOVERY_TARGET_NANOS = 40_000_000;
 
     private static final int INITIAL_DEPTH = 16;
     private static final double GAIN = 0.5;
@@ -22,7 +27,7 @@ final class DepthLimit {
 
     private final boolean isSingleDevice;
     private double depth;
-    private int remainingContendedCount;
+    private long uncontendedReadCount = RECOVERY_READ_COUNT;
 
     /** @param isSingleDevice whether the disk is known to be no array. Depth then adds no throughput to a hard disk */
     DepthLimit(boolean isSingleDevice) {
@@ -34,17 +39,26 @@ final class DepthLimit {
         return (int) depth;
     }
 
+    /** Lowers the depth at once, since the queues would otherwise fill before the first slow read ends. */
     void recordContention() {
-        remainingContendedCount = CONTENDED_READ_COUNT;
+        depth = Math.max(MIN_DEPTH, depth * CONTENDED_TARGET_NANOS / getTargetNanos());
+        uncontendedReadCount = 0;
     }
 
     /** @param runningCount the reads in progress, this one included. A fast read below the limit says nothing about it. */
     void recordRead(long elapsedNanos, int runningCount) {
-        long targetNanos = isSingleDevice || remainingContendedCount > 0 ? CONTENDED_TARGET_NANOS : TARGET_NANOS;
-        remainingContendedCount = Math.max(0, remainingContendedCount - 1);
+        long targetNanos = getTargetNanos();
+        uncontendedReadCount++;
         double change = GAIN * (1 - Math.min(MAX_LATENCY_RATIO, (double) elapsedNanos / targetNanos));
         if (change < 0 || runningCount >= getDepth()) {
             depth = Math.clamp(depth + change, MIN_DEPTH, MAX_DEPTH);
         }
+    }
+
+    private long getTargetNanos() {
+        if (uncontendedReadCount < CONTENDED_READ_COUNT) {
+            return CONTENDED_TARGET_NANOS;
+        }
+        return isSingleDevice || uncontendedReadCount < RECOVERY_READ_COUNT ? RECOVERY_TARGET_NANOS : TARGET_NANOS;
     }
 }

@@ -69,8 +69,8 @@ public final class DiskQueue {
     public <T> CompletableFuture<T> submitRead(ReadAccount account, long byteCount, Callable<T> read) {
         Request<T> request = new Request<>(account, read, new CompletableFuture<>());
         synchronized (this) {
-            if (waitingRequests.addRequest(request, account, byteCount)
-                    && runningRequests.stream().anyMatch(running -> running.account != account)) {
+            waitingRequests.addRequest(request, account, byteCount);
+            if (runningRequests.stream().anyMatch(running -> running.account != account)) {
                 depthLimit.recordContention();
             }
         }

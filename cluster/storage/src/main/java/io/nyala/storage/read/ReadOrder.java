@@ -91,8 +91,7 @@ final class ReadOrder<T> {
     private final Lane maintenanceLane = new Lane(MAX_MAINTENANCE_SKIP_COUNT);
     private final List<Lane> lanes = List.of(shortLane, longLane, maintenanceLane);
 
-    /** Returns whether request belongs to a query that is short so far. */
-    boolean addRequest(T request, ReadAccount account, long byteCount) {
+    void addRequest(T request, ReadAccount account, long byteCount) {
         Lane queryLane = account.chargeRead(byteCount) <= MAX_SHORT_COST_BYTES ? shortLane : longLane;
         Lane lane = account == ReadAccount.MAINTENANCE ? maintenanceLane : queryLane;
         Queue<T> requests = lane.queuesByOwner
@@ -103,7 +102,6 @@ final class ReadOrder<T> {
             requests.addAll(shortLane.removeAccount(account));
         }
         requests.add(request);
-        return lane == shortLane;
     }
 
     /** Returns the number of queries with waiting requests, up to maxCount. */

@@ -14,6 +14,9 @@ record RepairRate(ClusterServices services, long maxBytesPerSecond) {
     /** About a third of a processor on a virtual network that costs 15 ns a byte, and a few percent on a real one. */
     private static final long BYTES_PER_FREE_PROCESSOR = 24L << 20;
 
+    /** Free processors beyond the first count this many times, since a burst of queries rarely needs all of them. */
+    private static final double FURTHER_PROCESSOR_WEIGHT = 2;
+
     /** For bursts of queries. It matters only on a worker with few processors. */
     private static final double SPARE_PROCESSORS = 0.25;
 
@@ -41,8 +44,9 @@ record RepairRate(ClusterServices services, long maxBytesPerSecond) {
     static long computeBytesPerSecond(long maxBytesPerSecond, int processorCount, int load) {
         double freeProcessors =
                 Math.max(processorCount * MIN_FREE_SHARE, processorCount * (1 - load / 100.0) - SPARE_PROCESSORS);
+        double weight = Math.min(1, freeProcessors) + FURTHER_PROCESSOR_WEIGHT * Math.max(0, freeProcessors - 1);
         return load < MIN_QUERY_LOAD
                 ? maxBytesPerSecond
-                : Math.min(maxBytesPerSecond, (long) (freeProcessors * BYTES_PER_FREE_PROCESSOR));
+                : Math.min(maxBytesPerSecond, (long) (weight * BYTES_PER_FREE_PROCESSOR));
     }
 }

@@ -118,6 +118,17 @@ class DiskQueueTest {
         assertThat(limit.getDepth()).isBetween(minDepth, maxDepth);
     }
 
+    @Test
+    void aSecondScanLowersTheDepthBeforeAnySlowReadHasEnded() {
+        submitReads("first scan", createLongAccount(), 100);
+        int initialDepth = startedReads.size();
+
+        submitReads("second scan", createLongAccount(), 100);
+        startedReads.remove().run();
+
+        assertThat(startedReads).hasSize(initialDepth - 1);
+    }
+
     private void occupyAllSlots() {
         submitReads("running", createAccount(), new DepthLimit(false).getDepth());
     }

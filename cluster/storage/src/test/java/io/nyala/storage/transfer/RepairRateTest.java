@@ -13,7 +13,8 @@ class RepairRateTest {
         "50, 1, 5000, 6",
         "1, 1, 5000, 1",
         "600, 64, 50, 600",
-        "600, 64, 200, 384"
+        "600, 32, 50, 600",
+        "600, 32, 200, 360"
     })
     void yieldsToQueriesButNeverStops(long maxMebibytes, int processorCount, int load, long expectedMebibytes) {
         assertThat(RepairRate.computeBytesPerSecond(maxMebibytes << 20, processorCount, load))
