@@ -428,10 +428,12 @@
             <configuration>
               <excludes>
                 <exclude>%regex[io/nyala/(benchmark|testing/(client|fault|lake|simulation))/.*]</exclude>
-                <exclude>%regex[io/nyala/testing/sql/(benchmark|cache|function|random|synthetic|tpcds|tpch)/.*]</exclude>
+                <exclude>%regex[io/nyala/testing/sql/(benchmark|cache|derived|function|random|synthetic|tpcds|tpch)/.*]</exclude>
                 <exclude>%regex[io/nyala/(catalog|testing/sql)/[^/]*]</exclude>
-                <exclude>%regex[.*/harness/(CommandLine|LoginGuess|RollingRestart|Web\w+)Test.*]</exclude>
+                <exclude>%regex[.*/harness/(CommandLine|LoginGuess|RollingRestart|SingleSignOn|Web\w+)Test.*]</exclude>
                 <exclude>%regex[.*/execution/.*/(Aggregation|Join|Sort|Window)Test.*]</exclude>
+                <exclude>%regex[.*/storage/.*/(AlterTraffic|Compactor|FileDownloader|ImportRequests|ReplicaRe\w+)Test.*]</exclude>
+                <exclude>%regex[.*/(CertificateAuthority|ColdScan|FatalErrors|NettyTransport|RaftReplica|Spill|WarmUp)Test.*]</exclude>
                 <exclude>%regex[.*/(File\w+Storage|BackupCopier|Interoperability|RandomEvaluation|\w+Fuzz)Test.*]</exclude>
               </excludes>
             </configuration>
