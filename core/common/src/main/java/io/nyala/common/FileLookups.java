@@ -1,9 +1,7 @@
 package io.nyala.common;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.LinkOption;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Optional;
@@ -27,10 +25,7 @@ public final class FileLookups {
     }
 
     private static Optional<BasicFileAttributes> findAttributes(Path path, LinkOption... options) throws IOException {
-        try {
-            return Optional.of(Files.readAttributes(path, BasicFileAttributes.class, options));
-        } catch (NoSuchFileException _) {
-            return Optional.empty();
-        }
+        return Optional.ofNullable(
+                path.getFileSystem().provider().readAttributesIfExists(path, BasicFileAttributes.class, options));
     }
 }

@@ -4,8 +4,6 @@ import com.google.protobuf.ByteString;
 import io.nyala.storage.proto.CommitMarker;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -61,15 +59,15 @@ final class CommitMarkers {
         if (directory == null) {
             return markers;
         }
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, CommitMarkers::isMarker)) {
-            for (Path file : files) {
-                if (Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
+        try {
+            for (Path file : HiddenEntries.SHARED.listEntries(directory)) {
+                if (isMarker(file)
+                        && Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
                     markers.add(readMarker(
                             file, path.resolveSibling(file.getFileName()).toString()));
                 }
             }
-        } catch (DirectoryIteratorException e) {
-            throw e.getCause();
+
         } catch (AccessDeniedException e) {
             // A file that no Databricks job wrote may be readable in a directory that cannot be listed.
             if (JOB_ID.matcher(dataFile.getFileName().toString()).find()) {

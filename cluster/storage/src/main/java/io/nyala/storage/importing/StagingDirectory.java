@@ -29,6 +29,7 @@ import java.util.regex.Pattern;
  */
 record StagingDirectory(Path importDirectory, String workerName, long writeId) {
     private static final String NAME_PREFIX = ".moving-";
+    private static final Pattern WRITE_ID = Pattern.compile("[0-9]{2,18}");
 
     /** Holds the cluster id, the imported path, and the path of each source, separated by NUL. */
     private static final String PATHS_FILE_NAME = "paths";
@@ -47,7 +48,9 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
     /** Returns the workers, of any cluster, that have ever staged sources in importDirectory. */
     static List<String> listWorkerNames(Path importDirectory) throws IOException {
         return FileLookups.isDirectory(importDirectory)
-                ? listNames(importDirectory, NAME_PREFIX + "*").stream()
+                ? HiddenEntries.SHARED.listEntries(importDirectory).stream()
+                        .map(path -> String.valueOf(path.getFileName()))
+                        .filter(name -> name.startsWith(NAME_PREFIX))
                         .map(name -> name.substring(NAME_PREFIX.length()))
                         .toList()
                 : List.of();
@@ -57,7 +60,7 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
         Path parent = importDirectory.resolve(NAME_PREFIX + workerName);
         return FileLookups.isDirectory(parent)
                 ? listNames(parent, "[0-9]*").stream()
-                        .filter(name -> name.matches("[0-9]{2,18}"))
+                        .filter(WRITE_ID.asMatchPredicate())
                         .map(name -> new StagingDirectory(importDirectory, workerName, Long.parseLong(name)))
                         .toList()
                 : List.of();
