@@ -2,13 +2,8 @@ package io.nyala.storage.compaction;
 
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.file.FileIds;
-import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.relation.TableMetadata;
-import io.nyala.storage.references.FileReferences;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,8 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Delays the acknowledgement of appends to the partitions in which compaction has fallen behind. Only recent writes count, so
@@ -74,30 +67,15 @@ public final class CompactionBacklog {
         writeCountsByTableId = measured;
     }
 
-    /** Returns the partitions above MAX_FREE_WRITE_COUNT. New files are in the last manifests, so it reads only those. */
+    /** Returns the partitions above MAX_FREE_WRITE_COUNT.  */
     private static Map<List<Object>, Integer> countWrites(TableMetadata table, long firstWriteId) {
-        Map<List<Object>, LongSet> writeIdsByPartition = new HashMap<>();
-        for (Manifest manifest : table.getManifests().reversed()) {
-            int[] recentIndexes = IntStream.range(0, manifest.getFileCount())
-                    .filter(index -> FileIds.getWriteId(manifest.getFileId(index)) >= firstWriteId)
-                    .toArray();
-            if (recentIndexes.length == 0) {
-                break;
+        Map<List<Object>, Integer> writeCounts = new HashMap<>();
+        RecentFiles.groupSmallFiles(table, firstWriteId).forEach((partition, files) -> {
+            if (files.size() > MAX_FREE_WRITE_COUNT) {
+                writeCounts.put(partition, RecentFiles.countWrites(files));
             }
-            for (int index : recentIndexes) {
-                long writeId = FileIds.getWriteId(manifest.getContentId(index));
-                if (writeId >= firstWriteId
-                        && CandidateIndex.isSmallFile(manifest.getRowCount(index), manifest.getSizeBytes(index))) {
-                    writeIdsByPartition
-                            .computeIfAbsent(manifest.getPartitionValues(index), _ -> new LongOpenHashSet())
-                            .add(writeId);
-                }
-            }
-            FileReferences.yieldCarrier();
-        }
-        return writeIdsByPartition.entrySet().stream()
-                .filter(entry -> entry.getValue().size() > MAX_FREE_WRITE_COUNT)
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey, entry -> entry.getValue().size()));
+        });
+        writeCounts.values().removeIf(count -> count <= MAX_FREE_WRITE_COUNT);
+        return writeCounts;
     }
 }

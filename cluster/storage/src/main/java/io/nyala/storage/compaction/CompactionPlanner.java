@@ -5,7 +5,6 @@ import static io.nyala.storage.compaction.CandidateIndex.MIN_FILE_COUNT;
 
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.DataFile;
-import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.storage.compaction.CandidateIndex.Candidate;
 import io.nyala.storage.layout.SortOrder;
@@ -139,10 +138,21 @@ final class CompactionPlanner {
         for (TableMetadata table : snapshot.listChangedTables(previous)) {
             CandidateIndex index = findIndex(table, assignment);
             if (index != null) {
+                LongSet windowFileIds = new LongOpenHashSet();
+                for (WriteWindow window : WriteWindow.listWindows(snapshot, table)) {
+                    window.files().forEach(file -> windowFileIds.add(file.fileId()));
+                    if (window.isInShards(index.getShardMask()) && window.isComplete(snapshot)) {
+                        merges.addAll(planMerges(table, index.getOrder(), Stream.of(selectWindowFiles(window))));
+                    }
+                }
                 merges.addAll(planMerges(
                         table,
                         index.getOrder(),
                         index.pollGrowingPartitions(table).stream()
+                                .map(partition -> partition.stream()
+                                        .filter(candidate -> !windowFileIds.contains(
+                                                candidate.file().fileId()))
+                                        .toList())
                                 .map(partition -> selectEarlyFiles(snapshot, table, partition))));
             }
         }
@@ -193,15 +203,20 @@ final class CompactionPlanner {
         while (!selected.isEmpty() && selected.getLast().file().getLiveRowCount() * EARLY_GROWTH_FACTOR > rowCount) {
             rowCount -= selected.removeLast().file().getLiveRowCount();
         }
-        long writeCount = selected.stream()
-                .mapToLong(candidate -> FileIds.getWriteId(candidate.file().getContentId()))
-                .distinct()
-                .count();
+        int writeCount =
+                RecentFiles.countWrites(selected.stream().map(Candidate::file).toList());
         return Stream.concat(
                         writeCount >= EARLY_FILE_COUNT ? selected.stream() : Stream.empty(),
                         partition.stream()
                                 .filter(candidate -> CandidateIndex.isMostlyDeleted(candidate.file())
                                         && allowsEarlyMerge(candidate.file())))
+                .toList();
+    }
+
+    private List<Candidate> selectWindowFiles(WriteWindow window) {
+        return window.files().stream()
+                .filter(this::allowsEarlyMerge)
+                .map(file -> new Candidate(file, false))
                 .toList();
     }
 

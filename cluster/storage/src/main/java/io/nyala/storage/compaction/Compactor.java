@@ -79,7 +79,7 @@ public final class Compactor {
 
     /**
      * Follows the changes since the last call, and merges the partitions to which many writes have added small files. These
-     * commits need no pause, because each follows at least CandidateIndex.EARLY_FILE_COUNT other writes.
+     * commits need no pause, because each follows many other writes.
      *
      * @param isEnabled if false, only follows the changes, which releases the manifests of earlier versions
      */

@@ -20,8 +20,10 @@ import io.nyala.vector.type.DataType;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -182,6 +184,28 @@ class CompactionPlannerTest {
             backlog.measureBacklog(workers.getState());
         }
         assertThat(delayByDepot.apply(0)).isZero();
+    }
+
+    @Test
+    void spreadsTheMergesOfOneBusyPartitionOverTheWorkers() {
+        Map<String, CompactionPlanner> planners = new HashMap<>();
+        Function<String, List<Merge>> planMerges = name -> planners.computeIfAbsent(name, _ -> new CompactionPlanner())
+                .planEarlyMerges(workers.getState(), new ShardAssignment(WORKER_NAMES, name, true));
+        WORKER_NAMES.forEach(name -> assertThat(planMerges.apply(name)).isEmpty());
+        addFiles(ShardAssignment.SHARD_COUNT * WriteWindow.WRITE_COUNT + 40, 1, 5000);
+        long openWindowIndex = workers.beginWrite() / WriteWindow.WRITE_COUNT;
+        addFiles(WriteWindow.WRITE_COUNT, 1, 5000);
+
+        List<List<DataFile>> filesByWorker = WORKER_NAMES.stream()
+                .map(planMerges)
+                .map(CompactionPlannerTest::listFiles)
+                .toList();
+
+        assertThat(filesByWorker).noneMatch(List::isEmpty);
+        assertThat(filesByWorker.stream().flatMap(List::stream))
+                .containsExactlyInAnyOrderElementsOf(findFiles(5000).stream()
+                        .filter(file -> FileIds.getWriteId(file.fileId()) / WriteWindow.WRITE_COUNT < openWindowIndex)
+                        .toList());
     }
 
     private List<Merge> planRound() {
