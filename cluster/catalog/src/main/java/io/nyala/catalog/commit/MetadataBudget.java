@@ -61,8 +61,9 @@ final class MetadataBudget {
      */
     Runnable reserveBytes(CommitRequest request, List<Change> changes, long minHeapBytes) {
         MetadataState base = stateSource.get();
-        if (base.findCommitVersion(request.getCommitId(), request.getSenderVersion())
-                .isPresent()) {
+        if (request.getCommitId() != 0
+                && base.findCommitVersion(request.getCommitId(), request.getSenderVersion())
+                        .isPresent()) {
             return () -> {};
         }
 

@@ -4,12 +4,17 @@ import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.proto.WitnessReply;
 import io.nyala.metadata.state.MetadataState;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The I/O of the visibility fence. Futures may complete on any thread, and all of them are bounded by timeouts. */
 public interface FenceEnvironment {
     MetadataState getState();
+
+    /** Returns the latest state that satisfies condition, among the few that getState has returned or skipped last. */
+    Optional<MetadataState> findEarlierState(Predicate<MetadataState> condition);
 
     /** Returns every catalog replica as SILENT, since the fence polls only witnesses. */
     Map<String, RecoveryState> getReplicaStates();

@@ -65,6 +65,13 @@ final class FenceRound {
         return findAwaitedNodes(state, position -> Histories.containsPosition(state, position), Set.of());
     }
 
+    /** Whether the replies prove that state has every sync commit that was acknowledged before this round. */
+    boolean isSatisfiedBy(MetadataState state) {
+        return !replies.isEmpty()
+                && findAwaitedNodes(state, position -> Histories.containsPosition(state, position), Set.of())
+                        .isEmpty();
+    }
+
     private void evaluateReplies() {
         controlLoop.checkInLoop();
         if (result.isDone()) {
@@ -82,14 +89,14 @@ final class FenceRound {
                         < WitnessSet.getReadQuorum(getWitnesses(state).names())) {
             return;
         }
-        Predicate<LogPosition> isContained = position -> Histories.containsPosition(state, position);
-        if (!replies.isEmpty() && findAwaitedNodes(state, isContained, Set.of()).isEmpty()) {
+        if (isSatisfiedBy(state)) {
             result.complete(null);
             return;
         }
         if (catchingUp) {
             return;
         }
+        Predicate<LogPosition> isContained = position -> Histories.containsPosition(state, position);
         Predicate<LogPosition> isReachable =
                 isContained.or(position -> Histories.ORDER.compare(position, state.getPosition()) > 0);
         String highestName = replies.keySet().stream()

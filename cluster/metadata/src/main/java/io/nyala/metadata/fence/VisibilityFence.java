@@ -13,8 +13,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -125,7 +127,7 @@ public final class VisibilityFence {
         delegated.whenCompleteAsync(
                 (position, error) -> {
                     if (error == null && Histories.containsPosition(environment.getState(), position)) {
-                        finishFenced(List.of(request));
+                        finishFenced(List.of(request), state -> Histories.containsPosition(state, position));
                     } else {
                         enqueueRequest(request);
                     }
@@ -152,7 +154,7 @@ public final class VisibilityFence {
         runRound(round).whenComplete((_, error) -> {
             runningRoundCount--;
             if (error == null) {
-                finishFenced(requests);
+                finishFenced(requests, round::isSatisfiedBy);
             } else {
                 requests.forEach(this::retryRequest);
             }
@@ -160,12 +162,30 @@ public final class VisibilityFence {
         });
     }
 
-    private void finishFenced(List<Request> requests) {
+    /** @param isFenced whether a state has every commit that was acknowledged before requests */
+    private void finishFenced(List<Request> requests, Predicate<MetadataState> isFenced) {
         MetadataState state = environment.getState();
+        findStablePredecessor(state)
+                .filter(isFenced)
+                .ifPresent(predecessor -> requests.stream()
+                        .filter(request -> predecessor.getVersion() >= request.minVersion)
+                        .forEach(request -> request.result.complete(predecessor)));
         Map<Boolean, List<Request>> requestsByReadiness = requests.stream()
+                .filter(request -> !request.result.isDone())
                 .collect(Collectors.partitioningBy(request -> state.getVersion() >= request.minVersion));
         finishWhenStable(requestsByReadiness.getOrDefault(true, List.of()), state);
         requestsByReadiness.getOrDefault(false, List.of()).forEach(this::catchUpWithSession);
+    }
+
+    /** Beside frequent commits the latest state is rarely stable. Returns nothing if it is. */
+    private Optional<MetadataState> findStablePredecessor(MetadataState state) {
+        StablePositions positions = environment.getStablePositions();
+        return positions.isStable(state)
+                ? Optional.empty()
+                : environment
+                        .findEarlierState(positions::isStable)
+                        .filter(predecessor -> predecessor.getWitnesses().equals(state.getWitnesses())
+                                && Histories.containsPosition(state, predecessor.getPosition()));
     }
 
     private void finishWhenStable(List<Request> requests, MetadataState state) {

@@ -4,9 +4,10 @@ import com.google.protobuf.ByteString;
 import io.nyala.metadata.blob.Blob;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.RandomAccess;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,16 +18,42 @@ public record KeyLog(List<Blob> chunks, int chunkKeyCount, int maxChunkCount) {
 
     public record Entry(long key, long version) {}
 
+    /** Versions share fullChunks, so that an append does not copy a list of thousands of chunks. */
+    private static final class ChunkList extends AbstractList<Blob> implements RandomAccess {
+        private final List<Blob> fullChunks;
+        private final Blob lastChunk;
+
+        ChunkList(List<Blob> fullChunks, Blob lastChunk) {
+            this.fullChunks = fullChunks;
+            this.lastChunk = lastChunk;
+        }
+
+        @Override
+        public Blob get(int index) {
+            return index == fullChunks.size() ? lastChunk : fullChunks.get(index);
+        }
+
+        @Override
+        public int size() {
+            return fullChunks.size() + 1;
+        }
+    }
+
     public KeyLog appendKey(long key, long value) {
-        List<Blob> newChunks = new ArrayList<>(chunks);
+
         boolean hasRoom = !chunks.isEmpty() && chunks.getLast().getSizeBytes() < chunkKeyCount * ENTRY_BYTES;
-        ByteString previousEntries = hasRoom ? newChunks.removeLast().getBytes() : ByteString.EMPTY;
+        ByteString previousEntries = hasRoom ? chunks.getLast().getBytes() : ByteString.EMPTY;
         ByteBuffer entry = ByteBuffer.allocate(ENTRY_BYTES)
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .putLong(key)
                 .putLong(value);
-        newChunks.add(new Blob(previousEntries.concat(ByteString.copyFrom(entry.flip()))));
-        return withChunks(newChunks.subList(Math.max(0, newChunks.size() - maxChunkCount), newChunks.size()));
+        Blob lastChunk = new Blob(previousEntries.concat(ByteString.copyFrom(entry.flip())));
+        int fullCount = chunks.size() - (hasRoom ? 1 : 0);
+        int firstIndex = Math.max(0, fullCount + 1 - maxChunkCount);
+        List<Blob> fullChunks = hasRoom && firstIndex == 0 && chunks instanceof ChunkList list
+                ? list.fullChunks
+                : List.copyOf(chunks.subList(firstIndex, fullCount));
+        return new KeyLog(new ChunkList(fullChunks, lastChunk), chunkKeyCount, maxChunkCount);
     }
 
     public KeyLog withChunks(List<Blob> newChunks) {

@@ -41,6 +41,8 @@ public final class FileMetadataStorage implements MetadataStorage {
     private static final Logger LOG = LoggerFactory.getLogger(FileMetadataStorage.class);
     private static final String ARCHIVE_PREFIX = "superseded-";
     private static final int MIN_CHECKPOINT_LOG_BYTES = 1 << 20;
+    /** A checkpoint visits every blob. At this ratio it adds about a tenth to the cost of applying the deltas. */
+    private static final long LOG_BYTES_PER_ROOT_BYTE = 4;
     /** Replaying a delta costs about as much as reading this many more bytes of log. */
     private static final int REPLAY_OVERHEAD_BYTES = 256;
 
@@ -121,7 +123,7 @@ public final class FileMetadataStorage implements MetadataStorage {
         logBytes +=
                 deltas.stream().mapToLong(FileMetadataStorage::getReplayCost).sum()
                         + spiller.limitHeap(versions.getLast().state()::forEachBlob);
-        if (logBytes >= checkpointFactor * Math.max(MIN_CHECKPOINT_LOG_BYTES, rootBytes)
+        if (logBytes >= checkpointFactor * Math.max(MIN_CHECKPOINT_LOG_BYTES, LOG_BYTES_PER_ROOT_BYTE * rootBytes)
                 && runningCheckpoint.isDone()) {
             close();
             startCheckpoint(versions.getLast().state());

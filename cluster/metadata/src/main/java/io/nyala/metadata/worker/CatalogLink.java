@@ -231,6 +231,7 @@ final class CatalogLink implements AutoCloseable {
                     status.recordRecoveryAnswer();
                 }
                 status.stablePositions.recordPosition(announcement.getStable());
+                status.pollResponder.handleAnnouncement();
                 LeaderAnnouncement previous = endpoint.announcement;
                 endpoint.announcement = announcement;
                 endpoint.lastFailure = null;

@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +58,8 @@ final class LocalMetadata implements TopicSource {
     /** Completes with the reason once the local metadata must serve no more. */
     final CompletableFuture<String> haltReason = new CompletableFuture<>();
 
+    final RecentStates recentStates = new RecentStates();
+
     private final String workerName;
     private final ClusterIdentity clusterIdentity;
     private final Set<FenceRule> rules;
@@ -69,6 +72,7 @@ final class LocalMetadata implements TopicSource {
     private final DeletionQueue deletions;
     private volatile MetadataState state;
     private volatile LogPosition durablePosition;
+    private volatile @Nullable MetadataState stateBeforeSync;
     private Runnable durabilityListener = () -> {};
     private volatile boolean storageFailed;
     private volatile OptionalLong appendStartNanos = OptionalLong.empty();
@@ -124,6 +128,12 @@ final class LocalMetadata implements TopicSource {
         return durablePosition;
     }
 
+    /** Returns the state at getDurablePosition while this witness fsyncs later versions, and otherwise null. */
+    @Nullable
+    MetadataState findStateBeforeSync() {
+        return stateBeforeSync;
+    }
+
     boolean hasArchive() {
         return !storage.listArchives().isEmpty();
     }
@@ -163,14 +173,25 @@ final class LocalMetadata implements TopicSource {
         MetadataState newState = state;
         boolean isWitness = false;
         do {
+            long startCreatedBytes = Blob.getThreadCreatedBytes();
             versions.add(MetadataEditor.applyDelta(newState, deltas.next(), externalBlobs));
+            recentStates.addState(newState, Blob.getThreadCreatedBytes() - startCreatedBytes);
             newState = versions.getLast().state();
             isWitness |= newState.getWitnesses().includesWorker(workerName)
                     || newState.getWitnesses().sinceVersion() == newState.getVersion();
         } while (deltas.hasNext() && Blob.getThreadCreatedBytes() < endCreatedBytes);
         versions.forEach(this::appendToRecentLog);
-        publishState(newState);
-        storeVersions(versions, isWitness);
+        if (isWitness
+                && durablePosition.equals(state.getPosition())
+                && newState.getWitnesses().equals(state.getWitnesses())) {
+            stateBeforeSync = state;
+        }
+        try {
+            publishState(newState);
+            storeVersions(versions, isWitness);
+        } finally {
+            stateBeforeSync = null;
+        }
         deletions.addDeletions(versions.stream()
                 .flatMap(version -> version.deletions().stream())
                 .toList());
@@ -291,6 +312,7 @@ final class LocalMetadata implements TopicSource {
     private void replaceState(MetadataState newState) {
         LOG.info("Replacing metadata version {} with a copy of version {}", state.getVersion(), newState.getVersion());
         recentLog.resetTo(newState.getVersion());
+        recentStates.clearStates();
         publishState(newState);
         storeWholeState();
     }
@@ -333,6 +355,7 @@ final class LocalMetadata implements TopicSource {
     }
 
     private void markDurable() {
+        stateBeforeSync = null;
         durablePosition = state.getPosition();
         durabilityListener.run();
     }

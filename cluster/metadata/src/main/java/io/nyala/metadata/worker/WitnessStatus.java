@@ -3,9 +3,11 @@ package io.nyala.metadata.worker;
 import io.nyala.metadata.fence.StablePositions;
 import io.nyala.metadata.proto.WitnessReply;
 import io.nyala.metadata.proto.WorkerReport;
+import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.ControlLoop;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What this worker's position proves to others. Confined to the control loop, except for markCaughtUp and isCaughtUp. */
 final class WitnessStatus {
@@ -14,10 +16,14 @@ final class WitnessStatus {
 
     final StablePositions stablePositions = new StablePositions();
 
+    final PollResponder pollResponder;
     private final LocalMetadata metadata;
     private final ControlLoop controlLoop;
     private final Executor applyExecutor;
     private volatile boolean caughtUp;
+    /** The local version at the last change of a flag of the replies. */
+    private final AtomicLong verifiedVersion = new AtomicLong();
+
     private long recoveryAnswerCount;
     private long lastTickNanos;
     private long pauseCount;
@@ -27,6 +33,7 @@ final class WitnessStatus {
         this.metadata = metadata;
         this.controlLoop = controlLoop;
         this.applyExecutor = applyExecutor;
+        pollResponder = new PollResponder(this, controlLoop);
         lastTickNanos = controlLoop.getNanos();
     }
 
@@ -37,6 +44,7 @@ final class WitnessStatus {
 
     void markCaughtUp() {
         if (!caughtUp) {
+            recordVerification();
             caughtUp = true;
             applyExecutor.execute(metadata::markComplete);
         }
@@ -65,6 +73,7 @@ final class WitnessStatus {
 
     /** @param countAtStart countPauses at the start of a fence round that has succeeded */
     void markPausesVerified(long countAtStart) {
+        recordVerification();
         verifiedPauseCount = countAtStart;
     }
 
@@ -77,6 +86,20 @@ final class WitnessStatus {
                 .setStable(stablePositions.getLatestPosition())
                 .setPosition(metadata.getState().getPosition())
                 .build();
+    }
+
+    /**
+     * Returns the state to report to a query. It omits the versions whose fsync is running, as if they had not arrived, unless a
+     * flag of the reply rests on them. Call after createReply.
+     */
+    MetadataState getPolledState() {
+        MetadataState state = metadata.getState();
+        MetadataState syncedState = metadata.findStateBeforeSync();
+        return syncedState != null && syncedState.getVersion() >= verifiedVersion.get() ? syncedState : state;
+    }
+
+    private void recordVerification() {
+        verifiedVersion.accumulateAndGet(metadata.getState().getVersion(), Math::max);
     }
 
     WorkerReport.Builder createReport() {

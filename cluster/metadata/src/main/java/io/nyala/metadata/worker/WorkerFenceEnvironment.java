@@ -27,9 +27,11 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -84,13 +86,17 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
                 MetadataMessages.POLL_DELEGATE,
                 message -> message.respondWhenComplete(delegates
                         .joinNextRound(roundStarter)
-                        .thenApply(snapshot -> createReply().toBuilder()
+                        .thenApply(snapshot -> addCatalogHash(status.createReply()).toBuilder()
                                 .setPosition(((MetadataState) snapshot).getPosition())
                                 .build())));
-        transport.registerHandler(MetadataMessages.POLL_WITNESS, message -> message.respond(createReply()));
+
+        transport.registerHandler(
+                MetadataMessages.POLL_WITNESS,
+                message -> message.respondWhenComplete(
+                        status.pollResponder.answerPoll().thenApply(this::addCatalogHash)));
         transport.registerHandler(MetadataMessages.POLL_FOR_RECOVERY, message -> {
             status.recordRecoveryAnswer();
-            message.respond(createReply());
+            message.respond(addCatalogHash(status.createReply()));
         });
         transport.registerHandler(MetadataMessages.CONFIRM_POSITION, message -> {
             ConfirmationRequest request = message.parsePayload(ConfirmationRequest.parser());
@@ -111,6 +117,11 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     }
 
     @Override
+    public Optional<MetadataState> findEarlierState(Predicate<MetadataState> condition) {
+        return metadata.recentStates.findLatestState(condition);
+    }
+
+    @Override
     public Map<String, RecoveryState> getReplicaStates() {
         return replicaStates;
     }
@@ -118,7 +129,9 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     @Override
     public CompletableFuture<WitnessReply> pollWitness(String witnessName, boolean recovering) {
         if (witnessName.equals(transport.getLocalIdentity().name())) {
-            return CompletableFuture.completedFuture(status.createReply());
+            return recovering
+                    ? CompletableFuture.completedFuture(status.createReply())
+                    : status.pollResponder.answerPoll();
         }
         return sendRequest(
                         witnessName,
@@ -230,8 +243,8 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
                 : catchUpFromWitness(delegateName, position).thenApply(_ -> position);
     }
 
-    private WitnessReply createReply() {
-        return status.createReply().toBuilder().setCatalogHash(catalogHash).build();
+    private WitnessReply addCatalogHash(WitnessReply reply) {
+        return reply.toBuilder().setCatalogHash(catalogHash).build();
     }
 
     /** The task that has applied position also syncs it, and is ahead of this one on the apply executor. */

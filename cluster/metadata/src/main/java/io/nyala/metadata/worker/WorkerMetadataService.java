@@ -365,6 +365,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             sendAborts();
             durabilityWaiters.sendRequest();
             environment.discardStableCopy();
+            metadata.recentStates.clearIfIdle();
 
             if (metadata.hasStorageFailed()) {
                 runtime.applyExecutor().execute(metadata::retryStorage);

@@ -156,6 +156,8 @@ public final class FileLocker {
             boolean isNewVersion = snapshot.getVersion() > checkedVersion;
             if (isNewVersion) {
                 if (!containsFiles(snapshot, lock.tableId(), FileLocks.selectFileIds(lock.fileIds()))) {
+                    // The restart must not read an earlier snapshot, which still has the files.
+                    session.getFence().recordVersion(snapshot.getVersion());
                     return false;
                 }
                 checkedVersion = snapshot.getVersion();

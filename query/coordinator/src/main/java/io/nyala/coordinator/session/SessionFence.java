@@ -5,6 +5,7 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -13,17 +14,23 @@ import org.jspecify.annotations.Nullable;
 final class SessionFence {
     private record Poll(long startNanos, boolean allowsStale, CompletableFuture<MetadataSnapshot> result) {}
 
+    /** At shorter intervals between versions, most polls find a later version than the local one. */
+    private static final long MIN_VERSION_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
     private final MetadataService metadata;
     private final SessionSettings settings;
     private final int roleId;
     private final WriteBarrier writeBarrier = new WriteBarrier();
     private long highestVersion;
+    private long sampledVersion;
+    private long sampledNanos = System.nanoTime();
     private @Nullable Poll lastPoll;
 
     SessionFence(MetadataService metadata, SessionSettings settings, int roleId) {
         this.roleId = roleId;
         this.metadata = metadata;
         this.settings = settings;
+        sampledVersion = metadata.getSnapshot().getVersion();
     }
 
     /**
@@ -49,6 +56,15 @@ final class SessionFence {
                 : metadata.getFencedSnapshot(minVersion, false);
         lastPoll = new Poll(startNanos, allowsStale, result);
         return result;
+    }
+
+    /** Whether versions have been so frequent since the previous call that a plan on the unfenced snapshot would be discarded. */
+    boolean detectFrequentVersions() {
+        long versionCount = metadata.getSnapshot().getVersion() - sampledVersion;
+        long elapsedNanos = System.nanoTime() - sampledNanos;
+        sampledVersion += versionCount;
+        sampledNanos += elapsedNanos;
+        return versionCount * MIN_VERSION_INTERVAL_NANOS > elapsedNanos;
     }
 
     WriteBarrier getWriteBarrier() {

@@ -38,7 +38,7 @@ public final class StatementScopes {
 
     /**
      * Applies planner to the statement's scope. The first call runs planner on the local snapshot while the fence is
-     * being polled, and runs it again only if the fence finds another version. No result or error of planner leaves
+     * being polled, and runs it again only if the fence finds another version. Beside frequent commits it waits for the fence first. No result or error of planner leaves
      * before the fence is done.
      */
     public <T> T planFenced(Function<SnapshotScope, T> planner) {
@@ -61,12 +61,12 @@ public final class StatementScopes {
         MetadataSnapshot snapshot = fence.state() == Future.State.SUCCESS
                 ? fence.resultNow()
                 : session.getServices().metadata().getSnapshot();
-        Supplier<T> outcome = tryPlanning(snapshot, planner);
+        Supplier<T> outcome = session.getFence().detectFrequentVersions() ? null : tryPlanning(snapshot, planner);
         long waitStartNanos = System.nanoTime();
         MetadataSnapshot fencedSnapshot = session.getCancellation().awaitResult(fence);
         long fenceNanos = System.nanoTime() - waitStartNanos;
         session.getCatalogCalls().recordWait(fenceNanos);
-        if (fencedSnapshot != snapshot) {
+        if (outcome == null || fencedSnapshot != snapshot) {
             snapshot = fencedSnapshot;
             outcome = tryPlanning(snapshot, planner);
         }

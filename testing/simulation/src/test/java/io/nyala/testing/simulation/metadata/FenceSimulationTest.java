@@ -8,13 +8,16 @@ import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.proto.RecoveryRequest;
+import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.testing.simulation.MembershipCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +110,36 @@ class FenceSimulationTest {
 
         assertThat(staleRead).isCompleted();
         assertThat(List.of(strictRead, futureRead)).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    @Test
+    void readsBesideFrequentCommitsAreMonotonicAndNeedNoConfirmation() {
+        MetadataCluster cluster = new MetadataCluster(1, 20, FenceRule.ALL);
+        FenceWorkload workload = new FenceWorkload(cluster);
+        AtomicLong maxReadVersion = new AtomicLong();
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+
+        for (int index = 0; index < 500; index++) {
+            workload.startWrite(cluster.simulator.chooseElement(cluster.getWorkerNames()), true);
+            workload.startRead(cluster.simulator.chooseElement(cluster.getWorkerNames()));
+            long minVersion = maxReadVersion.get();
+            reads.add(cluster.getService(cluster.simulator.chooseElement(cluster.getWorkerNames()))
+                    .getFencedSnapshot(0, false)
+                    .thenAccept(snapshot -> {
+                        assertThat(snapshot.getVersion()).isGreaterThanOrEqualTo(minVersion);
+                        maxReadVersion.accumulateAndGet(snapshot.getVersion(), Math::max);
+                    }));
+            cluster.simulator.runFor(cluster.simulator.chooseDuration(Duration.ofMillis(2)));
+        }
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+
+        assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted());
+        assertThat(workload.getAcknowledgedCount()).isEqualTo(reads.size());
+        assertThat(workload.getViolations()).isEmpty();
+        assertThat(cluster.getWorkerNames())
+                .allSatisfy(name -> assertThat(
+                                cluster.network.getProcess(name).getReceivedBytes(MetadataMessages.CONFIRM_POSITION))
+                        .isZero());
     }
 
     private static void runScenario(int seed, int workerCount, Duration duration) {
