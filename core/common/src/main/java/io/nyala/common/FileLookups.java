@@ -1,6 +1,7 @@
 package io.nyala.common;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -25,7 +26,17 @@ public final class FileLookups {
     }
 
     private static Optional<BasicFileAttributes> findAttributes(Path path, LinkOption... options) throws IOException {
-        return Optional.ofNullable(
-                path.getFileSystem().provider().readAttributesIfExists(path, BasicFileAttributes.class, options));
+        try {
+            // Unlike readAttributes, this creates no exception for an absent file.
+            return Optional.ofNullable(
+                    path.getFileSystem().provider().readAttributesIfExists(path, BasicFileAttributes.class, options));
+        } catch (FileSystemException e) {
+            // ENOTDIR has no exception class.
+            Path parent = path.getParent();
+            if (parent != null && !isDirectory(parent)) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 }
