@@ -5,4 +5,4 @@ A sample or a key query lacks the statement's runtime filters, so it evaluates c
 (`repeat('x', 2000000000)`) and 0A000 (the unit `timezone` of a timestamp), and those failed a statement that succeeded without samples.
 
 `ErrorKind.ROW_FAILURE` now lists the three SQLSTATEs. Ignoring every error was rejected: it would swallow a cancellation, and repeat the
-wait for an unavailable file. A sample's 53200 still fails the statement. Test: `AdaptiveJoinTest.ignoresAnErrorOfASample`.
+wait for an unavailable file. Test: `AdaptiveJoinTest.ignoresAnErrorOfASample`.

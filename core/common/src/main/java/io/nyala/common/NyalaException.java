@@ -57,6 +57,11 @@ public class NyalaException extends RuntimeException {
         return this;
     }
 
+    /** Whether the values of some rows can explain this error, so that a computation on fewer rows may succeed. */
+    public boolean isCausedByRows() {
+        return getSqlState().isDataException() || hasKind(ErrorKind.ROW_FAILURE) || hasKind(ErrorKind.NO_MEMORY);
+    }
+
     public boolean hasKind(ErrorKind kind) {
         return kind.sqlStates.contains(sqlState);
     }

@@ -283,7 +283,7 @@ public final class PlanRunner implements SourceQuery.Runner {
         } catch (RowLimitException | MissingEntryException _) {
             return null;
         } catch (NyalaException e) {
-            if (e.getSqlState().isDataException() || e.hasKind(ErrorKind.ROW_FAILURE)) {
+            if (e.isCausedByRows()) {
                 return null; // The statement raises the error itself if it reaches that row.
             }
             throw e;

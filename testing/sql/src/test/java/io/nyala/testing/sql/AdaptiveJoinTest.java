@@ -128,6 +128,7 @@ class AdaptiveJoinTest {
             strings = {
                 "id / facts.tag_id > 0",
                 "length(repeat('x', CASE facts.tag_id WHEN 0 THEN 2000000000 ELSE id % 2 END)) > 0",
+                "cardinality(array_fill(repeat('x', 1000), ARRAY[CASE facts.tag_id WHEN 0 THEN 4000000 ELSE id % 2 END])) > 0",
                 "date_part(CASE facts.tag_id WHEN 0 THEN 'timezone' ELSE 'day' END, to_timestamp(id)::timestamp) > 0"
             })
     void ignoresAnErrorOfASample(String condition) throws SQLException {
