@@ -20,6 +20,10 @@ public record Int128Vector(long[] low, long @Nullable [] high, boolean @Nullable
         return new BigInteger(ByteBuffer.allocate(16).putLong(high).putLong(low).array());
     }
 
+    public static BigDecimal toBigDecimal(long high, long low, int scale) {
+        return high == low >> 63 ? BigDecimal.valueOf(low, scale) : new BigDecimal(toBigInteger(high, low), scale);
+    }
+
     public long getHigh(int row) {
         return high == null ? low[row] >> 63 : high[row];
     }
@@ -40,12 +44,7 @@ public record Int128Vector(long[] low, long @Nullable [] high, boolean @Nullable
 
     @Override
     public @Nullable Object getValue(DataType type, int row) {
-        if (isNull(row)) {
-            return null;
-        }
-        return getHigh(row) == low[row] >> 63
-                ? BigDecimal.valueOf(low[row], type.scale())
-                : new BigDecimal(toBigInteger(getHigh(row), low[row]), type.scale());
+        return isNull(row) ? null : toBigDecimal(getHigh(row), low[row], type.scale());
     }
 
     @Override

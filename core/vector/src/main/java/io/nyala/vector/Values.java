@@ -56,7 +56,7 @@ public final class Values {
             int order = Long.compare(wide.getHigh(leftRow), other.getHigh(rightRow));
             return order != 0 ? order : Long.compareUnsigned(wide.low()[leftRow], other.low()[rightRow]);
         } else if (left instanceof ObjectVector objects) {
-            return compareValues(objects.values()[leftRow], ((ObjectVector) right).values()[rightRow]);
+            return objects.compareRows(leftRow, (ObjectVector) right, rightRow);
         }
         return NestedValues.compareRows((NestedVector) left, leftRow, (NestedVector) right, rightRow);
     }

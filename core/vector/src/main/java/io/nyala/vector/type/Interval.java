@@ -15,6 +15,11 @@ public record Interval(int months, int days, long micros) implements Comparable<
         return getWholeDays() * MICROS_PER_DAY + getMicrosOfDay();
     }
 
+    /** Returns a number that never decreases along the natural order. */
+    public double approximateDays() {
+        return (double) getWholeDays() + (double) getMicrosOfDay() / MICROS_PER_DAY;
+    }
+
     private long getWholeDays() {
         return months * 30L + days + Math.floorDiv(micros, MICROS_PER_DAY);
     }

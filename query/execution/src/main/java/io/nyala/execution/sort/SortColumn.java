@@ -1,5 +1,8 @@
 package io.nyala.execution.sort;
 
+import io.nyala.vector.type.Interval;
+import io.nyala.vector.UnboxedDecimals;
+import io.nyala.function.number.ApproximateMath;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.hash.KeyHasher;
 import io.nyala.function.expression.Expression.Column;
@@ -114,8 +117,9 @@ public record SortColumn(FlatVector values, boolean isDescending, boolean isNull
     private long getWord(int row, int depth) {
         return switch (values) {
             case Int128Vector vector -> getInt128Word(vector.getHigh(row), vector.low()[row], depth);
+            case ObjectVector vector when vector.findDecimals() instanceof UnboxedDecimals decimals -> Floats.getSortKey(ApproximateMath.convertToDouble(decimals, row));
             case ObjectVector vector ->
-                vector.values()[row] instanceof BigDecimal number ? Floats.getSortKey(number.doubleValue()) : 0;
+                Floats.getSortKey(vector.values()[row] instanceof BigDecimal number ? number.doubleValue() : vector.values()[row] instanceof Interval interval ? interval.approximateDays() : 0);
             default -> 0;
         };
     }

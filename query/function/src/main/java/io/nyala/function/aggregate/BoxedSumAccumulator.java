@@ -1,5 +1,8 @@
 package io.nyala.function.aggregate;
 
+import io.nyala.vector.UnboxedDecimals;
+import io.nyala.function.number.Decimal128;
+import io.nyala.vector.type.TypeKind;
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.datetime.Intervals;
@@ -17,19 +20,24 @@ import org.jspecify.annotations.Nullable;
 
 /** sum and avg of unconstrained numerics and of intervals. The state is the sum and the count. */
 public final class BoxedSumAccumulator extends StrictAccumulator {
-    private static final int BYTES_PER_GROUP = 60;
+    private static final int BYTES_PER_GROUP = 60 + UnboxedDecimals.BYTES_PER_VALUE;
 
     private final boolean isAverage;
     private Object[] sums = new Object[0];
+    /** The part of each sum of numerics that has not been added to sums yet. */
+    private UnboxedDecimals unboxedSums = new UnboxedDecimals(0);
+
+    private boolean hasBoxedSums;
     private long[] counts = new long[0];
     private int maxDigitCount;
 
-    private BoxedSumAccumulator(boolean isAverage) {
+    private BoxedSumAccumulator(DataType type, boolean isAverage) {
+        hasBoxedSums = type.kind() == TypeKind.INTERVAL;
         this.isAverage = isAverage;
     }
 
     public static AggregateFunction createFunction(DataType type, boolean isAverage) {
-        return new SimpleAggregate(type, List.of(type, DataType.BIGINT), _ -> new BoxedSumAccumulator(isAverage));
+        return new SimpleAggregate(type, List.of(type, DataType.BIGINT), _ -> new BoxedSumAccumulator(type, isAverage));
     }
 
     @Override
@@ -40,24 +48,26 @@ public final class BoxedSumAccumulator extends StrictAccumulator {
     @Override
     void resizeState(int newCapacity) {
         sums = Arrays.copyOf(sums, newCapacity);
+        unboxedSums = unboxedSums.copyRange(0, newCapacity);
         counts = Arrays.copyOf(counts, newCapacity);
     }
 
     /** Also merges states, whose second vector holds the counts. */
     @Override
     void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
-        Object[] values = ((ObjectVector) arguments[0]).values();
-        for (int row = 0; row < rowCount; row++) {
-            int group = getGroup(groupIds, row);
-            if (values[row] instanceof BigDecimal value) {
-                maxDigitCount = Math.max(maxDigitCount, Math.max(value.precision(), value.scale()));
+        ObjectVector vector = (ObjectVector) arguments[0];
+        UnboxedDecimals decimals = vector.findDecimals();
+        if (decimals != null) {
+            addUnboxedValues(groupIds, decimals, rowCount);
+        } else {
+            Object[] values = vector.values();
+            for (int row = 0; row < rowCount; row++) {
+                addBoxedValue(getGroup(groupIds, row), values[row]);
             }
-            sums[group] = switch (sums[group]) {
-                case BigDecimal sum -> sum.add((BigDecimal) values[row]);
-                case Interval sum -> Intervals.addIntervals(sum, (Interval) values[row]);
-                case null, default -> values[row];
-            };
-            counts[group] += arguments.length > 1 ? Vectors.getLongs(arguments[1])[row] : 1;
+        }
+        long[] addedCounts = arguments.length > 1 ? Vectors.getLongs(arguments[1]) : null;
+        for (int row = 0; row < rowCount; row++) {
+            counts[getGroup(groupIds, row)] += addedCounts == null ? 1 : addedCounts[row];
         }
     }
 
@@ -71,22 +81,66 @@ public final class BoxedSumAccumulator extends StrictAccumulator {
 
     @Override
     Vector buildResults(int firstGroup, int groupCount) {
-        ObjectVector results = copySums(firstGroup, groupCount);
-        for (int index = 0; isAverage && index < groupCount; index++) {
+        ObjectVector totals = copySums(firstGroup, groupCount);
+        if (!isAverage) {
+            return totals;
+        }
+        Object[] averages = new Object[groupCount];
+        for (int index = 0; index < groupCount; index++) {
             long count = counts[firstGroup + index];
-            if (results.values()[index] instanceof BigDecimal sum) {
-                results.values()[index] = DecimalDivision.divideValues(sum, BigDecimal.valueOf(count));
-            } else if (results.values()[index] instanceof Interval sum) {
-                results.values()[index] = Intervals.divideInterval(sum, (double) count);
+            if (count > 0) {
+                averages[index] = totals.values()[index] instanceof BigDecimal sum
+                        ? DecimalDivision.divideValues(sum, BigDecimal.valueOf(count))
+                        : Intervals.divideInterval((Interval) totals.values()[index], (double) count);
             }
         }
-        return results;
+        return new ObjectVector(averages, totals.nulls(), groupCount);
+    }
+
+    private void addUnboxedValues(int @Nullable [] groupIds, UnboxedDecimals decimals, int rowCount) {
+        int[] groups = groupIds != null ? groupIds : new int[rowCount];
+        int row = Decimal128.accumulateRows(unboxedSums, groups, decimals, 0, rowCount);
+        while (row < rowCount) {
+            addAtLargerScale(groups[row], decimals, row);
+            row = Decimal128.accumulateRows(unboxedSums, groups, decimals, row + 1, rowCount);
+        }
+    }
+
+    private void addAtLargerScale(int group, UnboxedDecimals decimals, int row) {
+        Decimal128 sum = new Decimal128();
+        Decimal128 value = new Decimal128();
+        sum.loadValue(unboxedSums, group);
+        value.loadValue(decimals, row);
+        if (!sum.tryAdd(value)) {
+            addBoxedValue(group, unboxedSums.getValue(group));
+            sum.loadValue(decimals, row);
+        }
+        sum.storeValue(unboxedSums, group);
+    }
+
+    private void addBoxedValue(int group, Object value) {
+        hasBoxedSums = true;
+        if (value instanceof BigDecimal number) {
+            maxDigitCount = Math.max(maxDigitCount, Math.max(number.precision(), number.scale()));
+        }
+        sums[group] = switch (sums[group]) {
+            case BigDecimal sum -> sum.add((BigDecimal) value);
+            case Interval sum -> Intervals.addIntervals(sum, (Interval) value);
+            case null, default -> value;
+        };
     }
 
     private ObjectVector copySums(int firstGroup, int groupCount) {
-        return new ObjectVector(
-                Arrays.copyOfRange(sums, firstGroup, firstGroup + groupCount),
-                findEmptyGroups(firstGroup, groupCount, group -> counts[group] == 0),
-                groupCount);
+        boolean[] nulls = findEmptyGroups(firstGroup, groupCount, group -> counts[group] == 0);
+        if (!hasBoxedSums) {
+            return new ObjectVector(unboxedSums.copyRange(firstGroup, firstGroup + groupCount), nulls, groupCount);
+        }
+        Object[] results = new Object[groupCount];
+        Arrays.setAll(results, index -> switch (sums[firstGroup + index]) {
+            case BigDecimal sum -> sum.add(unboxedSums.getValue(firstGroup + index));
+            case Interval sum -> sum;
+            case null, default -> counts[firstGroup + index] == 0 ? null : unboxedSums.getValue(firstGroup + index);
+        });
+        return new ObjectVector(results, nulls, groupCount);
     }
 }

@@ -1,5 +1,9 @@
 package io.nyala.function.cast;
 
+import io.nyala.function.kernel.CalendarKernels;
+import java.util.function.LongUnaryOperator;
+import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
+import io.nyala.function.kernel.UnboxedDecimalKernels;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.common.NyalaException;
@@ -67,13 +71,20 @@ public final class CastKernels {
         }
         if (Decimals.isFixedPoint(source) && target.equals(DataType.NUMERIC)) {
             return addFallback(
-                    (arguments, rowCount) -> DecimalKernels.boxNarrowValues(arguments[0], source.scale(), rowCount),
+                    (arguments, rowCount) -> UnboxedDecimalKernels.convertToUnconstrained(arguments[0], source.scale(), rowCount),
                     boxedKernel);
         }
-        if (Decimals.isFixedPoint(source) && target.kind() == TypeKind.DOUBLE) {
+        if (source.equals(DataType.NUMERIC) && Decimals.isFixedPoint(target)) {
+            DataType roundedType = DataType.ofNumeric(DataType.MAX_PRECISION, target.scale());
+            return addFallback((arguments, rowCount) -> {
+                FlatVector rounded = UnboxedDecimalKernels.roundToLongs(arguments[0], target.scale(), rowCount);
+                return rounded == null ? null : DecimalKernels.rescaleNarrowValues(rounded, roundedType, target, rowCount);
+            }, boxedKernel);
+        }
+        if ((source.kind().isInteger() || source.kind() == TypeKind.NUMERIC) && target.kind() == TypeKind.DOUBLE) {
             return addFallback(
                     (arguments, rowCount) -> DecimalKernels.convertToDoubles(arguments[0], source.scale(), rowCount),
-                    boxedKernel);
+                    addFallback((arguments, rowCount) -> UnboxedDecimalKernels.convertToDoubles(arguments[0], source.scale(), rowCount), boxedKernel));
         }
         if (source.kind() == TypeKind.DOUBLE
                 && target.isFixedNumeric()
@@ -109,8 +120,12 @@ public final class CastKernels {
         }
         if (TypeCategory.of(source.kind()) == TypeCategory.DATETIME
                 && TypeCategory.of(target.kind()) == TypeCategory.DATETIME) {
-            return PrimitiveKernels.mapLongs(
-                    ValueCasts.getDateTimeConversion(source.kind(), target.kind(), TimeZone.of(context.zone())));
+            TimeZone zone = TimeZone.of(context.zone());
+            TimeZone sourceZone = source.kind() == TypeKind.TIMESTAMPTZ ? zone : TimeZone.UTC;
+            LongUnaryOperator conversion = ValueCasts.getDateTimeConversion(source.kind(), target.kind(), zone);
+            return target.kind() == TypeKind.DATE
+                    ? (arguments, rowCount) -> CalendarKernels.mapSteps(arguments[0], rowCount, MICROS_PER_DAY, sourceZone, conversion)
+                    : PrimitiveKernels.mapLongs(conversion);
         }
         if (source.kind() == TypeKind.CHAR && target.equals(DataType.TEXT)) {
             return (arguments, _) -> Padding.removeVectorPadding(arguments[0], source);
@@ -141,7 +156,7 @@ public final class CastKernels {
         return addFallback(
                 (arguments, rowCount) -> {
                     FlatVector scaled = scaleDoubles((DoubleVector) arguments[0], narrowType, rowCount);
-                    return scaled == null ? null : DecimalKernels.boxNarrowValues(scaled, scale, rowCount);
+                    return scaled == null ? null : UnboxedDecimalKernels.convertToUnconstrained(scaled, scale, rowCount);
                 },
                 new RowKernel(
                         site,

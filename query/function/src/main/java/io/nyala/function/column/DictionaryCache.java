@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * Holds the result of a computation over all entries of the current dictionary of one column.
  *
  * <p>The computation runs once the rows that were evaluated singly have cost half as much as it will, which bounds the
- * loss on a large dictionary with few selected rows. If it fails or its result is large, the cause may be an unused entry, so it is
+ * loss on a large dictionary with few selected rows. Later dictionaries are assumed to have as many rows as the previous one, so
+ * the computation runs at once or only when that assumption has failed. If it fails or its result is large, the cause may be an unused entry, so it is
  * dropped and rows go on being evaluated singly.
  */
 public final class DictionaryCache<T> {
@@ -19,6 +20,7 @@ public final class DictionaryCache<T> {
     private @Nullable FlatVector dictionary;
     private @Nullable T result;
     private long evaluatedRowCount;
+    private long expectedRowCount;
     private boolean hasFailed;
 
     /** @param computation returns null if it fails */
@@ -31,11 +33,13 @@ public final class DictionaryCache<T> {
         if (newDictionary != dictionary) {
             dictionary = newDictionary;
             result = null;
+            expectedRowCount = evaluatedRowCount;
             evaluatedRowCount = 0;
             hasFailed = false;
         }
         evaluatedRowCount += rowCount;
-        if (result == null && !hasFailed && newDictionary.size() <= Math.min(2 * evaluatedRowCount, MAX_ENTRY_COUNT)) {
+        long maxEntryCount = Math.max(expectedRowCount, 2 * evaluatedRowCount - expectedRowCount);
+        if (result == null && !hasFailed && newDictionary.size() <= Math.min(maxEntryCount, MAX_ENTRY_COUNT)) {
             result = computation.apply(newDictionary);
             hasFailed = result == null;
         }
@@ -45,5 +49,6 @@ public final class DictionaryCache<T> {
     /** Has the result computed again, since the computation has changed. */
     public void clearResult() {
         dictionary = null;
+        evaluatedRowCount = 0;
     }
 }

@@ -125,7 +125,7 @@ public final class Vectors {
             case Int128Vector wide -> new Int128Vector(wide.low(), wide.high(), wide.nulls(), rowCount);
             case BytesVector bytes ->
                 new BytesVector(bytes.data(), bytes.starts(), bytes.lengths(), bytes.nulls(), rowCount);
-            case ObjectVector objects -> new ObjectVector(objects.values(), objects.nulls(), rowCount);
+            case ObjectVector objects -> objects.truncateRows(rowCount);
             case ListVector lists ->
                 new ListVector(lists.elements(), lists.starts(), lists.lengths(), lists.nulls(), rowCount);
             case StructVector structs -> {

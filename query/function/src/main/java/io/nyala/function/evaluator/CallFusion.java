@@ -1,5 +1,10 @@
 package io.nyala.function.evaluator;
 
+import java.math.BigDecimal;
+import io.nyala.vector.type.Interval;
+import org.jspecify.annotations.Nullable;
+import io.nyala.function.expression.ComparisonOperator;
+import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.datetime.DateField;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
@@ -14,6 +19,9 @@ import java.util.List;
  * compilation, because until then the inner call must remain recognizable as a grouping key.
  */
 final class CallFusion {
+    private static final DataType SECONDS_TYPE = DataType.ofNumeric(19, 6);
+    private static final double MAX_COMPARED_DAYS = 1e7;
+
     private CallFusion() {}
 
     /** Returns a call with the same results and errors as call, or call itself. */
@@ -27,12 +35,21 @@ final class CallFusion {
         if (call.name().equals("extract")
                 && arguments.get(0) instanceof Literal(String field, var _)
                 && DateField.findField(field) == DateField.EPOCH
-                && arguments.get(1) instanceof Call difference
-                && difference.name().equals("-")
-                && isTimestamp(difference.arguments().getLast())) {
-            return new Call("$elapsed_seconds", difference.arguments(), call.type());
+                && isTimestampDifference(arguments.get(1))) {
+            return new Call("$elapsed_seconds", arguments.get(1).getChildren(), call.type());
         }
         return call.name().equals("round") && call.type().equals(DataType.NUMERIC) ? fuseRounding(call) : call;
+    }
+
+    /** Returns the comparison of a difference of timestamps with a constant as one of seconds, or null for any other comparison. */
+    static @Nullable Comparison fuseComparison(ComparisonOperator operator, Expression left, Expression right) {
+        if (!isTimestampDifference(left)
+                || !(right instanceof Literal(Interval interval, var _))
+                || Math.abs(interval.approximateDays()) > MAX_COMPARED_DAYS) {
+            return null;
+        }
+        long micros = (interval.months() * 30L + interval.days()) * Interval.MICROS_PER_DAY + interval.micros();
+        return new Comparison(operator, new Call("$elapsed_seconds", left.getChildren(), SECONDS_TYPE), new Literal(BigDecimal.valueOf(micros, SECONDS_TYPE.scale()), SECONDS_TYPE));
     }
 
     private static Call fuseRounding(Call call) {
@@ -68,8 +85,10 @@ final class CallFusion {
         }
     }
 
-    private static boolean isTimestamp(Expression expression) {
-        return expression.type().kind() == TypeKind.TIMESTAMP
-                || expression.type().kind() == TypeKind.TIMESTAMPTZ;
+    private static boolean isTimestampDifference(Expression expression) {
+        return expression instanceof Call call
+                && call.name().equals("-")
+                && (call.arguments().getLast().type().kind() == TypeKind.TIMESTAMP
+                || call.arguments().getLast().type().kind() == TypeKind.TIMESTAMPTZ);
     }
 }

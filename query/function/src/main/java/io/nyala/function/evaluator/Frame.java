@@ -19,6 +19,8 @@ final class Frame {
     private final int[] rows;
     private final int rowCount;
     private @Nullable Vector[] sharedResults = new Vector[0];
+    /** The enclosing frame of all rows of the batch, whose results this one gathers instead of computing them again. */
+    private @Nullable Frame fullFrame;
 
     /** rows ascend, and must not change while the frame is in use. rowCount is positive. */
     Frame(Batch batch, int[] rows, int rowCount) {
@@ -56,7 +58,12 @@ final class Frame {
 
     /** Returns the frame of a subset of this frame's rows. */
     Frame narrowRows(int[] subset, int subsetCount) {
-        return subsetCount == rowCount ? this : new Frame(batch, subset, subsetCount);
+        if (subsetCount == rowCount) {
+            return this;
+        }
+        Frame narrowed = new Frame(batch, subset, subsetCount);
+        narrowed.fullFrame = hasAllRows() ? this : fullFrame;
+        return narrowed;
     }
 
     /** Replaces indexes of this frame's rows by the rows, in selectedRows, which may be the frame's own array. */
@@ -69,15 +76,20 @@ final class Frame {
 
     /** Evaluates node at most once per frame. slot identifies node. */
     Vector evaluateShared(int slot, ValueNode node) {
-        Vector result = slot < sharedResults.length ? sharedResults[slot] : null;
+        Vector result = findResult(slot);
         if (result == null) {
             EvaluationBudget.addResultBytes((long) RESULT_BYTES_PER_ROW * rowCount);
-            result = node.evaluateFrame(this);
+            Vector fullResult = fullFrame == null ? null : fullFrame.findResult(slot);
+            result = fullResult == null ? node.evaluateFrame(this) : fullResult.gatherRows(rows, rowCount);
             if (slot >= sharedResults.length) {
                 sharedResults = Arrays.copyOf(sharedResults, slot + 8);
             }
             sharedResults[slot] = result;
         }
         return result;
+    }
+
+    private @Nullable Vector findResult(int slot) {
+        return slot < sharedResults.length ? sharedResults[slot] : null;
     }
 }

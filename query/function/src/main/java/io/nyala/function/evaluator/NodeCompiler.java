@@ -174,6 +174,9 @@ final class NodeCompiler {
         if (left instanceof Literal && !(right instanceof Literal)) {
             return compileComparison(operator.swapOperands(), right, left);
         }
+        if (CallFusion.fuseComparison(operator, left, right) instanceof Comparison fused) {
+            return compileComparison(operator, fused.left(), fused.right());
+        }
         if (right instanceof Literal literal && literal.value() != null) {
             ValueTest test = RangeTest.findTest(operator, literal);
             if (literal.type().getPhysicalType() == PhysicalType.BYTES

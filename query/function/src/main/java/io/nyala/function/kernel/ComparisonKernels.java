@@ -1,5 +1,7 @@
 package io.nyala.function.kernel;
 
+import io.nyala.function.text.Utf8;
+import io.nyala.vector.ObjectVector;
 import io.nyala.function.EvaluationBudget;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.expression.ComparisonOperator;
@@ -44,6 +46,13 @@ public final class ComparisonKernels {
         }
         long[] leftValues = findSortKeys(left, rows, rowCount);
         long[] rightValues = findSortKeys(right, rows, rowCount);
+        if (left instanceof ObjectVector objects) {
+            leftValues = UnboxedDecimalKernels.compareValues(objects, (ObjectVector) right, rows, rowCount);
+            rightValues = leftValues == null ? null : new long[leftValues.length];
+        } else if (left instanceof BytesVector bytes) {
+            leftValues = compareStrings(bytes, (BytesVector) right, rows, rowCount);
+            rightValues = new long[leftValues.length];
+        }
         int selectedCount;
         if (leftValues != null && rightValues != null) {
             selectedCount = switch (operator) {
@@ -72,7 +81,7 @@ public final class ComparisonKernels {
     }
 
     /** Returns longs that are ordered like the entries of vector at rows, or null if its class has none. */
-    static long @Nullable [] findSortKeys(FlatVector vector, int[] rows, int rowCount) {
+    public static long @Nullable [] findSortKeys(FlatVector vector, int[] rows, int rowCount) {
         if (!(vector instanceof DoubleVector doubles)) {
             return Vectors.findLongs(vector);
         }
@@ -82,6 +91,21 @@ public final class ComparisonKernels {
             keys[rows[index]] = Floats.getSortKey(values[rows[index]]);
         }
         return keys;
+    }
+
+    /** Returns, at each of rows, a number with the sign of the order of left and right. */
+    private static long[] compareStrings(BytesVector left, BytesVector right, int[] rows, int rowCount) {
+        long[] orders = new long[left.size()];
+        for (int index = 0; index < rowCount; index++) {
+            int row = rows[index];
+            int length = left.lengths()[row];
+            orders[row] = Utf8.readOrderedPrefix(left.data(), left.starts()[row], length)
+                    - Utf8.readOrderedPrefix(right.data(), right.starts()[row], right.lengths()[row]);
+            if (orders[row] == 0 && length >= Long.BYTES) {
+                orders[row] = compareRows(left, row, right, row);
+            }
+        }
+        return orders;
     }
 
     private static int selectUnequal(

@@ -1,5 +1,6 @@
 package io.nyala.function.kernel;
 
+import io.nyala.function.number.Decimal128;
 import io.nyala.function.EvaluationBudget;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.number.DecimalDivision;
@@ -23,18 +24,21 @@ public final class DecimalKernels {
     private static final long MAX_PRECISION_HIGH_WORD = 5_421_010_862_427_522_170L;
 
     private static final int DOUBLE_SIGNIFICAND_BITS = 53;
-    private static final int BOXED_VALUE_BYTES = 48;
 
     private DecimalKernels() {}
 
     /** If the result is fixed-scale, the operands of ADD and SUBTRACT have its scale. */
     public static ScalarKernel bindArithmetic(ArithmeticOperator operator, CallSite site) {
         DataType type = site.resultType();
-        ScalarKernel boxedKernel = new RowKernel(
-                site, true, row -> Decimals.fitValue(operator.applyBoxed(row.getNumeric(0), row.getNumeric(1)), type));
+        RowFunction boxedFunction = row -> Decimals.fitValue(operator.applyBoxed(row.getNumeric(0), row.getNumeric(1)), type);
         if (!type.isFixedNumeric()) {
-            return boxedKernel;
+            return UnboxedDecimalKernels.bindOperation(site, switch (operator) {
+                case ADD -> Decimal128::tryAdd;
+                case SUBTRACT -> Decimal128::trySubtract;
+                case MULTIPLY -> Decimal128::tryMultiply;
+            }, boxedFunction);
         }
+        ScalarKernel boxedKernel = new RowKernel(site, true, boxedFunction);
         return (arguments, rowCount) -> {
             long[] left = Vectors.findLongs(arguments[0]);
             long[] right = Vectors.findLongs(arguments[1]);
@@ -64,33 +68,13 @@ public final class DecimalKernels {
 
     /** Rounds each quotient to roundedScale unless that is negative. */
     public static ScalarKernel bindDivision(CallSite site, int roundedScale) {
-        ScalarKernel boxedKernel = new RowKernel(site, true, row -> {
+        return UnboxedDecimalKernels.bindOperation(site,
+                roundedScale < 0 ? Decimal128::tryDivide : (dividend, divisor) -> DecimalDivision.tryRoundQuotient(dividend, divisor, roundedScale),
+                row -> {
             BigDecimal quotient =
                     Decimals.normalizeValue(DecimalDivision.divideValues(row.getNumeric(0), row.getNumeric(1)));
             return roundedScale < 0 ? quotient : quotient.setScale(roundedScale, RoundingMode.HALF_UP);
         });
-        int dividendScale = site.getType(0).scale();
-        int divisorScale = site.getType(1).scale();
-        return (arguments, rowCount) -> {
-            long[] dividends = Vectors.findLongs(arguments[0]);
-            long[] divisors = Vectors.findLongs(arguments[1]);
-            if (dividends == null || divisors == null) {
-                return boxedKernel.evaluateRows(arguments, rowCount);
-            }
-            boolean[] nulls = Vectors.mergeNulls(arguments, rowCount);
-            Object[] quotients = new Object[rowCount];
-            EvaluationBudget.addResultBytes((long) BOXED_VALUE_BYTES * rowCount);
-            for (int row = 0; row < rowCount; row++) {
-                if (nulls == null || !nulls[row]) {
-                    quotients[row] = roundedScale >= 0
-                            ? DecimalDivision.roundQuotient(
-                                    dividends[row], dividendScale, divisors[row], divisorScale, roundedScale)
-                            : DecimalDivision.divideUnscaled(
-                                    dividends[row], dividendScale, divisors[row], divisorScale);
-                }
-            }
-            return new ObjectVector(quotients, nulls, rowCount);
-        };
     }
 
     /** If the result is fixed-scale, the operands have its type. */
@@ -142,20 +126,6 @@ public final class DecimalKernels {
                     - ((divisor - 1 + remainder - negativeOffset) >>> 63);
         }
         return result;
-    }
-
-    /** Casts to unconstrained numeric. Returns null if some value may exceed 64 bits. */
-    public static @Nullable FlatVector boxNarrowValues(FlatVector input, int scale, int rowCount) {
-        long[] values = Vectors.findLongs(input);
-        if (values == null) {
-            return null;
-        }
-        EvaluationBudget.addResultBytes((long) BOXED_VALUE_BYTES * rowCount);
-        Object[] result = new Object[rowCount];
-        for (int row = 0; row < rowCount; row++) {
-            result[row] = input.isNull(row) ? null : BigDecimal.valueOf(values[row], scale);
-        }
-        return new ObjectVector(result, input.nulls(), rowCount);
     }
 
     /** Returns null unless one division gives the correctly rounded double for every value. */
@@ -247,15 +217,8 @@ public final class DecimalKernels {
             low[row] = leftLow * rightLow;
             high[row] = Math.unsignedMultiplyHigh(leftLow, rightLow) + leftLow * rightHigh + leftHigh * rightLow;
             maxBitCount = Math.max(
-                    maxBitCount, countMagnitudeBits(leftHigh, leftLow) + countMagnitudeBits(rightHigh, rightLow));
+                    maxBitCount, Decimal128.countMagnitudeBits(leftHigh, leftLow) + Decimal128.countMagnitudeBits(rightHigh, rightLow));
         }
         return maxBitCount <= 126; // 2^126 < 10^38
-    }
-
-    private static int countMagnitudeBits(long high, long low) {
-        long sign = high >> 63;
-        return high == sign
-                ? Long.SIZE - Long.numberOfLeadingZeros(low ^ sign)
-                : 2 * Long.SIZE - Long.numberOfLeadingZeros(high ^ sign);
     }
 }

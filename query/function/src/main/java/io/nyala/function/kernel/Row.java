@@ -1,5 +1,6 @@
 package io.nyala.function.kernel;
 
+import io.nyala.vector.ObjectVector;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.EvaluationBudget;
@@ -170,7 +171,7 @@ public final class Row {
     }
 
     public Interval getInterval(int argumentIndex) {
-        return (Interval) getValue(argumentIndex);
+        return (Interval) ((ObjectVector) vectors[argumentIndex]).values()[rowIndex];
     }
 
     /** Returns the length of an array or map argument without boxing it. */
@@ -206,7 +207,9 @@ public final class Row {
     }
 
     public void setPosition(FlatVector[] newVectors, int newRowIndex) {
-        vectors = newVectors;
+        if (vectors != newVectors) {
+            vectors = newVectors; // The collector's write barrier costs more than the test.
+        }
         rowIndex = newRowIndex;
         copiedBytes = 0;
         if (hasBoxedValues) {

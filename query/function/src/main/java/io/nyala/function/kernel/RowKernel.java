@@ -1,5 +1,10 @@
 package io.nyala.function.kernel;
 
+import io.nyala.function.datetime.Intervals;
+import io.nyala.vector.type.PhysicalType;
+import io.nyala.vector.type.TypeKind;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.type.TypeCategory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.nyala.function.EvaluationBudget;
@@ -19,12 +24,14 @@ public final class RowKernel implements ScalarKernel {
     private final boolean isStrict;
     private final RowFunction function;
     private final Row row;
+    private final boolean hasBoundedArguments;
 
     public RowKernel(CallSite site, boolean isStrict, RowFunction function) {
         this.resultType = site.resultType();
         this.isStrict = isStrict;
         this.function = function;
         this.row = new Row(site);
+        hasBoundedArguments = site.arguments().stream().map(Expression::type).allMatch(type -> type.getPhysicalType() == PhysicalType.DOUBLE || type.kind().isInteger() || type.kind() == TypeKind.INTERVAL || TypeCategory.of(type.kind()) == TypeCategory.DATETIME);
     }
 
     @Override
@@ -33,13 +40,22 @@ public final class RowKernel implements ScalarKernel {
         VectorBuilder builder = VectorBuilder.create(resultType, rowCount);
         EvaluationMonitor monitor = row.getContext().monitor();
         long unchargedBytes = 0;
+        // A function of numbers and times is short, and has a result of a fixed size.
+        boolean isBounded = !builder.hasVariableWidth() && !resultType.equals(DataType.NUMERIC) && hasBoundedArguments;
+        if (isBounded && resultType.kind() == TypeKind.INTERVAL) {
+            EvaluationBudget.addResultBytes(rowCount * ValueLimits.estimateBytes(Intervals.ZERO));
+        }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (nulls != null && nulls[rowIndex]) {
                 builder.appendNull();
                 continue;
             }
-            monitor.checkCancellation();
             row.setPosition(arguments, rowIndex);
+            if (isBounded) {
+                builder.appendValue(function.evaluateRow(row));
+                continue;
+            }
+            monitor.checkCancellation();
             Object result = function.evaluateRow(row);
             byte[] encodedText = result instanceof String text ? text.getBytes(UTF_8) : null;
             unchargedBytes += encodedText != null ? encodedText.length : ValueLimits.estimateBytes(result);

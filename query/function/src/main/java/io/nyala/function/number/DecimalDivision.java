@@ -7,9 +7,6 @@ import java.math.RoundingMode;
 
 /** Division of numeric at PostgreSQL's scale, which it estimates from the operands' leading base-10000 digits. */
 public final class DecimalDivision {
-    /** A longer divisor leaves too few digits per step of the long division. */
-    private static final int MAX_DIVISOR_DIGITS = 15;
-
     private DecimalDivision() {}
 
     public static BigDecimal divideValues(BigDecimal dividend, BigDecimal divisor) {
@@ -22,70 +19,34 @@ public final class DecimalDivision {
                 : divideBoxed(dividend, divisor);
     }
 
-    /** Divides two numerics that are given as unscaled values, by long division into 128 bits. */
+    /** Divides two numerics that are given as unscaled values. */
     public static BigDecimal divideUnscaled(long dividend, int dividendScale, long divisor, int divisorScale) {
-        long numerator = Math.abs(dividend);
-        long denominator = Math.abs(divisor);
-        int numeratorDigits = Decimals.countDigits(numerator);
-        int denominatorDigits = Decimals.countDigits(denominator);
-        if (numerator <= 0 || denominator <= 0 || denominatorDigits > MAX_DIVISOR_DIGITS) {
-            return divideBoxed(BigDecimal.valueOf(dividend, dividendScale), BigDecimal.valueOf(divisor, divisorScale));
-        }
-        int dividendWeight = (numeratorDigits - dividendScale - 1) >> 2;
-        int divisorWeight = (denominatorDigits - divisorScale - 1) >> 2;
-        int scale = chooseScale(
-                dividendWeight - divisorWeight,
-                getLeadingDigit(numerator, dividendScale + 4 * dividendWeight)
-                        <= getLeadingDigit(denominator, divisorScale + 4 * divisorWeight),
-                Math.max(dividendScale, divisorScale));
-        int remainingDigits = scale - dividendScale + divisorScale;
-        if (remainingDigits < 0 || numeratorDigits + remainingDigits - denominatorDigits >= DataType.MAX_PRECISION) {
-            return divideBoxed(BigDecimal.valueOf(dividend, dividendScale), BigDecimal.valueOf(divisor, divisorScale));
-        }
-        long high = 0;
-        long low = 0;
-        long remainder = numerator;
-        int stepDigits = Math.max(0, DataType.MAX_LONG_PRECISION - numeratorDigits);
-        do {
-            long factor = Decimals.getPowerOfTen(Math.min(stepDigits, remainingDigits));
-            long digits = remainder * factor / denominator;
-            remainder = remainder * factor - digits * denominator;
-            remainingDigits -= stepDigits;
-            stepDigits = DataType.MAX_LONG_PRECISION - denominatorDigits;
-            digits += remainingDigits <= 0 && 2 * remainder >= denominator ? 1 : 0;
-            high = high * factor + Math.unsignedMultiplyHigh(low, factor);
-            low = low * factor + digits;
-            high += Long.compareUnsigned(low, digits) < 0 ? 1 : 0;
-        } while (remainingDigits > 0);
-        boolean isNegative = (dividend ^ divisor) < 0;
-        if (high == 0 && low >= 0) {
-            return BigDecimal.valueOf(isNegative ? -low : low, scale);
-        }
-        return new BigDecimal(
-                isNegative
-                        ? Int128Vector.toBigInteger(low == 0 ? -high : ~high, -low)
-                        : Int128Vector.toBigInteger(high, low),
-                scale);
+        Decimal128 quotient = new Decimal128();
+        Decimal128 operand = new Decimal128();
+        return quotient.tryAssign(dividend >> 63, dividend, dividendScale)
+                        && operand.tryAssign(divisor >> 63, divisor, divisorScale)
+                        && quotient.tryDivide(operand)
+                ? quotient.toBigDecimal()
+                : divideBoxed(BigDecimal.valueOf(dividend, dividendScale), BigDecimal.valueOf(divisor, divisorScale));
     }
 
     /**
-     * Returns the result of divideUnscaled, rounded to scale. That result has at least 16 digits, so with operands of
+     * Replaces dividend by the quotient, rounded to scale. The unrounded quotient has at least 16 digits, so with operands of
      * at most 15 its own rounding cannot reach a tie at scale, and one division gives the same value.
      */
-    public static BigDecimal roundQuotient(
-            long dividend, int dividendScale, long divisor, int divisorScale, int scale) {
-        int dividendShift = Math.max(0, scale - dividendScale + divisorScale);
-        int divisorShift = Math.max(0, dividendScale - divisorScale - scale);
-        if (divisor == 0
-                || Decimals.countDigits(Math.abs(dividend)) + dividendShift > MAX_DIVISOR_DIGITS
-                || Decimals.countDigits(Math.abs(divisor)) + divisorShift > MAX_DIVISOR_DIGITS) {
-            return divideUnscaled(dividend, dividendScale, divisor, divisorScale)
-                    .setScale(scale, RoundingMode.HALF_UP);
+    public static boolean tryRoundQuotient(Decimal128 dividend, Decimal128 divisor, int scale) {
+        int dividendShift = Math.max(0, scale - dividend.scale + divisor.scale);
+        int divisorShift = Math.max(0, dividend.scale - divisor.scale - scale);
+        if (!dividend.isNarrow() || !divisor.isNarrow() || divisor.low == 0
+                || Decimals.countDigits(Math.abs(dividend.low)) + dividendShift >= Decimals.MIN_SIGNIFICANT_DIGITS
+                || Decimals.countDigits(Math.abs(divisor.low)) + divisorShift >= Decimals.MIN_SIGNIFICANT_DIGITS) {
+            return dividend.tryDivide(divisor) && dividend.tryRound(scale);
         }
-        long denominator = Math.abs(divisor) * Decimals.getPowerOfTen(divisorShift);
+        long denominator = Math.abs(divisor.low) * Decimals.getPowerOfTen(divisorShift);
         long magnitude =
-                (2 * Math.abs(dividend) * Decimals.getPowerOfTen(dividendShift) + denominator) / (2 * denominator);
-        return BigDecimal.valueOf((dividend ^ divisor) < 0 ? -magnitude : magnitude, scale);
+                (2 * Math.abs(dividend.low) * Decimals.getPowerOfTen(dividendShift) + denominator) / (2 * denominator);
+        long quotient = (dividend.low ^ divisor.low) < 0 ? -magnitude : magnitude;
+        return dividend.tryAssign(quotient >> 63, quotient, scale);
     }
 
     static BigDecimal divideBoxed(BigDecimal dividend, BigDecimal divisor) {
@@ -96,7 +57,7 @@ public final class DecimalDivision {
         return dividend.divide(Decimals.checkDivisor(divisor), scale, RoundingMode.HALF_UP);
     }
 
-    private static int chooseScale(int weightDifference, boolean hasSmallerLeadingDigit, int operandScale) {
+    static int chooseScale(int weightDifference, boolean hasSmallerLeadingDigit, int operandScale) {
         return Decimals.chooseResultScale(4 * (weightDifference - (hasSmallerLeadingDigit ? 1 : 0)), operandScale);
     }
 

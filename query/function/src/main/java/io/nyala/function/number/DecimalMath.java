@@ -35,10 +35,6 @@ public final class DecimalMath {
 
     /** value is not negative. */
     public static BigDecimal computeSquareRoot(BigDecimal value, int scale) {
-        BigDecimal result = ApproximateMath.findSquareRoot(value, scale);
-        if (result != null) {
-            return result;
-        }
         BigInteger root = value.setScale(2 * (scale + 1), RoundingMode.DOWN)
                 .unscaledValue()
                 .sqrt();
@@ -47,9 +43,7 @@ public final class DecimalMath {
 
     public static BigDecimal computeExponential(BigDecimal value) {
         int exponent = (int) Math.clamp(value.doubleValue() * LOG10_E, -MAX_EXP_ARGUMENT, MAX_EXP_ARGUMENT);
-        int scale = Decimals.chooseResultScale(exponent, value.scale());
-        BigDecimal result = ApproximateMath.findExponential(value, scale);
-        return result != null ? result : roundExponential(value, scale);
+        return roundExponential(value, Decimals.chooseResultScale(exponent, value.scale()));
     }
 
     public static BigDecimal computeNaturalLogarithm(BigDecimal value) {
@@ -63,10 +57,6 @@ public final class DecimalMath {
         int baseExponent = estimateLogarithmExponent(base);
         int scale = Decimals.chooseResultScale(
                 estimateLogarithmExponent(value) - baseExponent, Math.max(base.scale(), value.scale()));
-        BigDecimal result = ApproximateMath.findLogarithm(base, value, scale);
-        if (result != null) {
-            return result;
-        }
         int workingScale = scale + GUARD_DIGITS + 2 * Math.clamp(-baseExponent, 0, Decimals.MAX_RESULT_SCALE);
         return approximateLogarithm(value, workingScale)
                 .divide(Decimals.checkDivisor(approximateLogarithm(base, workingScale)), scale, RoundingMode.HALF_UP);
@@ -95,12 +85,9 @@ public final class DecimalMath {
                 * LOG10_E;
         int clampedExponent = (int) Math.clamp(resultExponent, -MAX_EXP_ARGUMENT, MAX_EXP_ARGUMENT * LOG10_E);
         int scale = Decimals.chooseResultScale(clampedExponent, Math.max(base.scale(), exponent.scale()));
-        BigDecimal magnitude = ApproximateMath.findPower(base.abs(), exponent, scale);
-        if (magnitude == null) {
             BigDecimal logarithm = approximateLogarithm(
                     base.abs(), scale + Math.max(0, clampedExponent) + exponentDigits + GUARD_DIGITS);
-            magnitude = roundExponential(logarithm.multiply(exponent), scale);
-        }
+        BigDecimal magnitude = roundExponential(logarithm.multiply(exponent), scale);
         return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? magnitude.negate() : magnitude;
     }
 
@@ -183,10 +170,7 @@ public final class DecimalMath {
     }
 
     private static BigDecimal roundLogarithm(BigDecimal value, int scale) {
-        BigDecimal result = ApproximateMath.findNaturalLogarithm(value, scale);
-        return result != null
-                ? result
-                : approximateLogarithm(value, scale + GUARD_DIGITS).setScale(scale, RoundingMode.HALF_UP);
+        return approximateLogarithm(value, scale + GUARD_DIGITS).setScale(scale, RoundingMode.HALF_UP);
     }
 
     private static BigDecimal roundExponential(BigDecimal value, int scale) {

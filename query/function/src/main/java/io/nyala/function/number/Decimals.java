@@ -47,8 +47,8 @@ public final class Decimals {
     /** Returns the number of decimal digits of magnitude, which is unsigned and at most 2^63, and 0 for 0. */
     public static int countDigits(long magnitude) {
         int digitCount = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >>> 12; // 1233 / 4096 is log10(2).
-        return digitCount < POWERS_OF_TEN.length && magnitude >= POWERS_OF_TEN[digitCount]
-                ? digitCount + 1
+        return digitCount < POWERS_OF_TEN.length
+                ? digitCount + (int) ((POWERS_OF_TEN[digitCount] - 1 - magnitude) >>> 63)
                 : digitCount;
     }
 

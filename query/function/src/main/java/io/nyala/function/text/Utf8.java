@@ -206,6 +206,12 @@ public final class Utf8 {
         return readWord(data, index) & (-1L >>> (8 * Math.max(0, index + Long.BYTES - end)));
     }
 
+    /** Returns the first seven bytes of a string and then its length, up to 8, as a non-negative number in the order of the strings. */
+    public static long readOrderedPrefix(byte[] data, int start, int length) {
+        long prefix = readWord(data, start) & ~(-1L << (Byte.SIZE * Math.min(length, Long.BYTES - 1)));
+        return Long.reverseBytes(prefix) >>> 4 | Math.min(length, Long.BYTES);
+    }
+
     /** Bytes beyond the array are zero. */
     static long readWord(byte[] data, int index) {
         if (index <= data.length - Long.BYTES) {

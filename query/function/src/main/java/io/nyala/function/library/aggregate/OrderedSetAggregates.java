@@ -1,5 +1,9 @@
 package io.nyala.function.library.aggregate;
 
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.Batch;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.Hash;
 import static io.nyala.common.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 import static java.util.Objects.requireNonNull;
 
@@ -38,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 /** The aggregates that take WITHIN GROUP (ORDER BY value). They sort each group's values themselves. */
 public final class OrderedSetAggregates {
     public static final Declarations FUNCTIONS = new Declarations();
+    /** Bounds the memory of the hash table in which mode counts numbers. More distinct numbers are sorted in their array. */
+    private static final int MAX_COUNTED_VALUE_COUNT = 100_000;
 
     static {
         FUNCTIONS
@@ -75,7 +81,7 @@ public final class OrderedSetAggregates {
                                         findModeRow(
                                                 (BytesVector) Padding.removeVectorPadding(bytes, types.getFirst()),
                                                 parameters.getFirst().equals(true)))
-                                : findMode(sortValues(columns[0], types.getFirst(), parameters)),
+                                : findMode(columns[0], types.getFirst(), parameters),
                         (valueCount, values, parameters) ->
                                 findMode(new SortedValues(types.getFirst(), valueCount, values, parameters))));
     }
@@ -193,6 +199,29 @@ public final class OrderedSetAggregates {
             case Long micros -> micros + (((Long) upper - micros + 1) >>> 1);
             default -> lower.equals(upper) ? lower : interpolateValue(sorted, 0.5);
         };
+    }
+
+    /** values is a private copy with at least one row. */
+    private static @Nullable Object findMode(FlatVector values, DataType type, List<Object> parameters) {
+        long[] keys = ComparisonKernels.findSortKeys(values, RowRanges.getSequence(values.size()), values.size());
+        if (keys == null) {
+            return findMode(sortValues(values, type, parameters));
+        }
+        boolean isDescending = parameters.getFirst().equals(true);
+        Long2IntOpenHashMap counts = new Long2IntOpenHashMap(Math.min(values.size(), Batch.TARGET_ROW_COUNT), Hash.FAST_LOAD_FACTOR);
+        int modeRow = 0;
+        int modeCount = 0;
+        for (int row = 0; row < values.size(); row++) {
+            if (counts.size() > MAX_COUNTED_VALUE_COUNT) {
+                return findMode(sortValues(values, type, parameters));
+            }
+            int count = counts.addTo(keys[row], 1) + 1;
+            if (count > modeCount || (count == modeCount && isDescending == (keys[row] > keys[modeRow]))) {
+                modeRow = row;
+                modeCount = count;
+            }
+        }
+        return values.getValue(type, modeRow);
     }
 
     private static Object findMode(SortedValues values) {

@@ -1,5 +1,8 @@
 package io.nyala.function.library.datetime;
 
+import io.nyala.function.kernel.CalendarKernels;
+import io.nyala.vector.FlatVector;
+import java.util.function.LongUnaryOperator;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
 
 import io.nyala.function.column.Vectors;
@@ -139,8 +142,7 @@ public final class DateTimeFieldFunctions {
         }
         DateField field = DateField.parseField(name, kind);
         return (arguments, rowCount) -> {
-            LongVector fields = PrimitiveKernels.mapLongs(
-                    arguments[1], rowCount, FieldExtraction.createExtractor(field, kind, zone));
+            LongVector fields = mapField(arguments[1], rowCount, field, kind, zone, FieldExtraction.createExtractor(field, kind, zone));
             return Vectors.wrapLongs(site.resultType(), fields.values(), fields.nulls(), rowCount);
         };
     }
@@ -163,19 +165,26 @@ public final class DateTimeFieldFunctions {
                 ? site.getZone(1)
                 : TimeZone.of(ZoneNames.parseZoneArgument((String) name).getId());
         if (site.findLiteral(0) instanceof String name && (!hasZone || site.findLiteral(2) != null)) {
-            return (arguments, rowCount) -> PrimitiveKernels.mapLongs(
-                    arguments[1],
-                    rowCount,
-                    FieldTruncation.createTruncator(
-                            DateField.parseField(name, kind),
-                            kind,
-                            hasZone ? zoneResolver.apply(site.findLiteral(2)) : site.getZone(1)));
+            return (arguments, rowCount) -> {
+                DateField field = DateField.parseField(name, kind);
+                TimeZone zone = hasZone ? zoneResolver.apply(site.findLiteral(2)) : site.getZone(1);
+                return mapField(arguments[1], rowCount, field, kind, zone, FieldTruncation.createTruncator(field, kind, zone));
+            };
         }
         return new RowKernel(
                 site,
                 true,
                 row -> FieldTruncation.createTruncator(parseField(row), kind, zoneResolver.apply(row.findValue(2)))
                         .applyAsLong(row.getLong(1)));
+    }
+
+    /** Applies function, which extracts field from a value of kind or truncates it to field. */
+    private static LongVector mapField(FlatVector input, int rowCount, DateField field, TypeKind kind, TimeZone zone, LongUnaryOperator function) {
+        if (field.compareTo(DateField.MINUTE) < 0 || field.compareTo(DateField.EPOCH) >= 0) {
+            return PrimitiveKernels.mapLongs(input, rowCount, function);
+        }
+        long stepMicros = field.getMicros() > 0 ? field.getMicros() : MICROS_PER_DAY;
+        return CalendarKernels.mapSteps(input, rowCount, kind == TypeKind.DATE ? 1 : stepMicros, zone, function);
     }
 
     private static DateField parseField(Row row) {

@@ -1,5 +1,11 @@
 package io.nyala.function.library.number;
 
+import io.nyala.function.kernel.UnboxedDecimalKernels;
+import io.nyala.function.kernel.RowFunction;
+import io.nyala.function.number.Decimal128;
+import io.nyala.function.column.Vectors;
+import java.util.Arrays;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.CoercionContext;
@@ -141,12 +147,12 @@ public final class ArithmeticFunctions {
                 .declareStable("-(numeric) numeric", "Negation.")
                 .deriveResultType(arguments -> arguments.getFirst().type())
                 .markInfallible()
-                .bindKernel(site -> bindSignChange(site, value -> -value, BigDecimal::negate));
+                .bindKernel(site -> bindSignChange(site, value -> -value, Decimal128::negateValue, BigDecimal::negate));
         FUNCTIONS
                 .declareStable("abs @(numeric) numeric", "Absolute value.")
                 .deriveResultType(arguments -> arguments.getFirst().type())
                 .markInfallible()
-                .bindKernel(site -> bindSignChange(site, Math::abs, BigDecimal::abs));
+                .bindKernel(site -> bindSignChange(site, Math::abs, Decimal128::removeSign, BigDecimal::abs));
     }
 
     private static void declareBitOperators() {
@@ -225,9 +231,23 @@ public final class ArithmeticFunctions {
     }
 
     private static ScalarKernel bindSignChange(
-            CallSite site, LongUnaryOperator longFunction, UnaryOperator<BigDecimal> boxedFunction) {
-        return site.resultType().getPhysicalType() == PhysicalType.LONG
-                ? PrimitiveKernels.mapLongs(longFunction)
-                : new RowKernel(site, true, row -> boxedFunction.apply(row.getNumeric(0)));
+            CallSite site, LongUnaryOperator longFunction, Consumer<Decimal128> unboxedFunction, UnaryOperator<BigDecimal> boxedFunction) {
+        RowFunction rowFunction = row -> boxedFunction.apply(row.getNumeric(0));
+        if (!site.resultType().isFixedNumeric()) {
+            return UnboxedDecimalKernels.bindOperation(site, (value, _) -> {
+                unboxedFunction.accept(value);
+                return true;
+            }, rowFunction);
+        }
+        ScalarKernel boxedKernel = new RowKernel(site, true, rowFunction);
+        return (arguments, rowCount) -> {
+            long[] values = Vectors.findLongs(arguments[0]);
+            if (values == null || Vectors.countMagnitudeBits(values, rowCount) >= Long.SIZE - 1) {
+                return boxedKernel.evaluateRows(arguments, rowCount);
+            }
+            long[] results = new long[rowCount];
+            Arrays.setAll(results, row -> longFunction.applyAsLong(values[row]));
+            return Vectors.wrapLongs(site.resultType(), results, arguments[0].nulls(), rowCount);
+        };
     }
 }

@@ -1,5 +1,7 @@
 package io.nyala.function.library.number;
 
+import io.nyala.function.kernel.UnboxedDecimalKernels;
+import io.nyala.function.kernel.RowFunction;
 import static io.nyala.common.SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET;
 
 import io.nyala.common.NyalaException;
@@ -128,13 +130,15 @@ public final class RoundingFunctions {
     }
 
     private static ScalarKernel bindRounding(CallSite site, RoundingMode mode) {
-        ScalarKernel boxedKernel = new RowKernel(
-                site,
-                true,
-                row -> Decimals.normalizeValue(row.getNumeric(0)
+        RowFunction boxedFunction = row -> Decimals.normalizeValue(row.getNumeric(0)
                         .setScale(
                                 Math.clamp(row.getInt(1, 0), -Decimals.MAX_INTEGER_DIGITS - 1, Decimals.MAX_SCALE),
-                                mode)));
+                                mode));
+        if (!site.resultType().isFixedNumeric()) {
+            boolean hasScale = site.arguments().size() > 1;
+            return UnboxedDecimalKernels.bindOperation(site, (value, scale) -> value.tryRound(hasScale ? scale.getLow() : 0, mode), boxedFunction);
+        }
+        ScalarKernel boxedKernel = new RowKernel(site, true, boxedFunction);
         int removedDigits = site.getType(0).scale() - site.resultType().scale();
         if (!site.resultType().isFixedNumeric() || removedDigits < 0 || removedDigits > DataType.MAX_LONG_PRECISION) {
             return boxedKernel;
