@@ -16,7 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The build rows of an ASOF join, grouped by the head of their key, and sorted nearest first. Immutable once built. */
+/** The build rows of an ASOF join or a RangeIndex, grouped by the head of their key, and sorted nearest first. Only RangeIndex changes it once built. */
 final class AsofIndex {
     /** The heads, the sorter, the sorted words and the range of each head. */
     static final int BYTES_PER_ROW = Long.BYTES + RowSorter.BYTES_PER_ROW + Long.BYTES + 2 * Integer.BYTES;
@@ -25,15 +25,15 @@ final class AsofIndex {
 
     private final AsofKey key;
     private final SortColumn values;
-    private final int[] sortedRows;
+    final int[] sortedRows;
 
     /** The leading sort word of each of sortedRows. */
-    private final long[] words;
+    final long[] words;
 
     /** For each row that is a head, the range of sortedRows with its key. */
-    private final int[] startIndexes;
+    final int[] startIndexes;
 
-    private final int[] endIndexes;
+    final int[] endIndexes;
 
     private AsofIndex(AsofKey key, SortColumn values, long[] heads, int[] sortedRows) {
         this.key = key;
@@ -79,7 +79,7 @@ final class AsofIndex {
         FlatVector probeValues = probeColumn.values();
         long[] probeWords = new long[pairCount];
         probeColumn.loadWords(probeRows, 0, pairCount, 0, probeWords);
-        boolean isWordExact = probeValues instanceof LongVector || probeValues instanceof DoubleVector;
+        boolean isWordExact = hasExactWords(probeValues);
         int selectedCount = 0;
         for (int pair = 0; pair < pairCount; pair++) {
             int probeRow = probeRows[pair];
@@ -88,11 +88,11 @@ final class AsofIndex {
             }
             int startIndex = startIndexes[buildRows[pair]];
             int endIndex = endIndexes[buildRows[pair]];
-            int index = searchWords(startIndex, endIndex, probeWords[pair], isWordExact && key.isStrict());
+            int index = searchWords(words, startIndex, endIndex, probeWords[pair], isWordExact && key.isStrict());
             if (!isWordExact) {
                 index = searchValues(
                         index,
-                        searchWords(index, endIndex, probeWords[pair], true),
+                        searchWords(words, index, endIndex, probeWords[pair], true),
                         requireNonNull(probeValues.getValue(key.left().type(), probeRow)));
             }
             if (index < endIndex) {
@@ -103,8 +103,13 @@ final class AsofIndex {
         return selectedCount;
     }
 
+    /** Whether rows of values with equal leading sort words are equal. */
+    static boolean hasExactWords(FlatVector values) {
+        return values instanceof LongVector || values instanceof DoubleVector;
+    }
+
     /** Returns the first index of the range whose word is greater than word, or equal to it unless isStrict. */
-    private int searchWords(int startIndex, int endIndex, long word, boolean isStrict) {
+    static int searchWords(long[] words, int startIndex, int endIndex, long word, boolean isStrict) {
         if (startIndex == endIndex || (isStrict && word == Long.MAX_VALUE)) {
             return endIndex;
         }

@@ -53,6 +53,7 @@ public final class JoinTable implements AutoCloseable {
     private Vector[] vectors = new Vector[0];
     private int rowCount;
     private @Nullable AsofIndex asofIndex;
+    private @Nullable RangeIndex rangeIndex;
 
     /**
      * @param columns the layout of the build side's batches
@@ -111,6 +112,7 @@ public final class JoinTable implements AutoCloseable {
         vectors = new Vector[0];
         Arrays.fill(indexes, null);
         asofIndex = null;
+        rangeIndex = null;
         store.close();
         reservation.close();
     }
@@ -130,6 +132,11 @@ public final class JoinTable implements AutoCloseable {
     @Nullable
     AsofIndex getAsofIndex() {
         return asofIndex;
+    }
+
+    @Nullable
+    RangeIndex getRangeIndex() {
+        return rangeIndex;
     }
 
     boolean[] getPairedRows(int pass) {
@@ -156,7 +163,7 @@ public final class JoinTable implements AutoCloseable {
     }
 
     private static long getIndexBytesPerRow(PlanNode.Join join) {
-        return (long) INDEX_BYTES_PER_ROW * countPasses(join) + (join.asofKey() == null ? 0 : AsofIndex.BYTES_PER_ROW);
+        return (long) INDEX_BYTES_PER_ROW * countPasses(join) + (join.asofKey() == null ? 0 : AsofIndex.BYTES_PER_ROW) + (RangeIndex.findBounds(join).isEmpty() ? 0 : RangeIndex.BYTES_PER_ROW);
     }
 
     private static int countPasses(PlanNode.Join join) {
@@ -192,6 +199,7 @@ public final class JoinTable implements AutoCloseable {
         }
         return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
                 .thenCompose(_ -> buildAsofIndex(keys, scope))
+                .thenCompose(_ -> buildRangeIndex(batch, keys, scope))
                 .thenCompose(_ -> {
                     if (!keyFilters.isEmpty() && indexes[MATCH_PASS] instanceof DenseJoinIndex index) {
                         keyFilters.getFirst().adoptIndex(index);
@@ -211,6 +219,11 @@ public final class JoinTable implements AutoCloseable {
                 : AsofIndex.buildIndex(
                                 key, vectors[Columns.getIndex(columns, key.right())], keys, indexes[MATCH_PASS], scope)
                         .thenAccept(index -> asofIndex = index);
+    }
+
+    private CompletableFuture<Void> buildRangeIndex(Batch rows, Vector[] keys, BuildScope scope) {
+        CompletableFuture<RangeIndex> future = RangeIndex.buildIndex(RangeIndex.findBounds(join), columns, rows, keys, indexes[MATCH_PASS], scope);
+        return future == null ? Pipeline.READY : future.thenAccept(index -> rangeIndex = index);
     }
 
     /** Returns the rows that cannot be part of a pair in pass, or null if there is none. */

@@ -1,5 +1,7 @@
 package io.nyala.execution.join;
 
+import io.nyala.function.Projection;
+import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.function.EvaluationContext;
@@ -29,6 +31,10 @@ final class PairFinder {
     private final @Nullable RowFilter condition;
     private final int[] conditionProbeIndexes;
     private final int[] conditionBuildIndexes;
+    /** The probe side's operands of the table's RangeIndex, if it has one. */
+    private final @Nullable Projection boundOperands;
+
+    private final boolean needsOnePairPerBuildRow;
 
     /** The pairs of the last findPairs. Each call allocates new arrays, so outputs may retain them. */
     int[] probeRows = new int[0];
@@ -36,7 +42,8 @@ final class PairFinder {
     int[] buildRows = new int[0];
 
     private Batch batch = Batches.EMPTY;
-    private @Nullable DuplicateRows duplicates;
+    /** The array that nextIndexes and endIndexes refer to, or null if each probe row has at most one candidate. */
+    private int @Nullable [] duplicates;
 
     /** The probe rows whose candidates are not exhausted, and the next build row of each. */
     private int[] activeProbeRows = new int[0];
@@ -78,6 +85,9 @@ final class PairFinder {
         condition = hasCondition(join)
                 ? ExpressionCompiler.compileFilter(join.condition(), conditionColumns, context)
                 : null;
+        RangeIndex rangeIndex = table.getRangeIndex();
+        boundOperands = rangeIndex == null ? null : ExpressionCompiler.compileProjection(rangeIndex.bounds.stream().map(Comparison::left).toList(), layout.probeColumns(), context);
+        needsOnePairPerBuildRow = !join.kind().emitsLeftColumns();
     }
 
     static boolean hasCondition(PlanNode.Join join) {
@@ -102,7 +112,8 @@ final class PairFinder {
         batch = probeBatch;
         Vector[] keys = Batches.selectColumns(batch, keyIndexes);
         JoinIndex index = table.getIndex(pass);
-        duplicates = needsOnlyHeads ? null : index.duplicates;
+        DuplicateRows keyDuplicates = needsOnlyHeads || table.getAsofIndex() != null ? null : index.duplicates;
+        duplicates = keyDuplicates == null ? null : keyDuplicates.rows;
         position = 0;
         keptCount = 0;
         roundLength = 1;
@@ -118,7 +129,6 @@ final class PairFinder {
                 : index.findMatches(table.getOtherKeys(keys), batch.rowCount(), activeProbeRows, activeBuildRows);
         AsofIndex asofIndex = table.getAsofIndex();
         if (asofIndex != null) {
-            duplicates = null;
             activeCount = asofIndex.selectNearest(
                     batch.getColumn(asofKeyIndex), activeProbeRows, activeBuildRows, activeCount);
         }
@@ -131,8 +141,15 @@ final class PairFinder {
             }
             activeCount = nullCount;
         }
-        if (duplicates != null) {
-            loadRanges(duplicates.startIndexes, duplicates.rows);
+        if (keyDuplicates == null) {
+            return;
+        }
+        if (nextIndexes.length < activeCount) {
+            nextIndexes = new int[batch.rowCount()];
+            endIndexes = new int[batch.rowCount()];
+        }
+        if (pass != JoinTable.MATCH_PASS || !tryLoadBoundedRanges()) {
+            loadRanges(keyDuplicates.startIndexes, keyDuplicates.rows);
         }
     }
 
@@ -149,16 +166,34 @@ final class PairFinder {
             pairCount = activeCount;
             activeCount = 0;
         } else {
-            pairCount = expandDuplicates(duplicates.rows, isDecided);
+            pairCount = expandDuplicates(duplicates, isDecided);
         }
         return condition == null || pairCount == 0 ? pairCount : filterPairs(condition, pairCount);
     }
 
-    private void loadRanges(int[] startIndexes, int[] duplicateRows) {
-        if (nextIndexes.length < activeCount) {
-            nextIndexes = new int[batch.rowCount()];
-            endIndexes = new int[batch.rowCount()];
+    /** Takes the candidates from the table's RangeIndex. Returns false if there is none, or if it cannot serve this batch. */
+    private boolean tryLoadBoundedRanges() {
+        RangeIndex index = table.getRangeIndex();
+        Batch operands = boundOperands == null ? null : RangeIndex.evaluateOperands(boundOperands, batch, activeProbeRows, activeCount);
+        if (index == null || operands == null) {
+            return false;
         }
+        index.findRanges(operands, activeBuildRows, needsOnePairPerBuildRow ? table.getPairedRows(JoinTable.MATCH_PASS) : null, nextIndexes, endIndexes);
+        int[] sortedRows = index.sortedIndex.sortedRows;
+        duplicates = sortedRows;
+        activeCount = 0;
+        for (int entry = 0; entry < operands.rowCount(); entry++) {
+            if (nextIndexes[entry] < endIndexes[entry]) {
+                activeProbeRows[activeCount] = activeProbeRows[entry];
+                activeBuildRows[activeCount] = sortedRows[nextIndexes[entry]];
+                nextIndexes[activeCount] = nextIndexes[entry] + 1;
+                endIndexes[activeCount++] = endIndexes[entry];
+            }
+        }
+        return true;
+    }
+
+    private void loadRanges(int[] startIndexes, int[] duplicateRows) {
         for (int entry = 0; entry < activeCount; entry++) {
             nextIndexes[entry] = startIndexes[activeBuildRows[entry]];
             endIndexes[entry] = startIndexes[activeBuildRows[entry] + 1];

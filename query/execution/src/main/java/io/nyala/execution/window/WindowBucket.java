@@ -1,5 +1,10 @@
 package io.nyala.execution.window;
 
+import io.nyala.vector.LongVector;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.type.PhysicalType;
+import java.util.ArrayList;
+import io.nyala.execution.hash.GroupTable;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowStore;
@@ -56,7 +61,40 @@ final class WindowBucket {
         }
         return store.getRowCount() > MAX_SERIAL_ROW_COUNT
                 ? Sources.continueAfter(sortInParallel(), RangeSourceFactory::createSource)
-                : sortRows().createSource();
+                : (shouldSortByKeys() ? sortRows() : sortByPartitionIds()).createSource();
+    }
+
+    /** The hash table of sortByPartitionIds is not part of getRequiredBytes, so it is used only where memory is plentiful. */
+    private boolean shouldSortByKeys() {
+        return store.getRowCount() == 0 || store.getRequiredBytes(0) * context.getThreadCount() > context.memory().getLimitBytes() / 8 || layout.node().partitionBy().stream().allMatch(key -> key.type().getPhysicalType() == PhysicalType.LONG);
+    }
+
+    /** Numbers the partitions in a hash table, which is faster than sorting and comparing strings. */
+    private RangeSourceFactory sortByPartitionIds() {
+        Batch batch = store.concatenateBatches();
+        LongVector partitionIds = numberPartitions(batch);
+        List<SortColumn> keys = new ArrayList<>(List.of(new SortColumn(partitionIds, false, false)));
+        keys.addAll(SortColumn.createColumns(batch, layout.inputColumns(), layout.node().orderBy()));
+        int[] rows = createSorter(batch, keys).sortRows(context);
+        return createOutput(new Batch(Batches.gatherColumns(batch.columns(), rows, rows.length), rows.length), new Vector[] {partitionIds.gatherRows(rows, rows.length)});
+    }
+
+    private LongVector numberPartitions(Batch batch) {
+        Vector[] keys = Batches.selectColumns(batch, layout.getPartitionIndexes());
+        long[] partitionIds = new long[batch.rowCount()];
+        int[] sliceIds = new int[Batch.TARGET_ROW_COUNT];
+        try (MemoryReservation tableReservation = context.createReservation()) {
+            GroupTable table = GroupTable.create(Columns.getTypes(layout.node().partitionBy()), tableReservation);
+            for (int firstRow = 0; firstRow < partitionIds.length; firstRow += sliceIds.length) {
+                context.checkCancellation();
+                int rowCount = Math.min(sliceIds.length, partitionIds.length - firstRow);
+                table.assignGroups(Batches.gatherColumns(keys, RowRanges.getRange(firstRow, rowCount), rowCount), rowCount, sliceIds);
+                for (int index = 0; index < rowCount; index++) {
+                    partitionIds[firstRow + index] = sliceIds[index];
+                }
+            }
+        }
+        return new LongVector(partitionIds, null, partitionIds.length);
     }
 
     private RangeSourceFactory sortRows() {
@@ -83,11 +121,13 @@ final class WindowBucket {
     }
 
     private RowSorter createSorter(Batch batch) {
-        List<SortKey> keys = layout.getSortKeys();
+        return createSorter(batch, SortColumn.createColumns(batch, layout.inputColumns(), layout.getSortKeys()));
+    }
+
+    private RowSorter createSorter(Batch batch, List<SortColumn> keys) {
         reservation.setBytes(
-                SortedRows.getSortBytes(batch.rowCount(), keys) + 9L * batch.rowCount() * batch.columns().length);
-        return new RowSorter(
-                SortColumn.createColumns(batch, layout.inputColumns(), keys), batch.rowCount(), batch.rowCount());
+                SortedRows.getSortBytes(batch.rowCount(), layout.getSortKeys()) + 9L * batch.rowCount() * batch.columns().length);
+        return new RowSorter(keys, batch.rowCount(), batch.rowCount());
     }
 
     private static Vector gatherColumn(Batch batch, int columnIndex, int[] rows) {
@@ -95,12 +135,16 @@ final class WindowBucket {
     }
 
     private RangeSourceFactory createOutput(Batch sortedBatch) {
+        return createOutput(sortedBatch, Batches.selectColumns(sortedBatch, layout.getPartitionIndexes()));
+    }
+
+    private RangeSourceFactory createOutput(Batch sortedBatch, Vector[] partitionKeys) {
         store.close();
         reservation.setBytes(
                 Batches.getOwnedBytes(sortedBatch) + (long) SEGMENT_BYTES_PER_ROW * sortedBatch.rowCount());
         return new RangeSourceFactory(
                 sortedBatch.rowCount(),
                 false,
-                WindowInput.of(layout, sortedBatch, context).createOutputReader(context));
+                WindowInput.of(layout, sortedBatch, partitionKeys, context).createOutputReader(context));
     }
 }

@@ -1,5 +1,7 @@
 package io.nyala.execution.window;
 
+import io.nyala.common.WindowFrames.Exclusion;
+import io.nyala.common.WindowFrames.FrameUnit;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.DoubleVector;
@@ -34,6 +36,15 @@ interface WindowEvaluator {
             case "first_value", "last_value", "nth_value" ->
                 new PositionFunctions(call, input, FilteredRows.create(call, input, context))::evaluateFrameValue;
             default -> new FrameAggregator(call, input, context);
+        };
+    }
+
+    /** Whether the evaluator of call uses WindowInput.peers. */
+    static boolean readsPeers(WindowCall call) {
+        return switch (call.name()) {
+            case "row_number", "ntile", "lag", "lead" -> false;
+            case "rank", "dense_rank", "percent_rank", "cume_dist" -> true;
+            default -> call.frame().unit() != FrameUnit.ROWS || call.frame().exclusion() != Exclusion.NO_OTHERS;
         };
     }
 

@@ -26,13 +26,16 @@ record WindowInput(WindowLayout layout, IndexedRows rows, Segments partitions, S
         IndexedRows storeRows(List<DataType> types, SupplierSource.BatchSupplier batches);
     }
 
-    /** Returns an input in memory, which is thread-safe. Derived rows are charged to context. */
-    static WindowInput of(WindowLayout layout, Batch sortedBatch, PlanNodeContext context) {
+    /** Returns an input in memory, which is thread-safe. Derived rows are charged to context. partitionKeys change where a partition starts. */
+    static WindowInput of(WindowLayout layout, Batch sortedBatch, Vector[] partitionKeys, PlanNodeContext context) {
         boolean[] differsFromPrevious = new boolean[sortedBatch.rowCount()];
-        new KeyChangeDetector(layout.getPartitionIndexes()).markChanges(sortedBatch, differsFromPrevious);
+        new KeyChangeDetector(RowRanges.getRange(0, partitionKeys.length)).markChanges(new Batch(partitionKeys, sortedBatch.rowCount()), differsFromPrevious);
         Segments partitions = Segments.of(differsFromPrevious);
-        new KeyChangeDetector(layout.getOrderIndexes()).markChanges(sortedBatch, differsFromPrevious);
-        Segments peers = layout.node().orderBy().isEmpty() ? partitions : Segments.of(differsFromPrevious);
+        Segments peers = partitions;
+        if (!layout.node().orderBy().isEmpty() && layout.node().calls().stream().anyMatch(WindowEvaluator::readsPeers)) {
+            new KeyChangeDetector(layout.getOrderIndexes()).markChanges(sortedBatch, differsFromPrevious);
+            peers = Segments.of(differsFromPrevious);
+        }
         return new WindowInput(layout, IndexedRows.ofBatch(sortedBatch), partitions, peers, (types, batches) -> {
             RowStore store = new RowStore(types, context);
             batches.forEachBatch(store::addBatch);
