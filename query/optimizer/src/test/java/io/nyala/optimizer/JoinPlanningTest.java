@@ -1,5 +1,8 @@
 package io.nyala.optimizer;
 
+import io.nyala.plan.Fragment;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.nyala.optimizer.PlannerFixture.explainQuery;
 import static io.nyala.optimizer.PlannerFixture.planQuery;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +34,22 @@ final class JoinPlanningTest {
                         "Scan regions")
                 .doesNotContain("Inner Join\n");
         assertThat(explainQuery(sql, OptionalRule.REORDER_JOINS)).contains("Inner Join\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(VALUES (3), (500), (70000))", "unnest(ARRAY[3, 500, 70000])", "generate_series(1, 3)"})
+    void treatsAShortListOfKeysAsSelective(String keyList) {
+        String sql = "SELECT delay, weight FROM events e JOIN shipments s ON s.id = shipment_id JOIN %s v(id) ON v.id = customer_id";
+
+        assertThat(explainQuery(sql.formatted(keyList))).doesNotContain("hash(");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"date_trunc('week', day)", "id % 12", "id / 10000000"})
+    void sharesAnAggregateByAFunctionWithFewResults(String key) {
+        String sql = "WITH t AS (SELECT depot_id, %s AS k, sum(weight) AS w FROM shipments GROUP BY 1, 2) SELECT * FROM t a JOIN t b ON a.w = b.depot_id";
+
+        assertThat(planQuery(sql.formatted(key)).plan().fragments()).filteredOn(fragment -> fragment.placement() == Fragment.Placement.SOURCE).hasSize(1);
     }
 
     @Test

@@ -28,6 +28,8 @@ public final class CheckedPlan {
 
     /** A smaller shuffle takes less time on one receiver than a round of samples. */
     private static final long MIN_SHUFFLED_BYTES = 64 << 20;
+    /** A smaller build side takes less time than a round of samples. */
+    private static final double MIN_LARGE_INPUT_ROW_COUNT = 500_000;
 
     private final PlanNode root;
     private final List<Join> orderedJoins;
@@ -92,15 +94,28 @@ public final class CheckedPlan {
                         SAMPLE_LATENCY_SHARE / state.context().workerCount());
     }
 
-    /** Row limits reveal low estimates at no cost. They reveal neither a needless shuffle of a join nor its frequent keys. */
+    /**
+     * Row limits reveal very low estimates at no cost. They reveal neither a needless shuffle of a join, nor its frequent keys, nor
+     * the smaller error that swaps two large inputs. A plan that routes rows by file bounds depends little on those.
+     */
     private boolean gainsFromSamples(DistributedPlan plan) {
+        return (shufflesLargeJoin(plan)
+                        || (orderedJoins.stream().anyMatch(this::hasLargeInputs)
+                                && plan.fragments().stream().noneMatch(fragment -> fragment.output() == Fragment.Output.BOUNDS)))
+                && getSampleBudgetNanos() >= MIN_SAMPLE_BUDGET_NANOS;
+    }
+
+    private boolean hasLargeInputs(Join join) {
+        return Math.min(state.estimator().estimateNode(join.left()).rowCount(), state.estimator().estimateNode(join.right()).rowCount()) >= MIN_LARGE_INPUT_ROW_COUNT;
+    }
+
+    private static boolean shufflesLargeJoin(DistributedPlan plan) {
         return plan.fragments().stream()
                         .anyMatch(fragment -> fragment.placement() == Fragment.Placement.HASH
                                 && fragment.estimatedInputBytes() >= MIN_SHUFFLED_BYTES
                                 && PlanTraversal.containsNode(
                                         fragment.root(),
-                                        node -> node instanceof Join join && receivesHashedRows(join.right(), plan)))
-                && getSampleBudgetNanos() >= MIN_SAMPLE_BUDGET_NANOS;
+                                        node -> node instanceof Join join && receivesHashedRows(join.right(), plan)));
     }
 
     private static boolean receivesHashedRows(PlanNode input, DistributedPlan plan) {

@@ -91,6 +91,11 @@ record ColumnEstimate(
         return new ColumnEstimate(Math.min(domainSize, newDomainSize), true, 0, minimum, maximum, source);
     }
 
+    /** Applies an upper bound, which may be NaN, to the domain. */
+    ColumnEstimate limitDomain(double maxDomainSize) {
+        return maxDomainSize < domainSize ? new ColumnEstimate(maxDomainSize, isMeasured, nullFraction, minimum, maximum, source) : this;
+    }
+
     ColumnEstimate withRange(double newMinimum, double newMaximum) {
         return new ColumnEstimate(domainSize, isMeasured, nullFraction, newMinimum, newMaximum, source);
     }

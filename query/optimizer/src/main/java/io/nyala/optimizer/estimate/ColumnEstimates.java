@@ -1,5 +1,7 @@
 package io.nyala.optimizer.estimate;
 
+import io.nyala.plan.rollup.TimeBucket;
+import io.nyala.vector.type.Interval;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Case;
@@ -23,6 +25,7 @@ public final class ColumnEstimates {
     private static final double DEFAULT_DATE_PART_COUNT = 100;
 
     private static final Set<String> DATE_PART_FUNCTIONS = Set.of("extract", "date_part");
+    private static final Map<String, Double> FIELD_CYCLE_LENGTHS = Map.of("minute", 60.0, "hour", 24.0, "dow", 7.0, "isodow", 7.0, "day", 31.0, "week", 53.0, "month", 12.0, "quarter", 4.0, "doy", 366.0);
     private static final Set<String> SHIFT_OPERATORS = Set.of("+", "-");
 
     private final Map<Column, ColumnEstimate> estimates;
@@ -68,7 +71,7 @@ public final class ColumnEstimates {
             case Coalesce coalesce -> combineOperands(coalesce.operands(), true).withNullFraction(0);
             case Call call
             when DATE_PART_FUNCTIONS.contains(call.name()) ->
-                combineOperands(call.arguments(), false).restrictDomain(DEFAULT_DATE_PART_COUNT);
+                combineOperands(call.arguments(), false).restrictDomain(estimateFieldCount(call));
             case Call call
             when SHIFT_OPERATORS.contains(call.name())
                     && call.arguments().size() == 2
@@ -80,7 +83,7 @@ public final class ColumnEstimates {
             }
             default -> {
                 ColumnEstimate estimate = combineOperands(expression.getChildren(), false);
-                yield expression.type().kind() == TypeKind.BOOLEAN ? estimate.restrictDomain(2) : estimate;
+                yield expression.type().kind() == TypeKind.BOOLEAN ? estimate.restrictDomain(2) : estimate.limitDomain(estimateMaxResultCount(expression));
             }
         };
     }
@@ -97,6 +100,45 @@ public final class ColumnEstimates {
             combinationCount *= Math.min(entry.getValue(), entry.getKey().filteredRowCount);
         }
         return Math.max(1, Math.min(combinationCount, rowCount));
+    }
+
+    /** Returns an upper bound for a function that maps many operands to each result, or NaN. */
+    private double estimateMaxResultCount(Expression expression) {
+        TimeBucket bucket = TimeBucket.findGranularity(expression);
+        if (bucket != null) {
+            return 1 + Math.ceil(estimateRangeMicros(bucket.operand()) / bucket.estimateMicros());
+        }
+        if (!(expression instanceof Call call
+                && call.type().kind().isInteger()
+                && call.arguments().size() == 2
+                && call.arguments().getLast() instanceof Literal(Long divisor, DataType _))) {
+            return Double.NaN;
+        }
+        return switch (call.name()) {
+            case "%" -> Math.abs((double) divisor);
+            case "/" -> 1 + Math.ceil(getRangeWidth(call.arguments().getFirst()) / Math.abs((double) divisor));
+            default -> Double.NaN;
+        };
+    }
+
+    private double estimateFieldCount(Call extraction) {
+        double cycleLength = extraction.arguments().getFirst() instanceof Literal(String field, DataType _)
+                ? FIELD_CYCLE_LENGTHS.getOrDefault(field, DEFAULT_DATE_PART_COUNT)
+                : DEFAULT_DATE_PART_COUNT;
+        double bucketCount = estimateMaxResultCount(extraction);
+        return bucketCount < cycleLength ? bucketCount : cycleLength;
+    }
+
+    private double estimateRangeMicros(Expression time) {
+        return time instanceof Cast cast
+                ? estimateRangeMicros(cast.operand())
+                : getRangeWidth(time) * (time.type().kind() == TypeKind.DATE ? (double) Interval.MICROS_PER_DAY : 1);
+    }
+
+    /** Returns NaN unless expression is a column with a known range. */
+    private double getRangeWidth(Expression expression) {
+        ColumnEstimate estimate = expression instanceof Column column ? estimates.get(column) : null;
+        return estimate == null ? Double.NaN : estimate.maximum() - estimate.minimum();
     }
 
     /** @param isChoice whether the result is one of operands, and not a function of all */

@@ -98,7 +98,10 @@ public final class JoinCardinality {
      * centuries of a calendar table, are assumed to be what that side's filter removes first.
      */
     private static double estimateValueCount(ColumnEstimate left, ColumnEstimate right) {
-        if (!left.isMeasured() || !right.isMeasured()) {
+        if (left.isMeasured() != right.isMeasured()) {
+            // The other size is only an upper bound, such as the length of a VALUES list.
+            return (left.isMeasured() ? left : right).domainSize();
+        } else if (!left.isMeasured()) {
             return Math.min(left.domainSize(), right.domainSize());
         }
         return Math.max(estimateComparableCount(left, right), estimateComparableCount(right, left));

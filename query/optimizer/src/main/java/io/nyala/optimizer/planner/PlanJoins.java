@@ -1,5 +1,6 @@
 package io.nyala.optimizer.planner;
 
+import io.nyala.optimizer.join.SplitDisjunctiveJoins;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.join.ExtractJoinKeys;
 import io.nyala.optimizer.join.ReorderJoins;
@@ -28,6 +29,9 @@ final class PlanJoins implements OptimizerRule {
         }
         if (state.context().isEnabled(OptionalRule.REORDER_JOINS)) {
             root = new ReorderJoins(state.estimator(), state.costModel()).rewritePlan(root);
+        }
+        if (state.context().isEnabled(OptionalRule.SPLIT_DISJUNCTIVE_JOINS)) {
+            root = new SplitDisjunctiveJoins(state).rewritePlan(root);
         }
         return PruneColumns.pruneTree(new ExtractJoinKeys(state.getAllocator()).rewritePlan(root));
     }

@@ -1,5 +1,7 @@
 package io.nyala.testing.sql;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.LocalCluster;
@@ -54,6 +56,9 @@ class PostgresOracleTest {
 
     private static final long MODIFICATION_SEED_OFFSET = 2_000_000;
 
+    /** These also run with spilling. */
+    private static final List<String> SCRIPT_NAMES = List.of("wide-sums.sql", "inexact-numerics.sql", "join-conditions.sql", "window-partitions.sql");
+
     private static PostgresServer postgres;
     private static LocalCluster cluster;
 
@@ -88,7 +93,7 @@ class PostgresOracleTest {
         try (LocalCluster spillingCluster =
                 startCluster(directory, Map.of("spill-limit", SPILL_LIMIT, "spill-threshold", SPILL_THRESHOLD))) {
             compareRandomQueries(spillingCluster, FIRST_SEED + SPILL_SEED_OFFSET, QUERIES_PER_SCHEMA / 2);
-            runComparisons(spillingCluster, List.of(PostgresOracleTest::compareWideSums));
+            runComparisons(spillingCluster, SCRIPT_NAMES.stream().map(PostgresOracleTest::createScriptComparison).toList());
             assertThat(spillingCluster.executeSql(
                             0, "SELECT count(*) > 0 FROM system.queries WHERE spilled_byte_count > 0"))
                     .containsExactly(List.of("t"));
@@ -180,14 +185,14 @@ class PostgresOracleTest {
         runComparisons(cluster, List.of(PostgresOracleTest::compareAnalystQueries));
     }
 
-    @Test
-    void matchesOnWideSums() throws Exception {
-        runComparisons(cluster, List.of(PostgresOracleTest::compareWideSums));
+    @ParameterizedTest
+    @FieldSource("SCRIPT_NAMES")
+    void matchesOnScript(String fileName) throws Exception {
+        runComparisons(cluster, List.of(createScriptComparison(fileName)));
     }
 
-    private static List<String> compareWideSums(Connection nyalaConnection, Connection postgresConnection)
-            throws IOException {
-        return compareStatements(nyalaConnection, postgresConnection, readAnalystStatements("wide-sums.sql"));
+    private static Comparison createScriptComparison(String fileName) {
+        return (nyalaConnection, postgresConnection) -> compareStatements(nyalaConnection, postgresConnection, readAnalystStatements(fileName));
     }
 
     @Test
