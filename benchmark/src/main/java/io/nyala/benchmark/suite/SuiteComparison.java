@@ -27,7 +27,15 @@ final class SuiteComparison {
     private int measuredPassCount;
 
     /** @param tolerance the absolute difference from DuckDB's numbers that the engine's rounding explains */
-    record Engine(String name, Connection connection, double tolerance) {}
+    record Engine(String name, AnswerSource source, double tolerance) {
+        Engine(String name, Connection connection, double tolerance) {
+            this(name, sql -> QueryAnswer.fetchAnswer(connection, sql), tolerance);
+        }
+    }
+
+    interface AnswerSource {
+        QueryAnswer fetchAnswer(String sql) throws SQLException;
+    }
 
     private record Run(Engine engine, String queryName) {}
 
@@ -106,7 +114,7 @@ final class SuiteComparison {
         QueryAnswer answer;
         long startNanos = System.nanoTime();
         try {
-            answer = QueryAnswer.fetchAnswer(run.engine.connection, sql);
+            answer = run.engine.source.fetchAnswer(sql);
         } catch (SQLException e) {
             failures.put(run, String.valueOf(e.getMessage()));
             return;

@@ -23,6 +23,7 @@ public final class SuiteEngines {
             statement.execute("SET threads = " + Runtime.getRuntime().availableProcessors());
             statement.execute("SET integer_division = true");
             statement.execute("SET parquet_metadata_cache = true");
+            statement.execute("SET max_temp_directory_size = '16GB'");
             statement.execute("SET temp_directory = "
                     + SuiteData.quoteLiteral(data.directory().resolve("duckdb-spill")));
             for (TableDefinition table : data.suite().listTables()) {

@@ -17,8 +17,8 @@ import picocli.CommandLine.Option;
 
 /** The options and steps that all comparisons of a QuerySuite share. Commands include it as a mixin. */
 public final class SuiteRunner {
-    /** Trino rounds the average and the quotient of decimals to the scale of their operands. */
-    private static final double TRINO_TOLERANCE = 0.011;
+    /** Trino and ClickHouse round the average and the quotient of decimals to the scale of their operands. */
+    private static final double PEER_TOLERANCE = 0.011;
 
     @Option(names = "--data-dir", description = "Holds the Parquet files, which are generated once.")
     private Path dataDirectory = Path.of(".build/tpc/data");
@@ -39,6 +39,9 @@ public final class SuiteRunner {
             names = "--trino-url",
             description = "Such as jdbc:trino://127.0.0.1:8080/hive, with --data-dir as local:///.")
     private @Nullable String trinoUrl;
+
+    @Option(names = "--clickhouse", description = "Adds an in-process ClickHouse, which npm installs in --data-dir (550 MB).")
+    private boolean addsClickHouse;
 
     @Option(names = "--queries", split = ",", description = "Query names, such as 3,14a. Default: all.")
     private List<String> queryNames = List.of();
@@ -84,22 +87,28 @@ public final class SuiteRunner {
         }
         BenchmarkCluster cluster = BenchmarkCluster.startCluster(
                 clusterDirectory, workerCount, List.of("--heap", heapSize, "--base-port", Integer.toString(basePort)));
-        List<Engine> engines = new ArrayList<>();
-        try (Connection duckDb = SuiteEngines.openDuckDb(data)) {
+        List<Connection> connections = new ArrayList<>();
+        try (Connection duckDb = SuiteEngines.openDuckDb(data); ClickHouse clickHouse = addsClickHouse ? new ClickHouse(data, duckDb) : null) {
             List<BenchmarkCluster.Worker> workers = cluster.listWorkers();
-            addEngines(data, workers, duckDb, engines);
-            boolean hasRightAnswers = compareEngines(engines, duckDb, queries);
+            List<Engine> engines = connectToServers(data, workers, connections);
+            if (clickHouse != null) {
+                engines.add(new Engine("ClickHouse", clickHouse::fetchAnswer, PEER_TOLERANCE));
+            }
+            if (!skipsDuckDb) {
+                engines.add(new Engine("DuckDB", duckDb, 0));
+            }
+            boolean hasRightAnswers = compareEngines(engines, connections.getFirst(), duckDb, queries);
             if (!measuredRules.isEmpty()) {
                 List<ProcessHandle> processes = workers.stream()
                         .map(worker -> ProcessHandle.of(worker.pid()).orElseThrow())
                         .toList();
-                new RuleGains(engines.getFirst().connection(), processes, queries, passCount)
+                new RuleGains(connections.getFirst(), processes, queries, passCount)
                         .printReport(measuredRules, System.out);
             }
             return hasRightAnswers ? 0 : 1;
         } finally {
-            for (Engine engine : engines) {
-                engine.connection().close();
+            for (Connection connection : connections) {
+                connection.close();
             }
             if (!keepsRunning) {
                 cluster.close();
@@ -107,14 +116,16 @@ public final class SuiteRunner {
         }
     }
 
-    private void addEngines(
-            SuiteData data, List<BenchmarkCluster.Worker> workers, Connection duckDb, List<Engine> engines)
+    /** Returns Nyala's sessions and then Trino, and adds the connection of each to connections. */
+    private List<Engine> connectToServers(SuiteData data, List<BenchmarkCluster.Worker> workers, List<Connection> connections)
             throws SQLException, IOException {
+        List<Engine> engines = new ArrayList<>();
         List<Path> importDirectories =
                 workers.stream().map(BenchmarkCluster.Worker::importDirectory).toList();
         for (int index = 0; index <= variantStatements.size(); index++) {
             Connection connection =
                     BenchmarkCluster.openConnection(workers.getFirst().sqlUrl());
+            connections.add(connection);
             engines.add(new Engine(index == 0 ? "Nyala" : "Variant " + index, connection, 0));
             SuiteEngines.prepareNyala(data, connection, importDirectories);
             if (index > 0) {
@@ -124,15 +135,14 @@ public final class SuiteRunner {
             }
         }
         if (trinoUrl != null) {
-            engines.add(new Engine("Trino", SuiteEngines.openTrino(data, trinoUrl), TRINO_TOLERANCE));
+            connections.add(SuiteEngines.openTrino(data, trinoUrl));
+            engines.add(new Engine("Trino", connections.getLast(), PEER_TOLERANCE));
         }
-        if (!skipsDuckDb) {
-            engines.add(new Engine("DuckDB", duckDb, 0));
-        }
+        return engines;
     }
 
     /** Returns whether all of Nyala's answers were right. */
-    private boolean compareEngines(List<Engine> engines, Connection duckDb, Map<String, String> queries)
+    private boolean compareEngines(List<Engine> engines, Connection nyala, Connection duckDb, Map<String, String> queries)
             throws SQLException {
         SuiteComparison comparison = new SuiteComparison(engines, duckDb, queries);
         for (int pass = 0; pass < warmUpPassCount + passCount; pass++) {
@@ -141,7 +151,7 @@ public final class SuiteRunner {
         if (explainsQueries && !comparison.hasFailure(engines.getFirst())) {
             for (Map.Entry<String, String> query : queries.entrySet()) {
                 System.out.println("Query " + query.getKey());
-                QueryAnswer.fetchAnswer(engines.getFirst().connection(), "EXPLAIN ANALYZE " + query.getValue())
+                QueryAnswer.fetchAnswer(nyala, "EXPLAIN ANALYZE " + query.getValue())
                         .rows()
                         .forEach(row -> System.out.println(row.getFirst()));
             }
