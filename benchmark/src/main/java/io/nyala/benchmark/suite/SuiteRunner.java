@@ -40,7 +40,9 @@ public final class SuiteRunner {
             description = "Such as jdbc:trino://127.0.0.1:8080/hive, with --data-dir as local:///.")
     private @Nullable String trinoUrl;
 
-    @Option(names = "--clickhouse", description = "Adds an in-process ClickHouse, which npm installs in --data-dir (550 MB).")
+    @Option(
+            names = "--clickhouse",
+            description = "Adds an in-process ClickHouse, which npm installs in --data-dir (550 MB).")
     private boolean addsClickHouse;
 
     @Option(names = "--queries", split = ",", description = "Query names, such as 3,14a. Default: all.")
@@ -88,7 +90,8 @@ public final class SuiteRunner {
         BenchmarkCluster cluster = BenchmarkCluster.startCluster(
                 clusterDirectory, workerCount, List.of("--heap", heapSize, "--base-port", Integer.toString(basePort)));
         List<Connection> connections = new ArrayList<>();
-        try (Connection duckDb = SuiteEngines.openDuckDb(data); ClickHouse clickHouse = addsClickHouse ? new ClickHouse(data, duckDb) : null) {
+        try (Connection duckDb = SuiteEngines.openDuckDb(data);
+                ClickHouse clickHouse = addsClickHouse ? new ClickHouse(data, duckDb) : null) {
             List<BenchmarkCluster.Worker> workers = cluster.listWorkers();
             List<Engine> engines = connectToServers(data, workers, connections);
             if (clickHouse != null) {
@@ -117,7 +120,8 @@ public final class SuiteRunner {
     }
 
     /** Returns Nyala's sessions and then Trino, and adds the connection of each to connections. */
-    private List<Engine> connectToServers(SuiteData data, List<BenchmarkCluster.Worker> workers, List<Connection> connections)
+    private List<Engine> connectToServers(
+            SuiteData data, List<BenchmarkCluster.Worker> workers, List<Connection> connections)
             throws SQLException, IOException {
         List<Engine> engines = new ArrayList<>();
         List<Path> importDirectories =
@@ -142,7 +146,8 @@ public final class SuiteRunner {
     }
 
     /** Returns whether all of Nyala's answers were right. */
-    private boolean compareEngines(List<Engine> engines, Connection nyala, Connection duckDb, Map<String, String> queries)
+    private boolean compareEngines(
+            List<Engine> engines, Connection nyala, Connection duckDb, Map<String, String> queries)
             throws SQLException {
         SuiteComparison comparison = new SuiteComparison(engines, duckDb, queries);
         for (int pass = 0; pass < warmUpPassCount + passCount; pass++) {

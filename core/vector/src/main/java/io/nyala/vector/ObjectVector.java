@@ -1,11 +1,11 @@
 package io.nyala.vector;
 
-import io.nyala.vector.type.Interval;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Interval;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,7 +139,9 @@ public final class ObjectVector implements FlatVector {
     @Override
     public long getRetainedBytes() {
         if (entries.wasCreatedUnboxed) {
-            return 48 + (long) UNBOXED_VALUE_BYTES * requireNonNull(entries.decimals).scales().length;
+            return 48
+                    + (long) UNBOXED_VALUE_BYTES
+                            * requireNonNull(entries.decimals).scales().length;
         }
         Object[] values = values();
         long byteCount = 48 + values.length * 5L;

@@ -1,7 +1,7 @@
 package io.nyala.vector;
 
-import io.nyala.vector.type.TypeKind;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,9 @@ public final class ObjectVectorBuilder extends VectorBuilder {
     void copyValues(FlatVector source, int[] rows, int rowCount) {
         ObjectVector objects = (ObjectVector) source;
         // A constant, such as that of an ELSE, is always boxed.
-        UnboxedDecimals sourceDecimals = valueBytes > 0 || hasBuilt || type.kind() != TypeKind.NUMERIC ? null : objects.size() == 1 ? objects.unboxValues() : objects.findDecimals();
+        UnboxedDecimals sourceDecimals = valueBytes > 0 || hasBuilt || type.kind() != TypeKind.NUMERIC
+                ? null
+                : objects.size() == 1 ? objects.unboxValues() : objects.findDecimals();
         if (sourceDecimals == null) {
             boxValues();
             copyBoxedValues(objects.values(), rows, rowCount);

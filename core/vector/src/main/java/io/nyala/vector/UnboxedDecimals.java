@@ -1,10 +1,10 @@
 package io.nyala.vector;
 
-import java.util.Arrays;
-import java.math.BigInteger;
 import io.nyala.vector.type.DataType;
-import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Unconstrained numerics as unscaled 128-bit integers in two's complement, each with its own scale. */
 public record UnboxedDecimals(long[] low, long[] high, byte[] scales) {
@@ -31,7 +31,10 @@ public record UnboxedDecimals(long[] low, long[] high, byte[] scales) {
 
     /** Pads with zeros if endRow exceeds the length. */
     public UnboxedDecimals copyRange(int firstRow, int endRow) {
-        return new UnboxedDecimals(Arrays.copyOfRange(low, firstRow, endRow), Arrays.copyOfRange(high, firstRow, endRow), Arrays.copyOfRange(scales, firstRow, endRow));
+        return new UnboxedDecimals(
+                Arrays.copyOfRange(low, firstRow, endRow),
+                Arrays.copyOfRange(high, firstRow, endRow),
+                Arrays.copyOfRange(scales, firstRow, endRow));
     }
 
     public BigDecimal getValue(int row) {

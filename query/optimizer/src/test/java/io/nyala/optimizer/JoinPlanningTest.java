@@ -1,12 +1,10 @@
 package io.nyala.optimizer;
 
-import io.nyala.plan.Fragment;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.nyala.optimizer.PlannerFixture.explainQuery;
 import static io.nyala.optimizer.PlannerFixture.planQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
@@ -17,6 +15,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class JoinPlanningTest {
     @Test
@@ -39,17 +39,23 @@ final class JoinPlanningTest {
     @ParameterizedTest
     @ValueSource(strings = {"(VALUES (3), (500), (70000))", "unnest(ARRAY[3, 500, 70000])", "generate_series(1, 3)"})
     void treatsAShortListOfKeysAsSelective(String keyList) {
-        String sql = "SELECT delay, weight FROM events e JOIN shipments s ON s.id = shipment_id JOIN %s v(id) ON v.id = customer_id";
+        String sql =
+                "SELECT delay, weight FROM events e JOIN shipments s ON s.id = shipment_id JOIN %s v(id) ON v.id = customer_id"
+                        .formatted(keyList);
 
-        assertThat(explainQuery(sql.formatted(keyList))).doesNotContain("hash(");
+        assertThat(explainQuery(sql)).doesNotContain("hash(");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"date_trunc('week', day)", "id % 12", "id / 10000000"})
     void sharesAnAggregateByAFunctionWithFewResults(String key) {
-        String sql = "WITH t AS (SELECT depot_id, %s AS k, sum(weight) AS w FROM shipments GROUP BY 1, 2) SELECT * FROM t a JOIN t b ON a.w = b.depot_id";
+        String sql =
+                "WITH t AS (SELECT depot_id, %s AS k, sum(weight) AS w FROM shipments GROUP BY 1, 2) SELECT * FROM t a JOIN t b ON a.w = b.depot_id"
+                        .formatted(key);
 
-        assertThat(planQuery(sql.formatted(key)).plan().fragments()).filteredOn(fragment -> fragment.placement() == Fragment.Placement.SOURCE).hasSize(1);
+        assertThat(planQuery(sql).plan().fragments())
+                .filteredOn(fragment -> fragment.placement() == Fragment.Placement.SOURCE)
+                .hasSize(1);
     }
 
     @Test

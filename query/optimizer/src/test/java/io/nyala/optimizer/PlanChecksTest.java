@@ -24,7 +24,13 @@ class PlanChecksTest {
 
     @Test
     void samplesFirstAJoinOfLargeInputsUnlessItIsRouted() {
-        assertThat(PlannerFixture.planQuery("SELECT sum(weight * segment) FROM shipments JOIN customers c ON c.id = customer_id WHERE status = 1", 1, Set.of()).checks().isSampledFirst()).isTrue();
+        assertThat(PlannerFixture.planQuery(
+                                "SELECT sum(weight * segment) FROM shipments JOIN customers c ON c.id = customer_id WHERE status = 1",
+                                1,
+                                Set.of())
+                        .checks()
+                        .isSampledFirst())
+                .isTrue();
         assertThat(PlannerFixture.planQuery(
                                 "SELECT sum(o.kind * v.kind) FROM order_views o JOIN order_views v ON o.id = v.kind + v.id")
                         .checks()

@@ -163,7 +163,9 @@ public final class JoinTable implements AutoCloseable {
     }
 
     private static long getIndexBytesPerRow(PlanNode.Join join) {
-        return (long) INDEX_BYTES_PER_ROW * countPasses(join) + (join.asofKey() == null ? 0 : AsofIndex.BYTES_PER_ROW) + (RangeIndex.findBounds(join).isEmpty() ? 0 : RangeIndex.BYTES_PER_ROW);
+        return (long) INDEX_BYTES_PER_ROW * countPasses(join)
+                + (join.asofKey() == null ? 0 : AsofIndex.BYTES_PER_ROW)
+                + (RangeIndex.findBounds(join).isEmpty() ? 0 : RangeIndex.BYTES_PER_ROW);
     }
 
     private static int countPasses(PlanNode.Join join) {
@@ -222,7 +224,8 @@ public final class JoinTable implements AutoCloseable {
     }
 
     private CompletableFuture<Void> buildRangeIndex(Batch rows, Vector[] keys, BuildScope scope) {
-        CompletableFuture<RangeIndex> future = RangeIndex.buildIndex(RangeIndex.findBounds(join), columns, rows, keys, indexes[MATCH_PASS], scope);
+        CompletableFuture<RangeIndex> future =
+                RangeIndex.buildIndex(RangeIndex.findBounds(join), columns, rows, keys, indexes[MATCH_PASS], scope);
         return future == null ? Pipeline.READY : future.thenAccept(index -> rangeIndex = index);
     }
 

@@ -1,13 +1,13 @@
 package io.nyala.execution.join;
 
-import io.nyala.function.Projection;
-import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.function.EvaluationContext;
+import io.nyala.function.Projection;
 import io.nyala.function.RowFilter;
 import io.nyala.function.evaluator.ExpressionCompiler;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
 import io.nyala.plan.AsofKey;
@@ -86,7 +86,10 @@ final class PairFinder {
                 ? ExpressionCompiler.compileFilter(join.condition(), conditionColumns, context)
                 : null;
         RangeIndex rangeIndex = table.getRangeIndex();
-        boundOperands = rangeIndex == null ? null : ExpressionCompiler.compileProjection(rangeIndex.bounds.stream().map(Comparison::left).toList(), layout.probeColumns(), context);
+        boundOperands = rangeIndex == null
+                ? null
+                : ExpressionCompiler.compileProjection(
+                        rangeIndex.bounds.stream().map(Comparison::left).toList(), layout.probeColumns(), context);
         needsOnePairPerBuildRow = !join.kind().emitsLeftColumns();
     }
 
@@ -174,11 +177,18 @@ final class PairFinder {
     /** Takes the candidates from the table's RangeIndex. Returns false if there is none, or if it cannot serve this batch. */
     private boolean tryLoadBoundedRanges() {
         RangeIndex index = table.getRangeIndex();
-        Batch operands = boundOperands == null ? null : RangeIndex.evaluateOperands(boundOperands, batch, activeProbeRows, activeCount);
+        Batch operands = boundOperands == null
+                ? null
+                : RangeIndex.evaluateOperands(boundOperands, batch, activeProbeRows, activeCount);
         if (index == null || operands == null) {
             return false;
         }
-        index.findRanges(operands, activeBuildRows, needsOnePairPerBuildRow ? table.getPairedRows(JoinTable.MATCH_PASS) : null, nextIndexes, endIndexes);
+        index.findRanges(
+                operands,
+                activeBuildRows,
+                needsOnePairPerBuildRow ? table.getPairedRows(JoinTable.MATCH_PASS) : null,
+                nextIndexes,
+                endIndexes);
         int[] sortedRows = index.sortedIndex.sortedRows;
         duplicates = sortedRows;
         activeCount = 0;

@@ -1,7 +1,5 @@
 package io.nyala.execution.join;
 
-import io.nyala.vector.RowRanges;
-import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.execution.sort.SortColumn;
 import io.nyala.function.Projection;
@@ -14,6 +12,7 @@ import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.plan.AsofKey;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.Batch;
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,7 +42,8 @@ final class RangeIndex {
         this.bounds = bounds;
         this.sortedIndex = sortedIndex;
         suffixWords = new long[bounds.size() > 1 ? buildOperands.rowCount() : 0];
-        createSortColumn(buildOperands, bounds.size() - 1).loadWords(sortedIndex.sortedRows, 0, suffixWords.length, 0, suffixWords);
+        createSortColumn(buildOperands, bounds.size() - 1)
+                .loadWords(sortedIndex.sortedRows, 0, suffixWords.length, 0, suffixWords);
         for (int head = 0; head < suffixWords.length; head++) {
             long maxWord = Long.MIN_VALUE;
             for (int index = sortedIndex.endIndexes[head] - 1; index >= sortedIndex.startIndexes[head]; index--) {
@@ -78,13 +78,23 @@ final class RangeIndex {
      * @param rows the build rows, whose layout is columns
      */
     static @Nullable CompletableFuture<RangeIndex> buildIndex(
-            List<Comparison> bounds, List<Column> columns, Batch rows, Vector[] keys, JoinIndex keyIndex, BuildScope scope) {
+            List<Comparison> bounds,
+            List<Column> columns,
+            Batch rows,
+            Vector[] keys,
+            JoinIndex keyIndex,
+            BuildScope scope) {
         if (bounds.isEmpty() || keyIndex.duplicates == null || !hasLargeKeys(keyIndex.duplicates, scope.rowCount())) {
             return null;
         }
         Batch operands = evaluateOperands(
-                ExpressionCompiler.compileProjection(bounds.stream().map(Comparison::right).toList(), columns, scope.context().evaluationContext()),
-                rows, RowRanges.getSequence(scope.rowCount()), scope.rowCount());
+                ExpressionCompiler.compileProjection(
+                        bounds.stream().map(Comparison::right).toList(),
+                        columns,
+                        scope.context().evaluationContext()),
+                rows,
+                RowRanges.getSequence(scope.rowCount()),
+                scope.rowCount());
         if (operands == null) {
             return null;
         }
@@ -114,25 +124,30 @@ final class RangeIndex {
      * @param heads the head of each row's key
      * @param isDecided the build rows that need no more pairs, or null
      */
-    void findRanges(Batch probeOperands, int[] heads, boolean @Nullable [] isDecided, int[] startIndexes, int[] endIndexes) {
+    void findRanges(
+            Batch probeOperands, int[] heads, boolean @Nullable [] isDecided, int[] startIndexes, int[] endIndexes) {
         int rowCount = probeOperands.rowCount();
         long[] words = new long[rowCount];
         for (int row = 0; row < rowCount; row++) {
             startIndexes[row] = sortedIndex.startIndexes[heads[row]];
-            endIndexes[row] = isDecided == null ? sortedIndex.endIndexes[heads[row]] : dropDecidedRows(heads[row], isDecided);
+            endIndexes[row] =
+                    isDecided == null ? sortedIndex.endIndexes[heads[row]] : dropDecidedRows(heads[row], isDecided);
         }
         for (int boundIndex = 0; boundIndex < bounds.size(); boundIndex++) {
             SortColumn column = createSortColumn(probeOperands, boundIndex);
             column.loadWords(RowRanges.getSequence(rowCount), 0, rowCount, 0, words);
-            boolean isStrict = AsofIndex.hasExactWords(column.values()) && createKey(bounds.get(boundIndex)).isStrict();
+            boolean isStrict = AsofIndex.hasExactWords(column.values())
+                    && createKey(bounds.get(boundIndex)).isStrict();
             boolean[] nulls = column.values().nulls();
             for (int row = 0; row < rowCount; row++) {
                 if (nulls != null && nulls[row]) {
                     endIndexes[row] = startIndexes[row];
                 } else if (boundIndex == 0) {
-                    startIndexes[row] = AsofIndex.searchWords(sortedIndex.words, startIndexes[row], endIndexes[row], words[row], isStrict);
+                    startIndexes[row] = AsofIndex.searchWords(
+                            sortedIndex.words, startIndexes[row], endIndexes[row], words[row], isStrict);
                 } else {
-                    endIndexes[row] = AsofIndex.searchWords(suffixWords, startIndexes[row], endIndexes[row], ~words[row], !isStrict);
+                    endIndexes[row] = AsofIndex.searchWords(
+                            suffixWords, startIndexes[row], endIndexes[row], ~words[row], !isStrict);
                 }
             }
         }
@@ -161,19 +176,25 @@ final class RangeIndex {
     }
 
     private static AsofKey createKey(Comparison bound) {
-        return new AsofKey(new Column(0, "probe", bound.left().type()), bound.operator(), new Column(1, "build", bound.right().type()));
+        return new AsofKey(
+                new Column(0, "probe", bound.left().type()),
+                bound.operator(),
+                new Column(1, "build", bound.right().type()));
     }
 
     private static boolean isOriented(Comparison bound, List<Column> buildColumns) {
         Set<Column> leftColumns = Expressions.getColumns(bound.left());
         Set<Column> rightColumns = Expressions.getColumns(bound.right());
-        return !leftColumns.isEmpty() && !rightColumns.isEmpty() && Collections.disjoint(leftColumns, buildColumns) && buildColumns.containsAll(rightColumns);
+        return !leftColumns.isEmpty()
+                && !rightColumns.isEmpty()
+                && Collections.disjoint(leftColumns, buildColumns)
+                && buildColumns.containsAll(rightColumns);
     }
 
     private static boolean hasLargeKeys(DuplicateRows duplicates, int rowCount) {
         long pairCount = 0;
         for (int head = 0; head < rowCount; head++) {
-            long duplicateCount = duplicates.startIndexes[head + 1] - duplicates.startIndexes[head];
+            long duplicateCount = (long) duplicates.startIndexes[head + 1] - duplicates.startIndexes[head];
             pairCount += duplicateCount * (duplicateCount + 1);
             if (duplicateCount >= MIN_ROWS_PER_KEY && rowCount <= BuildScope.ROWS_PER_JOB) {
                 return true; // The sort is cheap, and a frequent key is often as frequent among the probe rows.

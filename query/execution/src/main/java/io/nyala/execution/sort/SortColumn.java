@@ -1,11 +1,9 @@
 package io.nyala.execution.sort;
 
-import io.nyala.vector.type.Interval;
-import io.nyala.vector.UnboxedDecimals;
-import io.nyala.function.number.ApproximateMath;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.hash.KeyHasher;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.number.ApproximateMath;
 import io.nyala.function.number.Floats;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.Batch;
@@ -18,12 +16,14 @@ import io.nyala.vector.NestedVector;
 import io.nyala.vector.ObjectVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Values;
+import io.nyala.vector.type.Interval;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * One sort key, normalised to a sequence of signed 64-bit words per row. The word at depth 0 orders most values by
@@ -117,9 +117,14 @@ public record SortColumn(FlatVector values, boolean isDescending, boolean isNull
     private long getWord(int row, int depth) {
         return switch (values) {
             case Int128Vector vector -> getInt128Word(vector.getHigh(row), vector.low()[row], depth);
-            case ObjectVector vector when vector.findDecimals() instanceof UnboxedDecimals decimals -> Floats.getSortKey(ApproximateMath.convertToDouble(decimals, row));
+            case ObjectVector vector
+            when vector.findDecimals() != null ->
+                Floats.getSortKey(ApproximateMath.convertToDouble(Objects.requireNonNull(vector.findDecimals()), row));
             case ObjectVector vector ->
-                Floats.getSortKey(vector.values()[row] instanceof BigDecimal number ? number.doubleValue() : vector.values()[row] instanceof Interval interval ? interval.approximateDays() : 0);
+                Floats.getSortKey(
+                        vector.values()[row] instanceof BigDecimal number
+                                ? number.doubleValue()
+                                : vector.values()[row] instanceof Interval interval ? interval.approximateDays() : 0);
             default -> 0;
         };
     }

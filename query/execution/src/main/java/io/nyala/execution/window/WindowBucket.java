@@ -1,14 +1,10 @@
 package io.nyala.execution.window;
 
-import io.nyala.vector.LongVector;
-import io.nyala.vector.RowRanges;
-import io.nyala.vector.type.PhysicalType;
-import java.util.ArrayList;
-import io.nyala.execution.hash.GroupTable;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.buffer.SpillableRows;
+import io.nyala.execution.hash.GroupTable;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.RangeSourceFactory;
@@ -18,9 +14,12 @@ import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.execution.sort.RowSorter;
 import io.nyala.execution.sort.SortColumn;
 import io.nyala.execution.sort.SortedRows;
-import io.nyala.plan.SortKey;
 import io.nyala.vector.Batch;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import io.nyala.vector.type.PhysicalType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -66,7 +65,11 @@ final class WindowBucket {
 
     /** The hash table of sortByPartitionIds is not part of getRequiredBytes, so it is used only where memory is plentiful. */
     private boolean shouldSortByKeys() {
-        return store.getRowCount() == 0 || store.getRequiredBytes(0) * context.getThreadCount() > context.memory().getLimitBytes() / 8 || layout.node().partitionBy().stream().allMatch(key -> key.type().getPhysicalType() == PhysicalType.LONG);
+        return store.getRowCount() == 0
+                || store.getRequiredBytes(0) * context.getThreadCount()
+                        > context.memory().getLimitBytes() / 8
+                || layout.node().partitionBy().stream()
+                        .allMatch(key -> key.type().getPhysicalType() == PhysicalType.LONG);
     }
 
     /** Numbers the partitions in a hash table, which is faster than sorting and comparing strings. */
@@ -74,9 +77,12 @@ final class WindowBucket {
         Batch batch = store.concatenateBatches();
         LongVector partitionIds = numberPartitions(batch);
         List<SortColumn> keys = new ArrayList<>(List.of(new SortColumn(partitionIds, false, false)));
-        keys.addAll(SortColumn.createColumns(batch, layout.inputColumns(), layout.node().orderBy()));
+        keys.addAll(SortColumn.createColumns(
+                batch, layout.inputColumns(), layout.node().orderBy()));
         int[] rows = createSorter(batch, keys).sortRows(context);
-        return createOutput(new Batch(Batches.gatherColumns(batch.columns(), rows, rows.length), rows.length), new Vector[] {partitionIds.gatherRows(rows, rows.length)});
+        return createOutput(
+                new Batch(Batches.gatherColumns(batch.columns(), rows, rows.length), rows.length),
+                new Vector[] {partitionIds.gatherRows(rows, rows.length)});
     }
 
     private LongVector numberPartitions(Batch batch) {
@@ -88,7 +94,10 @@ final class WindowBucket {
             for (int firstRow = 0; firstRow < partitionIds.length; firstRow += sliceIds.length) {
                 context.checkCancellation();
                 int rowCount = Math.min(sliceIds.length, partitionIds.length - firstRow);
-                table.assignGroups(Batches.gatherColumns(keys, RowRanges.getRange(firstRow, rowCount), rowCount), rowCount, sliceIds);
+                table.assignGroups(
+                        Batches.gatherColumns(keys, RowRanges.getRange(firstRow, rowCount), rowCount),
+                        rowCount,
+                        sliceIds);
                 for (int index = 0; index < rowCount; index++) {
                     partitionIds[firstRow + index] = sliceIds[index];
                 }
@@ -125,8 +134,8 @@ final class WindowBucket {
     }
 
     private RowSorter createSorter(Batch batch, List<SortColumn> keys) {
-        reservation.setBytes(
-                SortedRows.getSortBytes(batch.rowCount(), layout.getSortKeys()) + 9L * batch.rowCount() * batch.columns().length);
+        reservation.setBytes(SortedRows.getSortBytes(batch.rowCount(), layout.getSortKeys())
+                + 9L * batch.rowCount() * batch.columns().length);
         return new RowSorter(keys, batch.rowCount(), batch.rowCount());
     }
 

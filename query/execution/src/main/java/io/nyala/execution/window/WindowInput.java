@@ -29,10 +29,12 @@ record WindowInput(WindowLayout layout, IndexedRows rows, Segments partitions, S
     /** Returns an input in memory, which is thread-safe. Derived rows are charged to context. partitionKeys change where a partition starts. */
     static WindowInput of(WindowLayout layout, Batch sortedBatch, Vector[] partitionKeys, PlanNodeContext context) {
         boolean[] differsFromPrevious = new boolean[sortedBatch.rowCount()];
-        new KeyChangeDetector(RowRanges.getRange(0, partitionKeys.length)).markChanges(new Batch(partitionKeys, sortedBatch.rowCount()), differsFromPrevious);
+        new KeyChangeDetector(RowRanges.getRange(0, partitionKeys.length))
+                .markChanges(new Batch(partitionKeys, sortedBatch.rowCount()), differsFromPrevious);
         Segments partitions = Segments.of(differsFromPrevious);
         Segments peers = partitions;
-        if (!layout.node().orderBy().isEmpty() && layout.node().calls().stream().anyMatch(WindowEvaluator::readsPeers)) {
+        if (!layout.node().orderBy().isEmpty()
+                && layout.node().calls().stream().anyMatch(WindowEvaluator::readsPeers)) {
             new KeyChangeDetector(layout.getOrderIndexes()).markChanges(sortedBatch, differsFromPrevious);
             peers = Segments.of(differsFromPrevious);
         }

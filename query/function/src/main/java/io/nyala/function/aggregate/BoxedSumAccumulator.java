@@ -1,18 +1,18 @@
 package io.nyala.function.aggregate;
 
-import io.nyala.vector.UnboxedDecimals;
-import io.nyala.function.number.Decimal128;
-import io.nyala.vector.type.TypeKind;
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.datetime.Intervals;
+import io.nyala.function.number.Decimal128;
 import io.nyala.function.number.DecimalDivision;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.ObjectVector;
+import io.nyala.vector.UnboxedDecimals;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.Interval;
+import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;

@@ -1,9 +1,6 @@
 package io.nyala.function.cast;
 
-import io.nyala.function.kernel.CalendarKernels;
-import java.util.function.LongUnaryOperator;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
-import io.nyala.function.kernel.UnboxedDecimalKernels;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.common.NyalaException;
@@ -14,11 +11,13 @@ import io.nyala.function.column.Vectors;
 import io.nyala.function.datetime.TimeZone;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Cast;
+import io.nyala.function.kernel.CalendarKernels;
 import io.nyala.function.kernel.CallSite;
 import io.nyala.function.kernel.DecimalKernels;
 import io.nyala.function.kernel.PrimitiveKernels;
 import io.nyala.function.kernel.RowKernel;
 import io.nyala.function.kernel.ScalarKernel;
+import io.nyala.function.kernel.UnboxedDecimalKernels;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
 import io.nyala.function.text.ArrayColumnText;
@@ -38,6 +37,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -71,20 +71,28 @@ public final class CastKernels {
         }
         if (Decimals.isFixedPoint(source) && target.equals(DataType.NUMERIC)) {
             return addFallback(
-                    (arguments, rowCount) -> UnboxedDecimalKernels.convertToUnconstrained(arguments[0], source.scale(), rowCount),
+                    (arguments, rowCount) ->
+                            UnboxedDecimalKernels.convertToUnconstrained(arguments[0], source.scale(), rowCount),
                     boxedKernel);
         }
         if (source.equals(DataType.NUMERIC) && Decimals.isFixedPoint(target)) {
             DataType roundedType = DataType.ofNumeric(DataType.MAX_PRECISION, target.scale());
-            return addFallback((arguments, rowCount) -> {
-                FlatVector rounded = UnboxedDecimalKernels.roundToLongs(arguments[0], target.scale(), rowCount);
-                return rounded == null ? null : DecimalKernels.rescaleNarrowValues(rounded, roundedType, target, rowCount);
-            }, boxedKernel);
+            return addFallback(
+                    (arguments, rowCount) -> {
+                        FlatVector rounded = UnboxedDecimalKernels.roundToLongs(arguments[0], target.scale(), rowCount);
+                        return rounded == null
+                                ? null
+                                : DecimalKernels.rescaleNarrowValues(rounded, roundedType, target, rowCount);
+                    },
+                    boxedKernel);
         }
         if ((source.kind().isInteger() || source.kind() == TypeKind.NUMERIC) && target.kind() == TypeKind.DOUBLE) {
             return addFallback(
                     (arguments, rowCount) -> DecimalKernels.convertToDoubles(arguments[0], source.scale(), rowCount),
-                    addFallback((arguments, rowCount) -> UnboxedDecimalKernels.convertToDoubles(arguments[0], source.scale(), rowCount), boxedKernel));
+                    addFallback(
+                            (arguments, rowCount) ->
+                                    UnboxedDecimalKernels.convertToDoubles(arguments[0], source.scale(), rowCount),
+                            boxedKernel));
         }
         if (source.kind() == TypeKind.DOUBLE
                 && target.isFixedNumeric()
@@ -124,7 +132,8 @@ public final class CastKernels {
             TimeZone sourceZone = source.kind() == TypeKind.TIMESTAMPTZ ? zone : TimeZone.UTC;
             LongUnaryOperator conversion = ValueCasts.getDateTimeConversion(source.kind(), target.kind(), zone);
             return target.kind() == TypeKind.DATE
-                    ? (arguments, rowCount) -> CalendarKernels.mapSteps(arguments[0], rowCount, MICROS_PER_DAY, sourceZone, conversion)
+                    ? (arguments, rowCount) ->
+                            CalendarKernels.mapSteps(arguments[0], rowCount, MICROS_PER_DAY, sourceZone, conversion)
                     : PrimitiveKernels.mapLongs(conversion);
         }
         if (source.kind() == TypeKind.CHAR && target.equals(DataType.TEXT)) {
@@ -156,7 +165,9 @@ public final class CastKernels {
         return addFallback(
                 (arguments, rowCount) -> {
                     FlatVector scaled = scaleDoubles((DoubleVector) arguments[0], narrowType, rowCount);
-                    return scaled == null ? null : UnboxedDecimalKernels.convertToUnconstrained(scaled, scale, rowCount);
+                    return scaled == null
+                            ? null
+                            : UnboxedDecimalKernels.convertToUnconstrained(scaled, scale, rowCount);
                 },
                 new RowKernel(
                         site,

@@ -1,18 +1,18 @@
 package io.nyala.function.evaluator;
 
-import java.math.BigDecimal;
-import io.nyala.vector.type.Interval;
-import org.jspecify.annotations.Nullable;
-import io.nyala.function.expression.ComparisonOperator;
-import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.datetime.DateField;
+import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
+import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Interval;
 import io.nyala.vector.type.TypeKind;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges a call with the call that computes its argument, where that avoids a copy or a boxed value. It runs on
@@ -49,7 +49,10 @@ final class CallFusion {
             return null;
         }
         long micros = (interval.months() * 30L + interval.days()) * Interval.MICROS_PER_DAY + interval.micros();
-        return new Comparison(operator, new Call("$elapsed_seconds", left.getChildren(), SECONDS_TYPE), new Literal(BigDecimal.valueOf(micros, SECONDS_TYPE.scale()), SECONDS_TYPE));
+        return new Comparison(
+                operator,
+                new Call("$elapsed_seconds", left.getChildren(), SECONDS_TYPE),
+                new Literal(BigDecimal.valueOf(micros, SECONDS_TYPE.scale()), SECONDS_TYPE));
     }
 
     private static Call fuseRounding(Call call) {
@@ -89,6 +92,6 @@ final class CallFusion {
         return expression instanceof Call call
                 && call.name().equals("-")
                 && (call.arguments().getLast().type().kind() == TypeKind.TIMESTAMP
-                || call.arguments().getLast().type().kind() == TypeKind.TIMESTAMPTZ);
+                        || call.arguments().getLast().type().kind() == TypeKind.TIMESTAMPTZ);
     }
 }

@@ -174,7 +174,8 @@ final class NodeCompiler {
         if (left instanceof Literal && !(right instanceof Literal)) {
             return compileComparison(operator.swapOperands(), right, left);
         }
-        if (CallFusion.fuseComparison(operator, left, right) instanceof Comparison fused) {
+        Comparison fused = CallFusion.fuseComparison(operator, left, right);
+        if (fused != null) {
             return compileComparison(operator, fused.left(), fused.right());
         }
         if (right instanceof Literal literal && literal.value() != null) {

@@ -22,7 +22,8 @@ public final class CalendarKernels {
      * @param stepLength function is constant between multiples of this in the local time of zone. It is 1 for dates, whose zone is
      *     UTC, and at most a day for timestamps
      */
-    public static LongVector mapSteps(FlatVector input, int rowCount, long stepLength, TimeZone zone, LongUnaryOperator function) {
+    public static LongVector mapSteps(
+            FlatVector input, int rowCount, long stepLength, TimeZone zone, LongUnaryOperator function) {
         long[] values = Vectors.getLongs(input);
         boolean[] nulls = input.nulls();
         long minValue = Long.MAX_VALUE;

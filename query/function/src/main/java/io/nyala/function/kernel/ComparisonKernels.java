@@ -1,15 +1,15 @@
 package io.nyala.function.kernel;
 
-import io.nyala.function.text.Utf8;
-import io.nyala.vector.ObjectVector;
 import io.nyala.function.EvaluationBudget;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.number.Floats;
+import io.nyala.function.text.Utf8;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.NestedVector;
+import io.nyala.vector.ObjectVector;
 import io.nyala.vector.Values;
 import org.jspecify.annotations.Nullable;
 

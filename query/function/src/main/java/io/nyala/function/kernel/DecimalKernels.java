@@ -1,8 +1,7 @@
 package io.nyala.function.kernel;
 
-import io.nyala.function.number.Decimal128;
-import io.nyala.function.EvaluationBudget;
 import io.nyala.function.column.Vectors;
+import io.nyala.function.number.Decimal128;
 import io.nyala.function.number.DecimalDivision;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
@@ -10,7 +9,6 @@ import io.nyala.function.type.CastRules;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
-import io.nyala.vector.ObjectVector;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.PhysicalType;
 import io.nyala.vector.type.TypeKind;
@@ -30,13 +28,17 @@ public final class DecimalKernels {
     /** If the result is fixed-scale, the operands of ADD and SUBTRACT have its scale. */
     public static ScalarKernel bindArithmetic(ArithmeticOperator operator, CallSite site) {
         DataType type = site.resultType();
-        RowFunction boxedFunction = row -> Decimals.fitValue(operator.applyBoxed(row.getNumeric(0), row.getNumeric(1)), type);
+        RowFunction boxedFunction =
+                row -> Decimals.fitValue(operator.applyBoxed(row.getNumeric(0), row.getNumeric(1)), type);
         if (!type.isFixedNumeric()) {
-            return UnboxedDecimalKernels.bindOperation(site, switch (operator) {
-                case ADD -> Decimal128::tryAdd;
-                case SUBTRACT -> Decimal128::trySubtract;
-                case MULTIPLY -> Decimal128::tryMultiply;
-            }, boxedFunction);
+            return UnboxedDecimalKernels.bindOperation(
+                    site,
+                    switch (operator) {
+                        case ADD -> Decimal128::tryAdd;
+                        case SUBTRACT -> Decimal128::trySubtract;
+                        case MULTIPLY -> Decimal128::tryMultiply;
+                    },
+                    boxedFunction);
         }
         ScalarKernel boxedKernel = new RowKernel(site, true, boxedFunction);
         return (arguments, rowCount) -> {
@@ -68,13 +70,16 @@ public final class DecimalKernels {
 
     /** Rounds each quotient to roundedScale unless that is negative. */
     public static ScalarKernel bindDivision(CallSite site, int roundedScale) {
-        return UnboxedDecimalKernels.bindOperation(site,
-                roundedScale < 0 ? Decimal128::tryDivide : (dividend, divisor) -> DecimalDivision.tryRoundQuotient(dividend, divisor, roundedScale),
+        return UnboxedDecimalKernels.bindOperation(
+                site,
+                roundedScale < 0
+                        ? Decimal128::tryDivide
+                        : (dividend, divisor) -> DecimalDivision.tryRoundQuotient(dividend, divisor, roundedScale),
                 row -> {
-            BigDecimal quotient =
-                    Decimals.normalizeValue(DecimalDivision.divideValues(row.getNumeric(0), row.getNumeric(1)));
-            return roundedScale < 0 ? quotient : quotient.setScale(roundedScale, RoundingMode.HALF_UP);
-        });
+                    BigDecimal quotient =
+                            Decimals.normalizeValue(DecimalDivision.divideValues(row.getNumeric(0), row.getNumeric(1)));
+                    return roundedScale < 0 ? quotient : quotient.setScale(roundedScale, RoundingMode.HALF_UP);
+                });
     }
 
     /** If the result is fixed-scale, the operands have its type. */
@@ -217,7 +222,9 @@ public final class DecimalKernels {
             low[row] = leftLow * rightLow;
             high[row] = Math.unsignedMultiplyHigh(leftLow, rightLow) + leftLow * rightHigh + leftHigh * rightLow;
             maxBitCount = Math.max(
-                    maxBitCount, Decimal128.countMagnitudeBits(leftHigh, leftLow) + Decimal128.countMagnitudeBits(rightHigh, rightLow));
+                    maxBitCount,
+                    Decimal128.countMagnitudeBits(leftHigh, leftLow)
+                            + Decimal128.countMagnitudeBits(rightHigh, rightLow));
         }
         return maxBitCount <= 126; // 2^126 < 10^38
     }

@@ -1,6 +1,5 @@
 package io.nyala.function.kernel;
 
-import io.nyala.vector.ObjectVector;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.EvaluationBudget;
@@ -13,6 +12,7 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.ListVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.NestedVector;
+import io.nyala.vector.ObjectVector;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.Interval;
 import java.math.BigDecimal;

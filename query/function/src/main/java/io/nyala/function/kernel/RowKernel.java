@@ -1,20 +1,20 @@
 package io.nyala.function.kernel;
 
-import io.nyala.function.datetime.Intervals;
-import io.nyala.vector.type.PhysicalType;
-import io.nyala.vector.type.TypeKind;
-import io.nyala.function.expression.Expression;
-import io.nyala.function.type.TypeCategory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.nyala.function.EvaluationBudget;
 import io.nyala.function.EvaluationMonitor;
 import io.nyala.function.ValueLimits;
 import io.nyala.function.column.Vectors;
+import io.nyala.function.datetime.Intervals;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.type.TypeCategory;
 import io.nyala.vector.BytesVectorBuilder;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.VectorBuilder;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
+import io.nyala.vector.type.TypeKind;
 
 /** Calls a RowFunction once per row. If isStrict, a row with a NULL argument is NULL without a call. */
 public final class RowKernel implements ScalarKernel {
@@ -31,7 +31,12 @@ public final class RowKernel implements ScalarKernel {
         this.isStrict = isStrict;
         this.function = function;
         this.row = new Row(site);
-        hasBoundedArguments = site.arguments().stream().map(Expression::type).allMatch(type -> type.getPhysicalType() == PhysicalType.DOUBLE || type.kind().isInteger() || type.kind() == TypeKind.INTERVAL || TypeCategory.of(type.kind()) == TypeCategory.DATETIME);
+        hasBoundedArguments = site.arguments().stream()
+                .map(Expression::type)
+                .allMatch(type -> type.getPhysicalType() == PhysicalType.DOUBLE
+                        || type.kind().isInteger()
+                        || type.kind() == TypeKind.INTERVAL
+                        || TypeCategory.of(type.kind()) == TypeCategory.DATETIME);
     }
 
     @Override

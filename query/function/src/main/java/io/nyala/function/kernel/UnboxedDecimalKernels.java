@@ -10,7 +10,6 @@ import io.nyala.vector.Int128Vector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.ObjectVector;
 import io.nyala.vector.UnboxedDecimals;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +32,11 @@ public final class UnboxedDecimalKernels {
         ScalarKernel boxedKernel = new RowKernel(site, true, boxedFunction);
         boolean isUnary = site.arguments().size() == 1;
         return (arguments, rowCount) -> {
-            UnboxedDecimals firstValues = unboxValues(arguments[0], site.getType(0).scale(), rowCount);
-            UnboxedDecimals secondValues = isUnary ? firstValues : unboxValues(arguments[1], site.getType(1).scale(), rowCount);
+            UnboxedDecimals firstValues =
+                    unboxValues(arguments[0], site.getType(0).scale(), rowCount);
+            UnboxedDecimals secondValues = isUnary
+                    ? firstValues
+                    : unboxValues(arguments[1], site.getType(1).scale(), rowCount);
             if (firstValues == null || secondValues == null) {
                 return boxedKernel.evaluateRows(arguments, rowCount);
             }
@@ -47,7 +49,8 @@ public final class UnboxedDecimalKernels {
             }
             FlatVector[] failedArguments = new FlatVector[arguments.length];
             Arrays.setAll(failedArguments, index -> arguments[index].gatherRows(failedRows, failedCount));
-            return mergeResults(results, nulls, failedRows, (ObjectVector) boxedKernel.evaluateRows(failedArguments, failedCount));
+            return mergeResults(
+                    results, nulls, failedRows, (ObjectVector) boxedKernel.evaluateRows(failedArguments, failedCount));
         };
     }
 
@@ -152,8 +155,12 @@ public final class UnboxedDecimalKernels {
 
     /** Writes the rows on which operation fails to failedRows, which has one entry per row, and returns their count. */
     private static int applyOperation(
-            Operation operation, UnboxedDecimals firstValues, UnboxedDecimals secondValues,
-            boolean @Nullable [] nulls, UnboxedDecimals results, int[] failedRows) {
+            Operation operation,
+            UnboxedDecimals firstValues,
+            UnboxedDecimals secondValues,
+            boolean @Nullable [] nulls,
+            UnboxedDecimals results,
+            int[] failedRows) {
         Decimal128 first = new Decimal128();
         Decimal128 second = new Decimal128();
         int failedCount = 0;
@@ -172,7 +179,8 @@ public final class UnboxedDecimalKernels {
         return failedCount;
     }
 
-    private static ObjectVector mergeResults(UnboxedDecimals results, boolean @Nullable [] nulls, int[] boxedRows, ObjectVector boxedResults) {
+    private static ObjectVector mergeResults(
+            UnboxedDecimals results, boolean @Nullable [] nulls, int[] boxedRows, ObjectVector boxedResults) {
         int rowCount = results.scales().length;
         UnboxedDecimals unboxedResults = boxedResults.unboxValues();
         if (unboxedResults == null) {

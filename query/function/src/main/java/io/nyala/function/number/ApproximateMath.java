@@ -43,7 +43,9 @@ public final class ApproximateMath {
             RECIPROCALS[index] = 1 / (1 + (index + 0.5) / TABLE_SIZE);
             // One Newton step doubles the digits of the floating-point logarithm.
             double estimate = -Math.log(RECIPROCALS[index]);
-            LOGARITHMS[index] = DD.ONE.subtract(sumExponentialSeries(DD.of(estimate)).multiply(RECIPROCALS[index])).add(estimate);
+            LOGARITHMS[index] = DD.ONE
+                    .subtract(sumExponentialSeries(DD.of(estimate)).multiply(RECIPROCALS[index]))
+                    .add(estimate);
         }
     }
 
@@ -54,7 +56,9 @@ public final class ApproximateMath {
         Decimal128 value = new Decimal128();
         value.loadValue(decimals, row);
         DD result = convertOperand(value);
-        return isConvertible(value) && result.hi() + result.lo() * 1.000001 == result.hi() ? result.hi() : decimals.getValue(row).doubleValue();
+        return isConvertible(value) && result.hi() + result.lo() * 1.000001 == result.hi()
+                ? result.hi()
+                : decimals.getValue(row).doubleValue();
     }
 
     public static boolean tryExponential(Decimal128 value) {
@@ -75,7 +79,8 @@ public final class ApproximateMath {
         }
         DD baseLogarithm = computeLogarithm(convertOperand(base));
         double magnitude = baseLogarithm.hi();
-        return magnitude > 0.5 && magnitude < 9.9
+        return magnitude > 0.5
+                && magnitude < 9.9
                 && tryScaledLogarithm(value, baseLogarithm.reciprocal(), MAX_ERROR / magnitude, base.scale)
                 && base.tryAssign(value.high, value.low, value.scale);
     }
@@ -100,7 +105,8 @@ public final class ApproximateMath {
 
     private static boolean tryIntegerPower(Decimal128 base, long exponent, Decimal128 scratch) {
         int scale = Decimals.chooseResultScale(0, base.scale);
-        boolean isExact = exponent > 0 && exponent <= MAX_INTEGER_EXPONENT && scratch.tryAssign(base.high, base.low, base.scale);
+        boolean isExact =
+                exponent > 0 && exponent <= MAX_INTEGER_EXPONENT && scratch.tryAssign(base.high, base.low, base.scale);
         for (int factorCount = 1; isExact && factorCount < exponent; factorCount++) {
             isExact = base.tryMultiply(scratch);
         }
@@ -133,11 +139,16 @@ public final class ApproximateMath {
 
     private static boolean tryRoundExponential(DD operand, double relativeError, int minScale, Decimal128 target) {
         double decimalExponent = operand.hi() * LOG10_E;
-        if (Math.abs(operand.hi()) > MAX_EXPONENT || (Math.abs(decimalExponent) > 0.5 && isNearInteger(decimalExponent))) {
+        if (Math.abs(operand.hi()) > MAX_EXPONENT
+                || (Math.abs(decimalExponent) > 0.5 && isNearInteger(decimalExponent))) {
             return false;
         }
         DD result = computeExponential(operand);
-        return tryRoundResult(result, result.hi() * relativeError, Decimals.chooseResultScale((int) decimalExponent, minScale), target);
+        return tryRoundResult(
+                result,
+                result.hi() * relativeError,
+                Decimals.chooseResultScale((int) decimalExponent, minScale),
+                target);
     }
 
     private static boolean tryRoundResult(DD value, double maxError, int scale, Decimal128 target) {
@@ -170,14 +181,16 @@ public final class ApproximateMath {
     }
 
     private static DD convertOperand(Decimal128 value) {
-        DD unscaled = DD.ofSum((double) (value.high << 12 | value.low >>> 52) * 0x1p52, (double) (value.low << 12 >>> 12));
+        DD unscaled =
+                DD.ofSum((double) (value.high << 12 | value.low >>> 52) * 0x1p52, (double) (value.low << 12 >>> 12));
         return multiplyValues(unscaled, INVERSE_POWERS_OF_TEN[value.scale]);
     }
 
     /** DD.multiply does not use the fused instruction, and takes three times as long. */
     private static DD multiplyValues(DD left, DD right) {
         double product = left.hi() * right.hi();
-        return DD.ofSum(product, Math.fma(left.hi(), right.hi(), -product) + (left.hi() * right.lo() + left.lo() * right.hi()));
+        return DD.ofSum(
+                product, Math.fma(left.hi(), right.hi(), -product) + (left.hi() * right.lo() + left.lo() * right.hi()));
     }
 
     /** Reduces value to 1 + x with x below 2^-9, where only two terms of the series need more than a double. */
@@ -194,7 +207,9 @@ public final class ApproximateMath {
         DD base = DD.ofSum(octaves, LOGARITHMS[index].hi());
         DD series = DD.ofSum(x, -square / 2);
         DD sum = DD.ofSum(base.hi(), series.hi());
-        double errors = Math.fma(binaryExponent, LOG_2.hi(), -octaves) + binaryExponent * LOG_2.lo() + LOGARITHMS[index].lo()
+        double errors = Math.fma(binaryExponent, LOG_2.hi(), -octaves)
+                + binaryExponent * LOG_2.lo()
+                + LOGARITHMS[index].lo()
                 + (xError / product - Math.fma(x, x, -square) / 2)
                 + (base.lo() + series.lo() + sum.lo());
         return DD.ofSum(sum.hi(), errors + tail);
@@ -206,7 +221,9 @@ public final class ApproximateMath {
         DD reduced = value.subtract(multiplyValues(LOG_2, DD.of((double) stepCount / TABLE_SIZE)));
         double x = reduced.hi();
         double square = x * x;
-        double tail = x * square * (1.0 / 6 + x * (1.0 / 24) + square * (1.0 / 120 + x * (1.0 / 720) + square * (1.0 / 5040)));
+        double tail = x
+                * square
+                * (1.0 / 6 + x * (1.0 / 24) + square * (1.0 / 120 + x * (1.0 / 720) + square * (1.0 / 5040)));
         DD series = DD.ofSum(x, square / 2);
         DD sum = DD.ofSum(1, series.hi());
         double errors = sum.lo() + series.lo() + Math.fma(x, x, -square) / 2 + reduced.lo() * sum.hi();

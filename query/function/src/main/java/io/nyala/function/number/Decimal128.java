@@ -1,12 +1,13 @@
 package io.nyala.function.number;
 
-import java.math.RoundingMode;
-import static io.nyala.vector.UnboxedDecimals.MAX_SCALE;
 import static io.nyala.vector.UnboxedDecimals.MAX_BIT_COUNT;
+import static io.nyala.vector.UnboxedDecimals.MAX_SCALE;
+
 import io.nyala.vector.Int128Vector;
 import io.nyala.vector.UnboxedDecimals;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 
 /**
  * A mutable numeric whose unscaled value has at most MAX_BIT_COUNT bits, so that a kernel allocates nothing per row. A method
@@ -41,7 +42,10 @@ public final class Decimal128 {
             POWER_BIT_COUNTS[exponent] = power.subtract(BigInteger.ONE).bitLength();
             POWER_DOUBLES[exponent] = power.doubleValue();
             INVERSE_POWER_DOUBLES[exponent] = BigDecimal.valueOf(1, exponent).doubleValue();
-            MAX_FACTOR_HIGHS[exponent] = BigInteger.ONE.shiftLeft(MAX_BIT_COUNT - Long.SIZE).divide(power).longValue();
+            MAX_FACTOR_HIGHS[exponent] = BigInteger.ONE
+                    .shiftLeft(MAX_BIT_COUNT - Long.SIZE)
+                    .divide(power)
+                    .longValue();
         }
     }
 
@@ -53,7 +57,8 @@ public final class Decimal128 {
      * Adds the values from firstRow on to the sums of their groups. Returns endRow, or else the first row that is not added, because
      * it has a larger scale than its sum or the sum would not fit.
      */
-    public static int accumulateRows(UnboxedDecimals sums, int[] groupIds, UnboxedDecimals values, int firstRow, int endRow) {
+    public static int accumulateRows(
+            UnboxedDecimals sums, int[] groupIds, UnboxedDecimals values, int firstRow, int endRow) {
         long[] sumLows = sums.low();
         long[] sumHighs = sums.high();
         for (int row = firstRow; row < endRow; row++) {
@@ -67,7 +72,10 @@ public final class Decimal128 {
             long factor = POWER_LOWS[exponent];
             long productLow = valueLow * factor;
             long sumLow = sumLows[group] + productLow;
-            long sumHigh = sumHighs[group] + (Math.unsignedMultiplyHigh(valueLow, factor) + valueHigh * factor + getBorrow(sumLow, productLow));
+            long sumHigh = sumHighs[group]
+                    + (Math.unsignedMultiplyHigh(valueLow, factor)
+                            + valueHigh * factor
+                            + getBorrow(sumLow, productLow));
             if (!isWithinMaxBitCount(sumHigh)) {
                 return row;
             }
@@ -309,8 +317,11 @@ public final class Decimal128 {
         int digitCount = isShort ? Decimals.countDigits(low) : countDigits();
         int weight = (digitCount - scale - 1) >> 2;
         int exponent = scale + 4 * weight;
-        // exponent is at least -4. The excess over 10,000 outweighs the rounding errors, and is less than a unit of low.
-        long digit = isShort ? (long) ((double) low * (10_000 + 0x1p-36) * INVERSE_POWER_DOUBLES[exponent + 4]) : getWideLeadingDigit(exponent);
+        // exponent is at least -4. The excess over 10,000 outweighs the rounding errors, and is less than a unit of
+        // low.
+        long digit = isShort
+                ? (long) ((double) low * (10_000 + 0x1p-36) * INVERSE_POWER_DOUBLES[exponent + 4])
+                : getWideLeadingDigit(exponent);
         return digitCount == 0 ? 0 : weight << DIGIT_BITS | (int) digit;
     }
 
@@ -349,7 +360,9 @@ public final class Decimal128 {
 
     private void subtractProduct(long leftHigh, long leftLow, long rightHigh, long rightLow) {
         long productLow = leftLow * rightLow;
-        high -= Math.unsignedMultiplyHigh(leftLow, rightLow) + leftLow * rightHigh + leftHigh * rightLow
+        high -= Math.unsignedMultiplyHigh(leftLow, rightLow)
+                + leftLow * rightHigh
+                + leftHigh * rightLow
                 + getBorrow(low, productLow);
         low -= productLow;
     }

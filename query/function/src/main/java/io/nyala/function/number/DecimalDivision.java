@@ -1,7 +1,5 @@
 package io.nyala.function.number;
 
-import io.nyala.vector.Int128Vector;
-import io.nyala.vector.type.DataType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
@@ -37,7 +35,9 @@ public final class DecimalDivision {
     public static boolean tryRoundQuotient(Decimal128 dividend, Decimal128 divisor, int scale) {
         int dividendShift = Math.max(0, scale - dividend.scale + divisor.scale);
         int divisorShift = Math.max(0, dividend.scale - divisor.scale - scale);
-        if (!dividend.isNarrow() || !divisor.isNarrow() || divisor.low == 0
+        if (!dividend.isNarrow()
+                || !divisor.isNarrow()
+                || divisor.low == 0
                 || Decimals.countDigits(Math.abs(dividend.low)) + dividendShift >= Decimals.MIN_SIGNIFICANT_DIGITS
                 || Decimals.countDigits(Math.abs(divisor.low)) + divisorShift >= Decimals.MIN_SIGNIFICANT_DIGITS) {
             return dividend.tryDivide(divisor) && dividend.tryRound(scale);
@@ -57,15 +57,8 @@ public final class DecimalDivision {
         return dividend.divide(Decimals.checkDivisor(divisor), scale, RoundingMode.HALF_UP);
     }
 
-    static int chooseScale(int weightDifference, boolean hasSmallerLeadingDigit, int operandScale) {
+    private static int chooseScale(int weightDifference, boolean hasSmallerLeadingDigit, int operandScale) {
         return Decimals.chooseResultScale(4 * (weightDifference - (hasSmallerLeadingDigit ? 1 : 0)), operandScale);
-    }
-
-    /** droppedDigits follow the leading base-10000 digit in magnitude, or are missing from it if negative. */
-    private static long getLeadingDigit(long magnitude, int droppedDigits) {
-        return droppedDigits >= 0
-                ? magnitude / Decimals.getPowerOfTen(droppedDigits)
-                : magnitude * Decimals.getPowerOfTen(-droppedDigits);
     }
 
     private static int getLeadingDigit(BigDecimal value) {

@@ -85,8 +85,8 @@ public final class DecimalMath {
                 * LOG10_E;
         int clampedExponent = (int) Math.clamp(resultExponent, -MAX_EXP_ARGUMENT, MAX_EXP_ARGUMENT * LOG10_E);
         int scale = Decimals.chooseResultScale(clampedExponent, Math.max(base.scale(), exponent.scale()));
-            BigDecimal logarithm = approximateLogarithm(
-                    base.abs(), scale + Math.max(0, clampedExponent) + exponentDigits + GUARD_DIGITS);
+        BigDecimal logarithm =
+                approximateLogarithm(base.abs(), scale + Math.max(0, clampedExponent) + exponentDigits + GUARD_DIGITS);
         BigDecimal magnitude = roundExponential(logarithm.multiply(exponent), scale);
         return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? magnitude.negate() : magnitude;
     }

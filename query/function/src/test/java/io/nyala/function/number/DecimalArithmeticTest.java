@@ -1,23 +1,22 @@
 package io.nyala.function.number;
 
 import static java.util.Objects.requireNonNull;
-import io.nyala.vector.UnboxedDecimals;
-import io.nyala.vector.ObjectVector;
-import java.math.BigInteger;
-import java.util.List;
-import java.util.function.Supplier;
-import java.util.function.BiPredicate;
-import java.util.function.BinaryOperator;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.vector.ObjectVector;
+import io.nyala.vector.UnboxedDecimals;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Random;
-import java.util.function.UnaryOperator;
+import java.util.function.BiPredicate;
+import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fast paths on longs and doubles return exactly what BigDecimal arithmetic does. */
 class DecimalArithmeticTest {
@@ -63,25 +62,45 @@ class DecimalArithmeticTest {
         assertSameResults(count, values, values, Decimal128::trySubtract, BigDecimal::subtract);
         assertSameResults(count, values, values, Decimal128::tryMultiply, BigDecimal::multiply);
         assertSameResults(count, values, values, Decimal128::tryDivide, DecimalDivision::divideBoxed);
-        assertSameResults(count, () -> generateValue().abs(), values, (value, _) -> value.trySquareRoot(), (value, _) -> DecimalMath.computeSquareRoot(value));
-        assertSameResults(count, values, values, (sum, value) -> {
-            UnboxedDecimals operands = new UnboxedDecimals(2);
-            sum.storeValue(operands, 0);
-            value.storeValue(operands, 1);
-            boolean isAdded = Decimal128.accumulateRows(operands, new int[2], operands, 1, 2) == 2;
-            sum.loadValue(operands, 0);
-            return isAdded || sum.tryAdd(value);
-        }, BigDecimal::add);
+        assertSameResults(
+                count,
+                () -> generateValue().abs(),
+                values,
+                (value, _) -> value.trySquareRoot(),
+                (value, _) -> DecimalMath.computeSquareRoot(value));
+        assertSameResults(
+                count,
+                values,
+                values,
+                (sum, value) -> {
+                    UnboxedDecimals operands = new UnboxedDecimals(2);
+                    sum.storeValue(operands, 0);
+                    value.storeValue(operands, 1);
+                    boolean isAdded = Decimal128.accumulateRows(operands, new int[2], operands, 1, 2) == 2;
+                    sum.loadValue(operands, 0);
+                    return isAdded || sum.tryAdd(value);
+                },
+                BigDecimal::add);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 18})
     void unboxedRoundingIsExact(int scale) {
-        assertSameResults(15 * SAMPLE_COUNT, this::generateValue, this::generateValue,
+        assertSameResults(
+                15 * SAMPLE_COUNT,
+                this::generateValue,
+                this::generateValue,
                 (dividend, divisor) -> DecimalDivision.tryRoundQuotient(dividend, divisor, scale),
-                (dividend, divisor) -> DecimalDivision.divideBoxed(dividend, divisor).setScale(scale, RoundingMode.HALF_UP));
-        for (RoundingMode mode : List.of(RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) {
-            assertSameResults(SAMPLE_COUNT, this::generateValue, this::generateValue, (value, _) -> value.tryRound(scale, mode), (value, _) -> value.setScale(scale, mode));
+                (dividend, divisor) ->
+                        DecimalDivision.divideBoxed(dividend, divisor).setScale(scale, RoundingMode.HALF_UP));
+        for (RoundingMode mode :
+                List.of(RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) {
+            assertSameResults(
+                    SAMPLE_COUNT,
+                    this::generateValue,
+                    this::generateValue,
+                    (value, _) -> value.tryRound(scale, mode),
+                    (value, _) -> value.setScale(scale, mode));
         }
     }
 
@@ -95,32 +114,78 @@ class DecimalArithmeticTest {
 
     @Test
     void approximateFunctionsAreCorrectlyRounded() {
-        Supplier<BigDecimal> values = () -> BigDecimal.valueOf(generateLong(), random.nextInt(21)).abs()
+        Supplier<BigDecimal> values = () -> BigDecimal.valueOf(generateLong(), random.nextInt(21))
+                .abs()
                 .add(BigDecimal.valueOf(1, random.nextInt(3) == 0 ? 0 : random.nextInt(18)));
-        Supplier<BigDecimal> exponents = () -> BigDecimal.valueOf(random.nextLong(-400_000, 400_000), 4 + random.nextInt(3));
-        Supplier<BigDecimal> smallNumbers = () -> BigDecimal.valueOf(random.nextLong(20, 30_000_000), 1 + random.nextInt(7));
+        Supplier<BigDecimal> exponents =
+                () -> BigDecimal.valueOf(random.nextLong(-400_000, 400_000), 4 + random.nextInt(3));
+        Supplier<BigDecimal> smallNumbers =
+                () -> BigDecimal.valueOf(random.nextLong(20, 30_000_000), 1 + random.nextInt(7));
 
-        assertSameResults(SAMPLE_COUNT, values, values, (value, _) -> ApproximateMath.tryNaturalLogarithm(value), (value, _) -> DecimalMath.computeNaturalLogarithm(value));
-        assertSameResults(SAMPLE_COUNT, values, values, (value, _) -> ApproximateMath.tryDecimalLogarithm(value), (value, _) -> DecimalMath.computeLogarithm(BigDecimal.TEN, value));
-        assertSameResults(SAMPLE_COUNT, smallNumbers, values, ApproximateMath::tryLogarithm, DecimalMath::computeLogarithm);
-        assertSameResults(SAMPLE_COUNT, exponents, values, (value, _) -> ApproximateMath.tryExponential(value), (value, _) -> DecimalMath.computeExponential(value));
-        assertSameResults(SAMPLE_COUNT, values, () -> exponents.get().movePointLeft(1), ApproximateMath::tryPower, DecimalMath::computePower);
-        assertSameResults(SAMPLE_COUNT, () -> smallNumbers.get().negate(), () -> BigDecimal.valueOf(random.nextInt(-1, 7)).setScale(random.nextInt(2)), ApproximateMath::tryPower, DecimalMath::computePower);
+        assertSameResults(
+                SAMPLE_COUNT,
+                values,
+                values,
+                (value, _) -> ApproximateMath.tryNaturalLogarithm(value),
+                (value, _) -> DecimalMath.computeNaturalLogarithm(value));
+        assertSameResults(
+                SAMPLE_COUNT,
+                values,
+                values,
+                (value, _) -> ApproximateMath.tryDecimalLogarithm(value),
+                (value, _) -> DecimalMath.computeLogarithm(BigDecimal.TEN, value));
+        assertSameResults(
+                SAMPLE_COUNT, smallNumbers, values, ApproximateMath::tryLogarithm, DecimalMath::computeLogarithm);
+        assertSameResults(
+                SAMPLE_COUNT,
+                exponents,
+                values,
+                (value, _) -> ApproximateMath.tryExponential(value),
+                (value, _) -> DecimalMath.computeExponential(value));
+        assertSameResults(
+                SAMPLE_COUNT,
+                values,
+                () -> exponents.get().movePointLeft(1),
+                ApproximateMath::tryPower,
+                DecimalMath::computePower);
+        assertSameResults(
+                SAMPLE_COUNT,
+                () -> smallNumbers.get().negate(),
+                () -> BigDecimal.valueOf(random.nextInt(-1, 7)).setScale(random.nextInt(2)),
+                ApproximateMath::tryPower,
+                DecimalMath::computePower);
     }
 
     /** With 22 decimals, an error above the assumed bound changes the last digit of many results. */
     @Test
     void approximateFunctionsStayWithinTheirErrorBound() {
-        Supplier<BigDecimal> values = () -> BigDecimal.valueOf(random.nextLong(1, 1_000_000_000_000L), random.nextInt(22)).setScale(22);
-        Supplier<BigDecimal> exponents = () -> BigDecimal.valueOf(random.nextLong(-700_000_000, 700_000_000), 9).setScale(22);
+        Supplier<BigDecimal> values =
+                () -> BigDecimal.valueOf(random.nextLong(1, 1_000_000_000_000L), random.nextInt(22))
+                        .setScale(22);
+        Supplier<BigDecimal> exponents = () -> BigDecimal.valueOf(random.nextLong(-700_000_000, 700_000_000), 9)
+                .setScale(22);
 
-        assertSameResults(SAMPLE_COUNT, values, values, (value, _) -> ApproximateMath.tryNaturalLogarithm(value), (value, _) -> DecimalMath.computeNaturalLogarithm(value));
-        assertSameResults(SAMPLE_COUNT, exponents, values, (value, _) -> ApproximateMath.tryExponential(value), (value, _) -> DecimalMath.computeExponential(value));
+        assertSameResults(
+                SAMPLE_COUNT,
+                values,
+                values,
+                (value, _) -> ApproximateMath.tryNaturalLogarithm(value),
+                (value, _) -> DecimalMath.computeNaturalLogarithm(value));
+        assertSameResults(
+                SAMPLE_COUNT,
+                exponents,
+                values,
+                (value, _) -> ApproximateMath.tryExponential(value),
+                (value, _) -> DecimalMath.computeExponential(value));
     }
 
     /** operation may decline a pair of operands, but must accept more than 40% of them. */
-    private static void assertSameResults(int pairCount, Supplier<BigDecimal> firstOperands, Supplier<BigDecimal> secondOperands,
-            BiPredicate<Decimal128, Decimal128> operation, BinaryOperator<BigDecimal> reference) {
+    private static void assertSameResults(
+            int pairCount,
+            Supplier<BigDecimal> firstOperands,
+            Supplier<BigDecimal> secondOperands,
+            BiPredicate<Decimal128, Decimal128> operation,
+            BinaryOperator<BigDecimal> reference) {
         int acceptedCount = 0;
         Decimal128 result = new Decimal128();
         Decimal128 operand = new Decimal128();
@@ -131,7 +196,9 @@ class DecimalArithmeticTest {
             operand.loadValue(unboxValue(second), 0);
             if (operation.test(result, operand)) {
                 acceptedCount++;
-                assertThat(result.toBigDecimal()).as("operands %s and %s", first, second).isEqualTo(reference.apply(first, second));
+                assertThat(result.toBigDecimal())
+                        .as("operands %s and %s", first, second)
+                        .isEqualTo(reference.apply(first, second));
             }
         }
         assertThat(acceptedCount).isGreaterThan(pairCount * 2 / 5);
@@ -145,10 +212,16 @@ class DecimalArithmeticTest {
     private BigDecimal generateValue() {
         BigInteger magnitude = switch (random.nextInt(4)) {
             case 0 -> new BigInteger(random.nextInt(UnboxedDecimals.MAX_BIT_COUNT + 1), random);
-            case 1 -> BigInteger.TEN.pow(random.nextInt(random.nextInt(1, 37))).multiply(BigInteger.valueOf(random.nextInt(30))).add(BigInteger.valueOf(random.nextInt(-1, 2)));
+            case 1 ->
+                BigInteger.TEN
+                        .pow(random.nextInt(random.nextInt(1, 37)))
+                        .multiply(BigInteger.valueOf(random.nextInt(30)))
+                        .add(BigInteger.valueOf(random.nextInt(-1, 2)));
             default -> BigInteger.valueOf(generateLong());
         };
-        return new BigDecimal(random.nextBoolean() ? magnitude : magnitude.negate(), random.nextInt(random.nextInt(4) == 0 ? UnboxedDecimals.MAX_SCALE + 1 : 8));
+        return new BigDecimal(
+                random.nextBoolean() ? magnitude : magnitude.negate(),
+                random.nextInt(random.nextInt(4) == 0 ? UnboxedDecimals.MAX_SCALE + 1 : 8));
     }
 
     /** Returns values of every length, a fifth of them next to a power of ten. */

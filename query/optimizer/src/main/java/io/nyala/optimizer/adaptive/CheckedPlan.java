@@ -101,21 +101,25 @@ public final class CheckedPlan {
     private boolean gainsFromSamples(DistributedPlan plan) {
         return (shufflesLargeJoin(plan)
                         || (orderedJoins.stream().anyMatch(this::hasLargeInputs)
-                                && plan.fragments().stream().noneMatch(fragment -> fragment.output() == Fragment.Output.BOUNDS)))
+                                && plan.fragments().stream()
+                                        .noneMatch(fragment -> fragment.output() == Fragment.Output.BOUNDS)))
                 && getSampleBudgetNanos() >= MIN_SAMPLE_BUDGET_NANOS;
     }
 
     private boolean hasLargeInputs(Join join) {
-        return Math.min(state.estimator().estimateNode(join.left()).rowCount(), state.estimator().estimateNode(join.right()).rowCount()) >= MIN_LARGE_INPUT_ROW_COUNT;
+        return Math.min(
+                        state.estimator().estimateNode(join.left()).rowCount(),
+                        state.estimator().estimateNode(join.right()).rowCount())
+                >= MIN_LARGE_INPUT_ROW_COUNT;
     }
 
     private static boolean shufflesLargeJoin(DistributedPlan plan) {
         return plan.fragments().stream()
-                        .anyMatch(fragment -> fragment.placement() == Fragment.Placement.HASH
-                                && fragment.estimatedInputBytes() >= MIN_SHUFFLED_BYTES
-                                && PlanTraversal.containsNode(
-                                        fragment.root(),
-                                        node -> node instanceof Join join && receivesHashedRows(join.right(), plan)));
+                .anyMatch(fragment -> fragment.placement() == Fragment.Placement.HASH
+                        && fragment.estimatedInputBytes() >= MIN_SHUFFLED_BYTES
+                        && PlanTraversal.containsNode(
+                                fragment.root(),
+                                node -> node instanceof Join join && receivesHashedRows(join.right(), plan)));
     }
 
     private static boolean receivesHashedRows(PlanNode input, DistributedPlan plan) {

@@ -93,7 +93,9 @@ record ColumnEstimate(
 
     /** Applies an upper bound, which may be NaN, to the domain. */
     ColumnEstimate limitDomain(double maxDomainSize) {
-        return maxDomainSize < domainSize ? new ColumnEstimate(maxDomainSize, isMeasured, nullFraction, minimum, maximum, source) : this;
+        return maxDomainSize < domainSize
+                ? new ColumnEstimate(maxDomainSize, isMeasured, nullFraction, minimum, maximum, source)
+                : this;
     }
 
     ColumnEstimate withRange(double newMinimum, double newMaximum) {

@@ -1,7 +1,5 @@
 package io.nyala.optimizer.estimate;
 
-import io.nyala.plan.rollup.TimeBucket;
-import io.nyala.vector.type.Interval;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Case;
@@ -10,7 +8,9 @@ import io.nyala.function.expression.Expression.Coalesce;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.rollup.TimeBucket;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.Interval;
 import io.nyala.vector.type.TypeKind;
 import java.util.Collection;
 import java.util.HashMap;
@@ -25,7 +25,9 @@ public final class ColumnEstimates {
     private static final double DEFAULT_DATE_PART_COUNT = 100;
 
     private static final Set<String> DATE_PART_FUNCTIONS = Set.of("extract", "date_part");
-    private static final Map<String, Double> FIELD_CYCLE_LENGTHS = Map.of("minute", 60.0, "hour", 24.0, "dow", 7.0, "isodow", 7.0, "day", 31.0, "week", 53.0, "month", 12.0, "quarter", 4.0, "doy", 366.0);
+    private static final Map<String, Double> FIELD_CYCLE_LENGTHS = Map.of(
+            "minute", 60.0, "hour", 24.0, "dow", 7.0, "isodow", 7.0, "day", 31.0, "week", 53.0, "month", 12.0,
+            "quarter", 4.0, "doy", 366.0);
     private static final Set<String> SHIFT_OPERATORS = Set.of("+", "-");
 
     private final Map<Column, ColumnEstimate> estimates;
@@ -83,7 +85,9 @@ public final class ColumnEstimates {
             }
             default -> {
                 ColumnEstimate estimate = combineOperands(expression.getChildren(), false);
-                yield expression.type().kind() == TypeKind.BOOLEAN ? estimate.restrictDomain(2) : estimate.limitDomain(estimateMaxResultCount(expression));
+                yield expression.type().kind() == TypeKind.BOOLEAN
+                        ? estimate.restrictDomain(2)
+                        : estimate.limitDomain(estimateMaxResultCount(expression));
             }
         };
     }

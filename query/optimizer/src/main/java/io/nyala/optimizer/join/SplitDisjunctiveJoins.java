@@ -1,6 +1,5 @@
 package io.nyala.optimizer.join;
 
-import java.util.Objects;
 import static io.nyala.function.expression.Expressions.combineConjuncts;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 import static io.nyala.optimizer.tree.Plans.mapList;
@@ -14,9 +13,9 @@ import io.nyala.function.expression.Expression.InList;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Or;
 import io.nyala.function.registry.FunctionRegistry;
-import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.JoinKind;
@@ -29,6 +28,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,19 +68,26 @@ public final class SplitDisjunctiveJoins implements OptimizerRule {
         for (Expression conjunct : conjuncts) {
             List<Expression> disjuncts = switch (conjunct) {
                 case Or or -> or.operands();
-                case InList list -> mapList(list.candidates(), candidate -> Predicates.createEquality(list.operand(), candidate));
+                case InList list ->
+                    mapList(list.candidates(), candidate -> Predicates.createEquality(list.operand(), candidate));
                 default -> List.of();
             };
             if (disjuncts.isEmpty() || disjuncts.size() > MAX_DISJUNCT_COUNT || !isLargeNestedLoop(join, conjuncts)) {
                 continue;
             }
             Set<Column> rightColumns = Plans.getOutputSet(join.right());
-            List<Comparison> equalities = disjuncts.stream().map(disjunct -> findEquality(disjunct, rightColumns)).filter(Objects::nonNull).toList();
+            List<Comparison> equalities = disjuncts.stream()
+                    .map(disjunct -> findEquality(disjunct, rightColumns))
+                    .filter(Objects::nonNull)
+                    .toList();
             Side left = new Side(join.left(), mapList(equalities, Comparison::left));
             Side right = new Side(join.right(), mapList(equalities, Comparison::right));
             // The rows of an input that the join preserves or tests must not be repeated.
             if (equalities.size() == disjuncts.size()
-                    && (!left.needsCopies() || join.kind() == JoinKind.INNER || join.kind() == JoinKind.RIGHT || !join.kind().emitsLeftColumns())
+                    && (!left.needsCopies()
+                            || join.kind() == JoinKind.INNER
+                            || join.kind() == JoinKind.RIGHT
+                            || !join.kind().emitsLeftColumns())
                     && (!right.needsCopies() || Plans.isLeftDriven(join.kind()))) {
                 return splitJoin(join, Plans.filterList(conjuncts, other -> other != conjunct), disjuncts, left, right);
             }
@@ -93,53 +100,85 @@ public final class SplitDisjunctiveJoins implements OptimizerRule {
         return join.keys().isEmpty()
                 && join.asofKey() == null
                 && !FunctionRegistry.isVolatile(join.condition())
-                && conjuncts.stream().allMatch(conjunct -> Predicates.orientEquality(conjunct, rightColumns::contains) == null)
+                && conjuncts.stream()
+                        .allMatch(conjunct -> Predicates.orientEquality(conjunct, rightColumns::contains) == null)
                 && (!state.context().isEnabled(OptionalRule.CHECK_BENEFITS)
-                        || (state.estimator().estimateNode(join.left()).rowCount() - 1) * (state.estimator().estimateNode(join.right()).rowCount() - 1) >= MIN_PAIR_COUNT);
+                        || (state.estimator().estimateNode(join.left()).rowCount() - 1)
+                                        * (state.estimator()
+                                                        .estimateNode(join.right())
+                                                        .rowCount()
+                                                - 1)
+                                >= MIN_PAIR_COUNT);
     }
 
     private static @Nullable Comparison findEquality(Expression disjunct, Set<Column> rightColumns) {
         for (Expression conjunct : splitConjuncts(disjunct)) {
             Comparison equality = Predicates.orientEquality(conjunct, rightColumns::contains);
-            if (equality != null && equality.operator() == ComparisonOperator.EQUAL && equality.left().type().equals(equality.right().type()) && Predicates.isSafeToDuplicate(equality)) {
+            if (equality != null
+                    && equality.operator() == ComparisonOperator.EQUAL
+                    && equality.left().type().equals(equality.right().type())
+                    && Predicates.isSafeToDuplicate(equality)) {
                 return equality;
             }
         }
         return null;
     }
 
-    private PlanNode splitJoin(Join join, List<Expression> otherConjuncts, List<Expression> disjuncts, Side left, Side right) {
+    private PlanNode splitJoin(
+            Join join, List<Expression> otherConjuncts, List<Expression> disjuncts, Side left, Side right) {
         List<Expression> conjuncts = new ArrayList<>();
-        List<DataType> keyTypes = left.operands.stream().map(Expression::type).distinct().toList();
+        List<DataType> keyTypes =
+                left.operands.stream().map(Expression::type).distinct().toList();
         for (DataType type : keyTypes) {
             conjuncts.add(new Comparison(
                     keyTypes.size() == 1 ? ComparisonOperator.EQUAL : ComparisonOperator.NOT_DISTINCT,
                     addKey(left, type),
                     addKey(right, type)));
         }
-        List<Expression> indexes = IntStream.range(0, disjuncts.size()).<Expression>mapToObj(index -> new Literal((long) index, DataType.INTEGER)).toList();
-        List<Column> indexColumns = mapList(Plans.filterList(List.of(left, right), Side::needsCopies), side -> addColumn(side, "disjunct", indexes));
+        List<Expression> indexes = IntStream.range(0, disjuncts.size())
+                .<Expression>mapToObj(index -> new Literal((long) index, DataType.INTEGER))
+                .toList();
+        List<Column> indexColumns = mapList(
+                Plans.filterList(List.of(left, right), Side::needsCopies),
+                side -> addColumn(side, "disjunct", indexes));
         if (indexColumns.size() == 2) {
             conjuncts.add(Predicates.createEquality(indexColumns.getFirst(), indexColumns.getLast()));
         }
         conjuncts.addAll(otherConjuncts);
-        conjuncts.add(indexColumns.isEmpty()
-                ? Predicates.combineDisjuncts(disjuncts)
-                : new Case(disjuncts, mapList(indexes, index -> Predicates.createEquality(indexColumns.getFirst(), index)), Literal.FALSE, DataType.BOOLEAN));
+        conjuncts.add(
+                indexColumns.isEmpty()
+                        ? Predicates.combineDisjuncts(disjuncts)
+                        : new Case(
+                                disjuncts,
+                                mapList(indexes, index -> Predicates.createEquality(indexColumns.getFirst(), index)),
+                                Literal.FALSE,
+                                DataType.BOOLEAN));
         return Plans.selectColumns(
-                new Join(join.kind(), repeatRows(left), repeatRows(right), List.of(), combineConjuncts(conjuncts), join.mark()),
+                new Join(
+                        join.kind(),
+                        repeatRows(left),
+                        repeatRows(right),
+                        List.of(),
+                        combineConjuncts(conjuncts),
+                        join.mark()),
                 join.getOutputColumns());
     }
 
     /** Returns the key of side for the disjuncts whose operands have type. It is NULL for the other disjuncts. */
     private Expression addKey(Side side, DataType type) {
         return side.needsCopies()
-                ? addColumn(side, "key", mapList(side.operands, operand -> operand.type().equals(type) ? operand : new Literal(null, type)))
+                ? addColumn(
+                        side,
+                        "key",
+                        mapList(
+                                side.operands,
+                                operand -> operand.type().equals(type) ? operand : new Literal(null, type)))
                 : side.operands.getFirst();
     }
 
     private Column addColumn(Side side, String name, List<Expression> values) {
-        Column column = state.getAllocator().allocateColumn(name, values.getFirst().type());
+        Column column =
+                state.getAllocator().allocateColumn(name, values.getFirst().type());
         side.newColumns.put(column, values);
         return column;
     }
@@ -151,8 +190,11 @@ public final class SplitDisjunctiveJoins implements OptimizerRule {
         Column hasKey = addColumn(side, "has_key", mapList(side.operands, Predicates::createIsNotNull));
         List<Column> inputColumns = side.input.getOutputColumns();
         List<List<Expression>> projections = IntStream.range(0, side.operands.size())
-                .mapToObj(index -> Plans.<Expression>concatenate(inputColumns, mapList(side.newColumns.values(), values -> values.get(index))))
+                .mapToObj(index -> Plans.<Expression>concatenate(
+                        inputColumns, mapList(side.newColumns.values(), values -> values.get(index))))
                 .toList();
-        return Plans.addFilter(new Expand(side.input, Plans.concatenate(inputColumns, side.newColumns.keySet()), projections), List.of(hasKey));
+        return Plans.addFilter(
+                new Expand(side.input, Plans.concatenate(inputColumns, side.newColumns.keySet()), projections),
+                List.of(hasKey));
     }
 }

@@ -1,9 +1,9 @@
 package io.nyala.optimizer.planner;
 
-import io.nyala.optimizer.join.SplitDisjunctiveJoins;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.join.ExtractJoinKeys;
 import io.nyala.optimizer.join.ReorderJoins;
+import io.nyala.optimizer.join.SplitDisjunctiveJoins;
 import io.nyala.optimizer.rule.PruneColumns;
 import io.nyala.optimizer.share.InlineSharedPlans;
 import io.nyala.optimizer.state.PlanningState;

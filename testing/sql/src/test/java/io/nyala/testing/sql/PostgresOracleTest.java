@@ -1,7 +1,5 @@
 package io.nyala.testing.sql;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.FieldSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.LocalCluster;
@@ -31,6 +29,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
 /** Compares a four-worker cluster with PostgreSQL. The defaults are a quick slice; system properties enlarge it. */
 class PostgresOracleTest {
@@ -57,7 +57,8 @@ class PostgresOracleTest {
     private static final long MODIFICATION_SEED_OFFSET = 2_000_000;
 
     /** These also run with spilling. */
-    private static final List<String> SCRIPT_NAMES = List.of("wide-sums.sql", "inexact-numerics.sql", "join-conditions.sql", "window-partitions.sql");
+    private static final List<String> SCRIPT_NAMES =
+            List.of("wide-sums.sql", "inexact-numerics.sql", "join-conditions.sql", "window-partitions.sql");
 
     private static PostgresServer postgres;
     private static LocalCluster cluster;
@@ -93,7 +94,11 @@ class PostgresOracleTest {
         try (LocalCluster spillingCluster =
                 startCluster(directory, Map.of("spill-limit", SPILL_LIMIT, "spill-threshold", SPILL_THRESHOLD))) {
             compareRandomQueries(spillingCluster, FIRST_SEED + SPILL_SEED_OFFSET, QUERIES_PER_SCHEMA / 2);
-            runComparisons(spillingCluster, SCRIPT_NAMES.stream().map(PostgresOracleTest::createScriptComparison).toList());
+            runComparisons(
+                    spillingCluster,
+                    SCRIPT_NAMES.stream()
+                            .map(PostgresOracleTest::createScriptComparison)
+                            .toList());
             assertThat(spillingCluster.executeSql(
                             0, "SELECT count(*) > 0 FROM system.queries WHERE spilled_byte_count > 0"))
                     .containsExactly(List.of("t"));
@@ -192,7 +197,8 @@ class PostgresOracleTest {
     }
 
     private static Comparison createScriptComparison(String fileName) {
-        return (nyalaConnection, postgresConnection) -> compareStatements(nyalaConnection, postgresConnection, readAnalystStatements(fileName));
+        return (nyalaConnection, postgresConnection) ->
+                compareStatements(nyalaConnection, postgresConnection, readAnalystStatements(fileName));
     }
 
     @Test

@@ -1,9 +1,5 @@
 package io.nyala.function.library.aggregate;
 
-import io.nyala.vector.RowRanges;
-import io.nyala.vector.Batch;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.Hash;
 import static io.nyala.common.SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
 import static java.util.Objects.requireNonNull;
 
@@ -20,16 +16,20 @@ import io.nyala.function.number.Floats;
 import io.nyala.function.registry.Declarations;
 import io.nyala.function.text.Utf8;
 import io.nyala.function.type.Padding;
+import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.Values;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.Interval;
 import io.nyala.vector.type.TypeKind;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntHash;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -208,7 +208,8 @@ public final class OrderedSetAggregates {
             return findMode(sortValues(values, type, parameters));
         }
         boolean isDescending = parameters.getFirst().equals(true);
-        Long2IntOpenHashMap counts = new Long2IntOpenHashMap(Math.min(values.size(), Batch.TARGET_ROW_COUNT), Hash.FAST_LOAD_FACTOR);
+        Long2IntOpenHashMap counts =
+                new Long2IntOpenHashMap(Math.min(values.size(), Batch.TARGET_ROW_COUNT), Hash.FAST_LOAD_FACTOR);
         int modeRow = 0;
         int modeCount = 0;
         for (int row = 0; row < values.size(); row++) {

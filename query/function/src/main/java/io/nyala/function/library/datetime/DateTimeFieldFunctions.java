@@ -1,8 +1,5 @@
 package io.nyala.function.library.datetime;
 
-import io.nyala.function.kernel.CalendarKernels;
-import io.nyala.vector.FlatVector;
-import java.util.function.LongUnaryOperator;
 import static io.nyala.function.datetime.Timestamps.MICROS_PER_DAY;
 
 import io.nyala.function.column.Vectors;
@@ -16,6 +13,7 @@ import io.nyala.function.datetime.ZoneNames;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Cast;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.kernel.CalendarKernels;
 import io.nyala.function.kernel.CallSite;
 import io.nyala.function.kernel.DecimalKernels;
 import io.nyala.function.kernel.PrimitiveKernels;
@@ -26,12 +24,14 @@ import io.nyala.function.number.DecimalDivision;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.registry.Declarations;
 import io.nyala.function.registry.FunctionCatalog;
+import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.Interval;
 import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** extract, date_trunc and date_bin. A constant field is resolved once, and then runs on primitives. */
@@ -142,7 +142,8 @@ public final class DateTimeFieldFunctions {
         }
         DateField field = DateField.parseField(name, kind);
         return (arguments, rowCount) -> {
-            LongVector fields = mapField(arguments[1], rowCount, field, kind, zone, FieldExtraction.createExtractor(field, kind, zone));
+            LongVector fields = mapField(
+                    arguments[1], rowCount, field, kind, zone, FieldExtraction.createExtractor(field, kind, zone));
             return Vectors.wrapLongs(site.resultType(), fields.values(), fields.nulls(), rowCount);
         };
     }
@@ -168,7 +169,8 @@ public final class DateTimeFieldFunctions {
             return (arguments, rowCount) -> {
                 DateField field = DateField.parseField(name, kind);
                 TimeZone zone = hasZone ? zoneResolver.apply(site.findLiteral(2)) : site.getZone(1);
-                return mapField(arguments[1], rowCount, field, kind, zone, FieldTruncation.createTruncator(field, kind, zone));
+                return mapField(
+                        arguments[1], rowCount, field, kind, zone, FieldTruncation.createTruncator(field, kind, zone));
             };
         }
         return new RowKernel(
@@ -179,7 +181,8 @@ public final class DateTimeFieldFunctions {
     }
 
     /** Applies function, which extracts field from a value of kind or truncates it to field. */
-    private static LongVector mapField(FlatVector input, int rowCount, DateField field, TypeKind kind, TimeZone zone, LongUnaryOperator function) {
+    private static LongVector mapField(
+            FlatVector input, int rowCount, DateField field, TypeKind kind, TimeZone zone, LongUnaryOperator function) {
         if (field.compareTo(DateField.MINUTE) < 0 || field.compareTo(DateField.EPOCH) >= 0) {
             return PrimitiveKernels.mapLongs(input, rowCount, function);
         }

@@ -1,15 +1,10 @@
 package io.nyala.function.library.number;
 
-import io.nyala.function.kernel.UnboxedDecimalKernels;
-import io.nyala.function.kernel.RowFunction;
-import io.nyala.function.number.Decimal128;
-import io.nyala.function.column.Vectors;
-import java.util.Arrays;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.CoercionContext;
 import io.nyala.function.cast.Coercions;
+import io.nyala.function.column.Vectors;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Literal;
@@ -19,17 +14,21 @@ import io.nyala.function.kernel.DecimalKernels;
 import io.nyala.function.kernel.FloatKernels;
 import io.nyala.function.kernel.IntegerKernels;
 import io.nyala.function.kernel.PrimitiveKernels;
+import io.nyala.function.kernel.RowFunction;
 import io.nyala.function.kernel.RowKernel;
 import io.nyala.function.kernel.ScalarKernel;
+import io.nyala.function.kernel.UnboxedDecimalKernels;
+import io.nyala.function.number.Decimal128;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
 import io.nyala.function.registry.Declarations;
 import io.nyala.function.registry.FunctionCatalog;
 import io.nyala.vector.type.DataType;
-import io.nyala.vector.type.PhysicalType;
 import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -231,13 +230,19 @@ public final class ArithmeticFunctions {
     }
 
     private static ScalarKernel bindSignChange(
-            CallSite site, LongUnaryOperator longFunction, Consumer<Decimal128> unboxedFunction, UnaryOperator<BigDecimal> boxedFunction) {
+            CallSite site,
+            LongUnaryOperator longFunction,
+            Consumer<Decimal128> unboxedFunction,
+            UnaryOperator<BigDecimal> boxedFunction) {
         RowFunction rowFunction = row -> boxedFunction.apply(row.getNumeric(0));
         if (!site.resultType().isFixedNumeric()) {
-            return UnboxedDecimalKernels.bindOperation(site, (value, _) -> {
-                unboxedFunction.accept(value);
-                return true;
-            }, rowFunction);
+            return UnboxedDecimalKernels.bindOperation(
+                    site,
+                    (value, _) -> {
+                        unboxedFunction.accept(value);
+                        return true;
+                    },
+                    rowFunction);
         }
         ScalarKernel boxedKernel = new RowKernel(site, true, rowFunction);
         return (arguments, rowCount) -> {

@@ -1,17 +1,16 @@
 package io.nyala.function.library.number;
 
-import io.nyala.function.kernel.CallSite;
-import io.nyala.function.kernel.ScalarKernel;
-import io.nyala.function.kernel.FloatKernels;
-import io.nyala.vector.type.TypeKind;
-import io.nyala.function.kernel.UnboxedDecimalKernels;
-import io.nyala.function.kernel.RowFunction;
-import io.nyala.function.number.ApproximateMath;
 import static io.nyala.common.SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION;
 
 import io.nyala.common.NyalaException;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.kernel.CallSite;
+import io.nyala.function.kernel.FloatKernels;
 import io.nyala.function.kernel.PrimitiveKernels;
+import io.nyala.function.kernel.RowFunction;
+import io.nyala.function.kernel.ScalarKernel;
+import io.nyala.function.kernel.UnboxedDecimalKernels;
+import io.nyala.function.number.ApproximateMath;
 import io.nyala.function.number.DecimalMath;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Floats;
@@ -20,6 +19,7 @@ import io.nyala.function.registry.Declarations;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.concurrent.ThreadLocalRandom;
@@ -88,20 +88,51 @@ public final class MathFunctions {
             return PrimitiveKernels.combineDoubles(MathFunctions::computePower);
         }
         ScalarKernel multiplication = FloatKernels.bindArithmetic('*', TypeKind.DOUBLE);
-        return (arguments, rowCount) -> multiplication.evaluateRows(new FlatVector[] {arguments[0], arguments[0]}, rowCount);
+        return (arguments, rowCount) ->
+                multiplication.evaluateRows(new FlatVector[] {arguments[0], arguments[0]}, rowCount);
     }
 
     private static void declareNumericPowers() {
-        declareNumericFunction("sqrt(numeric) numeric", "Square root.", (value, _) -> value.trySquareRoot(), row -> DecimalMath.computeSquareRoot(row.getNumeric(0)));
-        declareNumericFunction("exp(numeric) numeric", "e raised to the argument.", (value, _) -> ApproximateMath.tryExponential(value), row -> DecimalMath.computeExponential(row.getNumeric(0)));
-        declareNumericFunction("ln(numeric) numeric", "Natural logarithm.", (value, _) -> ApproximateMath.tryNaturalLogarithm(value), row -> DecimalMath.computeNaturalLogarithm(row.getNumeric(0)));
-        declareNumericFunction("log log10(numeric) numeric", "Base 10 logarithm.", (value, _) -> ApproximateMath.tryDecimalLogarithm(value), row -> DecimalMath.computeLogarithm(BigDecimal.TEN, row.getNumeric(0)));
-        declareNumericFunction("log(numeric, numeric) numeric", "The logarithm of the second argument to the base of the first.", ApproximateMath::tryLogarithm, row -> DecimalMath.computeLogarithm(row.getNumeric(0), row.getNumeric(1)));
-        declareNumericFunction("power pow ^(numeric, numeric) numeric", "The first argument raised to the second.", ApproximateMath::tryPower, row -> DecimalMath.computePower(row.getNumeric(0), row.getNumeric(1)));
+        declareNumericFunction(
+                "sqrt(numeric) numeric",
+                "Square root.",
+                (value, _) -> value.trySquareRoot(),
+                row -> DecimalMath.computeSquareRoot(row.getNumeric(0)));
+        declareNumericFunction(
+                "exp(numeric) numeric",
+                "e raised to the argument.",
+                (value, _) -> ApproximateMath.tryExponential(value),
+                row -> DecimalMath.computeExponential(row.getNumeric(0)));
+        declareNumericFunction(
+                "ln(numeric) numeric",
+                "Natural logarithm.",
+                (value, _) -> ApproximateMath.tryNaturalLogarithm(value),
+                row -> DecimalMath.computeNaturalLogarithm(row.getNumeric(0)));
+        declareNumericFunction(
+                "log log10(numeric) numeric",
+                "Base 10 logarithm.",
+                (value, _) -> ApproximateMath.tryDecimalLogarithm(value),
+                row -> DecimalMath.computeLogarithm(BigDecimal.TEN, row.getNumeric(0)));
+        declareNumericFunction(
+                "log(numeric, numeric) numeric",
+                "The logarithm of the second argument to the base of the first.",
+                ApproximateMath::tryLogarithm,
+                row -> DecimalMath.computeLogarithm(row.getNumeric(0), row.getNumeric(1)));
+        declareNumericFunction(
+                "power pow ^(numeric, numeric) numeric",
+                "The first argument raised to the second.",
+                ApproximateMath::tryPower,
+                row -> DecimalMath.computePower(row.getNumeric(0), row.getNumeric(1)));
     }
 
-    private static void declareNumericFunction(String signature, String description, UnboxedDecimalKernels.Operation operation, RowFunction boxedFunction) {
-        FUNCTIONS.declareStable(signature, description).bindKernel(site -> UnboxedDecimalKernels.bindOperation(site, operation, boxedFunction));
+    private static void declareNumericFunction(
+            String signature,
+            String description,
+            UnboxedDecimalKernels.Operation operation,
+            RowFunction boxedFunction) {
+        FUNCTIONS
+                .declareStable(signature, description)
+                .bindKernel(site -> UnboxedDecimalKernels.bindOperation(site, operation, boxedFunction));
     }
 
     private static void declareDivisibility(

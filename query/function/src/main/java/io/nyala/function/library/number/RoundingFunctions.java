@@ -1,7 +1,5 @@
 package io.nyala.function.library.number;
 
-import io.nyala.function.kernel.UnboxedDecimalKernels;
-import io.nyala.function.kernel.RowFunction;
 import static io.nyala.common.SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET;
 
 import io.nyala.common.NyalaException;
@@ -13,8 +11,10 @@ import io.nyala.function.kernel.CallSite;
 import io.nyala.function.kernel.DecimalKernels;
 import io.nyala.function.kernel.PrimitiveKernels;
 import io.nyala.function.kernel.Row;
+import io.nyala.function.kernel.RowFunction;
 import io.nyala.function.kernel.RowKernel;
 import io.nyala.function.kernel.ScalarKernel;
+import io.nyala.function.kernel.UnboxedDecimalKernels;
 import io.nyala.function.number.Decimals;
 import io.nyala.function.number.Integers;
 import io.nyala.function.registry.Declarations;
@@ -131,12 +131,11 @@ public final class RoundingFunctions {
 
     private static ScalarKernel bindRounding(CallSite site, RoundingMode mode) {
         RowFunction boxedFunction = row -> Decimals.normalizeValue(row.getNumeric(0)
-                        .setScale(
-                                Math.clamp(row.getInt(1, 0), -Decimals.MAX_INTEGER_DIGITS - 1, Decimals.MAX_SCALE),
-                                mode));
+                .setScale(Math.clamp(row.getInt(1, 0), -Decimals.MAX_INTEGER_DIGITS - 1, Decimals.MAX_SCALE), mode));
         if (!site.resultType().isFixedNumeric()) {
             boolean hasScale = site.arguments().size() > 1;
-            return UnboxedDecimalKernels.bindOperation(site, (value, scale) -> value.tryRound(hasScale ? scale.getLow() : 0, mode), boxedFunction);
+            return UnboxedDecimalKernels.bindOperation(
+                    site, (value, scale) -> value.tryRound(hasScale ? scale.getLow() : 0, mode), boxedFunction);
         }
         ScalarKernel boxedKernel = new RowKernel(site, true, boxedFunction);
         int removedDigits = site.getType(0).scale() - site.resultType().scale();
