@@ -11,6 +11,7 @@ import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.read.ColumnReader;
+import io.nyala.vector.RowBitmaps;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
@@ -135,6 +136,14 @@ class ReaderFuzzTest {
                     values.getValue(column.getType(), row);
                 }
                 reader.openRowGroup(input, rowGroup, false);
+                int encodedCount = Math.min(rowCount, reader.countEncodedRows(0));
+                if (encodedCount > 0) {
+                    reader.matchRows(
+                            0,
+                            encodedCount,
+                            new byte[reader.getPageDictionary().size()],
+                            new long[RowBitmaps.getWordCount(encodedCount)]);
+                }
                 assertThat(reader.readRows(rowCount / 4, new int[] {rowCount / 2}, 1)
                                 .size())
                         .isOne();

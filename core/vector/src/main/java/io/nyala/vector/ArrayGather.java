@@ -2,12 +2,16 @@ package io.nyala.vector;
 
 import org.jspecify.annotations.Nullable;
 
-/** Copies selected array entries into new arrays. */
+/** Copies selected array entries. */
 public final class ArrayGather {
     private ArrayGather() {}
 
     public static long[] gatherLongs(long[] source, int[] rows, int rowCount) {
-        long[] result = new long[rowCount];
+        return gatherLongs(source, rows, rowCount, new long[rowCount]);
+    }
+
+    /** Fills and returns result. */
+    public static long[] gatherLongs(long[] source, int[] rows, int rowCount, long[] result) {
         for (int index = 0; index < rowCount; index++) {
             result[index] = source[rows[index]];
         }
@@ -15,7 +19,11 @@ public final class ArrayGather {
     }
 
     public static int[] gatherInts(int[] source, int[] rows, int rowCount) {
-        int[] result = new int[rowCount];
+        return gatherInts(source, rows, rowCount, new int[rowCount]);
+    }
+
+    /** Fills and returns result. */
+    public static int[] gatherInts(int[] source, int[] rows, int rowCount, int[] result) {
         for (int index = 0; index < rowCount; index++) {
             result[index] = source[rows[index]];
         }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Accumulator {
     /**
-     * Adds rows 0 to rowCount - 1 of arguments, in row order.
+     * Adds rows 0 to rowCount - 1 of arguments, in row order. Only a CollectingAccumulator may retain their arrays.
      *
      * @param groupIds the group of each row, or null if every row belongs to group 0, which runs faster loops
      * @param groupCount greater than every group id

@@ -1,6 +1,8 @@
 package io.nyala.function;
 
 import io.nyala.vector.Batch;
+import io.nyala.vector.FlatVector;
+import org.jspecify.annotations.Nullable;
 
 /** A compiled condition. Confined to one thread at a time. Columns that the condition does not use may be null. */
 public interface RowFilter {
@@ -11,4 +13,14 @@ public interface RowFilter {
      * @param selectedRows at least rowCount entries; may be the same array as rows
      */
     int filterRows(Batch input, int[] rows, int rowCount, int[] selectedRows);
+
+    /**
+     * Returns 1 for each entry of a dictionary of the condition's only column that passes, and 0 for the others; or null if the
+     * caller must use filterRows. The caller must not modify the array.
+     *
+     * @param rowCount the number of rows that the caller is about to test
+     */
+    default byte @Nullable [] matchEntries(FlatVector dictionary, int rowCount) {
+        return null;
+    }
 }

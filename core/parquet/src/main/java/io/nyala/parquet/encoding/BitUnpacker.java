@@ -44,6 +44,30 @@ final class BitUnpacker {
         }
     }
 
+    /** For each i from from to to - 1, writes the value at indexes[i] + indexShift of the run to target[i]. */
+    static void unpackSelectedValues(
+            byte[] bytes, int start, int bitWidth, int[] indexes, int indexShift, int from, int to, int[] target) {
+        long firstBit = 8L * start + (long) indexShift * bitWidth;
+        int mask = (int) ((1L << bitWidth) - 1);
+        for (int index = from; index < to; index++) {
+            long bit = firstBit + (long) indexes[index] * bitWidth;
+            target[index] = (int) (LittleEndian.getLong(bytes, (int) (bit >>> 3)) >>> (bit & 7)) & mask;
+        }
+    }
+
+    /** Returns the first position in indexes[from..to) whose entry is at least bound, or to. Entries may repeat. */
+    static int findFirstIndex(int[] indexes, int from, int to, int bound) {
+        int low = from;
+        int high = to;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            int isBelowMask = (indexes[middle] - bound) >> 31;
+            low += (middle + 1 - low) & isBelowMask;
+            high += (middle - high) & ~isBelowMask;
+        }
+        return low;
+    }
+
     /** One word holds a whole group. */
     private static void unpackNarrowGroups(byte[] bytes, int start, int bitWidth, int[] target, int from, int to) {
         int mask = (1 << bitWidth) - 1;

@@ -40,6 +40,11 @@ public final class ByteCursor {
         return readSection(LittleEndian.getInt(bytes, skipBytes(Integer.BYTES)));
     }
 
+    ByteCursor copyCursor() {
+        produceBytes(end);
+        return new ByteCursor(bytes, position, end);
+    }
+
     int getRemainingBytes() {
         return end - position;
     }

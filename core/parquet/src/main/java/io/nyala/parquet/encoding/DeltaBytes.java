@@ -2,6 +2,7 @@ package io.nyala.parquet.encoding;
 
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.BytesVector;
 
 /** The two DELTA encodings of byte arrays. maxCount is the page's value count including NULLs. */
@@ -62,7 +63,8 @@ final class DeltaBytes {
     }
 
     private static long[] decodeLengths(ByteCursor input, int maxCount) {
-        DeltaIntegerDecoder decoder = new DeltaIntegerDecoder(input, Math.min(maxCount, MAX_VALUE_COUNT), true);
+        DeltaIntegerDecoder decoder =
+                new DeltaIntegerDecoder(input, Math.min(maxCount, MAX_VALUE_COUNT), true, ArrayPool.UNPOOLED);
         return decoder.readValues(decoder.getRemainingCount()).values();
     }
 }

@@ -2,6 +2,7 @@ package io.nyala.parquet.encoding;
 
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.LongVector;
 
 /** DELTA_BINARY_PACKED: blocks of a minimum delta, and of miniblocks that each have their own bit width. */
@@ -13,10 +14,11 @@ final class DeltaIntegerDecoder implements ValueDecoder {
     private static final int MAX_SINGLE_LOAD_WIDTH = 56;
 
     private final ByteCursor input;
+    private final ArrayPool pool;
     private final int unusedBits;
     private final int miniblockCount;
     private final int miniblockSize;
-    private long[] scratchValues = new long[0];
+
     private int remainingCount;
     private boolean isAtFirstValue = true;
     private long lastValue;
@@ -28,7 +30,8 @@ final class DeltaIntegerDecoder implements ValueDecoder {
     private int miniblockIndex;
 
     /** @param maxCount the page's value count including NULLs */
-    DeltaIntegerDecoder(ByteCursor input, int maxCount, boolean isInt32) {
+    DeltaIntegerDecoder(ByteCursor input, int maxCount, boolean isInt32, ArrayPool pool) {
+        this.pool = pool;
         this.input = input;
         unusedBits = isInt32 ? Integer.SIZE : 0;
         long blockSize = input.readVarint();
@@ -54,26 +57,24 @@ final class DeltaIntegerDecoder implements ValueDecoder {
 
     @Override
     public LongVector readValues(int count) {
-        long[] values = new long[count];
+        long[] values = pool.takeLongs(count);
         decodeValues(values, count);
-        return createVector(values);
+        return createVector(values, count);
     }
 
     @Override
     public LongVector readSelectedValues(int count, int[] indexes, int selectedCount) {
-        long[] values = new long[selectedCount];
-        if (scratchValues.length < Math.min(STEP_COUNT, count)) {
-            scratchValues = new long[Math.min(STEP_COUNT, count)];
-        }
+        long[] values = pool.takeLongs(selectedCount);
+        long[] stepValues = pool.takeLongs(Math.min(STEP_COUNT, count));
         int firstIndex = 0;
         for (int start = 0; start < count; start += STEP_COUNT) {
             int stepCount = Math.min(STEP_COUNT, count - start);
-            decodeValues(scratchValues, stepCount);
-            int endIndex = findFirstIndex(indexes, firstIndex, selectedCount, start + stepCount);
-            gatherStep(start, indexes, firstIndex, endIndex, values);
+            decodeValues(stepValues, stepCount);
+            int endIndex = BitUnpacker.findFirstIndex(indexes, firstIndex, selectedCount, start + stepCount);
+            gatherStep(stepValues, start, indexes, firstIndex, endIndex, values);
             firstIndex = endIndex;
         }
-        return createVector(values);
+        return createVector(values, selectedCount);
     }
 
     @Override
@@ -96,6 +97,9 @@ final class DeltaIntegerDecoder implements ValueDecoder {
             int runCount = Math.min(count - index, miniblockSize - miniblockIndex);
             if (bitWidth == 0) {
                 addEqualDeltas(target, index, index + runCount);
+            } else if (bitWidth <= MAX_SINGLE_LOAD_WIDTH / 4 && runCount >= 4) {
+                runCount &= ~3;
+                addDeltaQuadruples(target, index, index + runCount);
             } else if (bitWidth <= MAX_SINGLE_LOAD_WIDTH / 2) {
                 addDeltaPairs(target, index, index + runCount);
             } else if (bitWidth <= MAX_SINGLE_LOAD_WIDTH) {
@@ -110,35 +114,20 @@ final class DeltaIntegerDecoder implements ValueDecoder {
     }
 
     /** The deltas of INT32 wrap around at 32 bits. */
-    private LongVector createVector(long[] values) {
+    private LongVector createVector(long[] values, int count) {
         if (unusedBits > 0) {
-            for (int index = 0; index < values.length; index++) {
+            for (int index = 0; index < count; index++) {
                 values[index] = values[index] << Integer.SIZE >> Integer.SIZE;
             }
         }
-        return new LongVector(values, null, values.length);
+        return new LongVector(values, null, count);
     }
 
-    private void gatherStep(int start, int[] indexes, int firstIndex, int endIndex, long[] target) {
-        long[] step = scratchValues;
+    private static void gatherStep(long[] step, int start, int[] indexes, int firstIndex, int endIndex, long[] target) {
+
         for (int index = firstIndex; index < endIndex; index++) {
             target[index] = step[indexes[index] - start];
         }
-    }
-
-    /** Returns the first position in indexes[from..to) whose entry is at least bound, or to. Entries may repeat. */
-    private static int findFirstIndex(int[] indexes, int from, int to, int bound) {
-        int low = from;
-        int high = to;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (indexes[middle] < bound) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
     }
 
     private void addEqualDeltas(long[] target, int from, int to) {
@@ -147,6 +136,31 @@ final class DeltaIntegerDecoder implements ValueDecoder {
         for (int index = from; index < to; index++) {
             value += delta;
             target[index] = value;
+        }
+        lastValue = value;
+    }
+
+    /** Takes four deltas from each word. Their count is a multiple of 4. */
+    private void addDeltaQuadruples(long[] target, int from, int to) {
+        byte[] bytes = input.bytes;
+        int width = bitWidth;
+        long base = minDelta;
+        long mask = (1L << width) - 1;
+        long value = lastValue;
+        long bit = 8L * miniblockStart + (long) miniblockIndex * width;
+        for (int index = from; index < to; index += 4, bit += 4L * width) {
+            long word = LittleEndian.getLong(bytes, (int) (bit >>> 3)) >>> (bit & 7);
+            value += base + (word & mask);
+            target[index] = value;
+            word >>>= width;
+            value += base + (word & mask);
+            target[index + 1] = value;
+            word >>>= width;
+            value += base + (word & mask);
+            target[index + 2] = value;
+            word >>>= width;
+            value += base + (word & mask);
+            target[index + 3] = value;
         }
         lastValue = value;
     }

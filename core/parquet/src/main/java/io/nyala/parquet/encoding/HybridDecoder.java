@@ -2,6 +2,7 @@ package io.nyala.parquet.encoding;
 
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
+import io.nyala.vector.RowBitmaps;
 import java.util.Arrays;
 
 /** Decodes the mix of repeated and bit-packed runs that holds levels, dictionary ids and booleans. */
@@ -56,24 +57,49 @@ public final class HybridDecoder {
 
     /** Consumes count values, and sets bit i of bits if value i equals expected. The other bits of their words become 0. */
     public void readMatches(int expected, long[] bits, int count) {
-        Arrays.fill(bits, 0, getMatchWordCount(count), 0);
+        Arrays.fill(bits, 0, RowBitmaps.getWordCount(count), 0);
         for (int index = 0; index < count; ) {
             int runCount = Math.min(count - index, getRunRemainder());
             if (isPacked) {
                 matchPackedValues(expected, bits, index, runCount);
             } else if (repeatedValue == expected) {
-                for (int offset = 0; offset < runCount; offset += Long.SIZE) {
-                    addBits(bits, index + offset, -1L, Math.min(Long.SIZE, runCount - offset));
-                }
+                RowBitmaps.appendOnes(bits, index, runCount);
             }
             advanceInRun(runCount);
             index += runCount;
         }
     }
 
-    /** Returns the array length that readMatches needs for count values. */
-    public static int getMatchWordCount(int count) {
-        return count / Long.SIZE + 2;
+    /** Like readMatches, for the values that matcher accepts. */
+    void readMatches(IdMatcher matcher, long[] bits, int count) {
+        Arrays.fill(bits, 0, RowBitmaps.getWordCount(count), 0);
+        for (int index = 0; index < count; ) {
+            int runCount = Math.min(count - index, getRunRemainder());
+            if (isPacked) {
+                matcher.matchPackedIds(input.bytes, packedStart, packedIndex, runCount, bits, index);
+            } else if (runCount <= Long.SIZE) {
+                RowBitmaps.appendBits(bits, index, -matcher.matchId(repeatedValue), runCount);
+            } else if (matcher.matchId(repeatedValue) != 0) {
+                RowBitmaps.appendOnes(bits, index, runCount);
+            }
+            advanceInRun(runCount);
+            index += runCount;
+        }
+    }
+
+    /** Returns an independent decoder at the same position. */
+    public HybridDecoder copyDecoder() {
+        HybridDecoder copy = new HybridDecoder(input.copyCursor(), bitWidth);
+        copy.remainingCount = remainingCount;
+        copy.isPacked = isPacked;
+        copy.repeatedValue = repeatedValue;
+        copy.packedStart = packedStart;
+        copy.packedIndex = packedIndex;
+        return copy;
+    }
+
+    int getBitWidth() {
+        return bitWidth;
     }
 
     /** Consumes count values, and unpacks only those at indexes[0..selectedCount), which must not decrease. */
@@ -85,6 +111,14 @@ public final class HybridDecoder {
             }
             int runEnd = runStart + Math.min(count - runStart, getRunRemainder());
             int indexShift = packedIndex - runStart;
+            if (isPacked
+                    && targetIndex + SHORT_RUN_COUNT < selectedCount
+                    && indexes[targetIndex + SHORT_RUN_COUNT] < runEnd) {
+                int endIndex = BitUnpacker.findFirstIndex(indexes, targetIndex, selectedCount, runEnd);
+                BitUnpacker.unpackSelectedValues(
+                        input.bytes, packedStart, bitWidth, indexes, indexShift, targetIndex, endIndex, target);
+                targetIndex = endIndex;
+            }
             for (; targetIndex < selectedCount && indexes[targetIndex] < runEnd; targetIndex++) {
                 target[targetIndex] = isPacked
                         ? BitUnpacker.unpackValue(input.bytes, packedStart, bitWidth, indexes[targetIndex] + indexShift)
@@ -200,19 +234,12 @@ public final class HybridDecoder {
             for (int shift = 1; shift < bitWidth; shift++) {
                 matches &= equalBits >>> shift;
             }
-            addBits(
+            RowBitmaps.appendBits(
                     bits,
                     firstBit + offset,
                     bitWidth == 1 ? matches : Long.compress(matches, lowestBits),
                     Math.min(valuesPerWord, count - offset));
         }
-    }
-
-    /** Copies the lowest bitCount bits of word, from 1 to 64, to the clear bits from firstBit. */
-    private static void addBits(long[] bits, int firstBit, long word, int bitCount) {
-        long addedBits = word & (-1L >>> -bitCount);
-        bits[firstBit >>> 6] |= addedBits << firstBit;
-        bits[(firstBit >>> 6) + 1] = addedBits >>> 1 >>> ~firstBit;
     }
 
     private int countOnes(int firstBit, int endBit) {

@@ -1,5 +1,6 @@
 package io.nyala.parquet.encoding;
 
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
@@ -11,8 +12,10 @@ final class PlainNumberDecoder implements ValueDecoder {
     private final ByteCursor input;
     private final Type type;
     private final int valueBytes;
+    private final ArrayPool pool;
 
-    PlainNumberDecoder(ByteCursor input, Type type) {
+    PlainNumberDecoder(ByteCursor input, Type type, ArrayPool pool) {
+        this.pool = pool;
         this.input = input;
         this.type = type;
         this.valueBytes = type == Type.INT32 || type == Type.FLOAT ? Integer.BYTES : Long.BYTES;
@@ -25,19 +28,19 @@ final class PlainNumberDecoder implements ValueDecoder {
         }
         int start = input.skipBytes((long) count * valueBytes);
         if (type == Type.DOUBLE) {
-            double[] values = new double[count];
+            double[] values = pool.takeDoubles(count);
             LittleEndian.wrapBytes(input.bytes, start, count * valueBytes)
                     .asDoubleBuffer()
-                    .get(values);
+                    .get(values, 0, count);
             return new DoubleVector(values, null, count);
         }
-        long[] values = new long[count];
+        long[] values = pool.takeLongs(count);
         if (type == Type.INT64) {
             LittleEndian.wrapBytes(input.bytes, start, count * valueBytes)
                     .asLongBuffer()
-                    .get(values);
+                    .get(values, 0, count);
         } else {
-            widenInts(input.bytes, start, values);
+            widenInts(input.bytes, start, values, count);
         }
         return new LongVector(values, null, count);
     }
@@ -47,7 +50,7 @@ final class PlainNumberDecoder implements ValueDecoder {
         int start = input.skipBytes((long) count * valueBytes);
         byte[] bytes = input.bytes;
         if (type == Type.INT32 || type == Type.INT64) {
-            long[] values = new long[selectedCount];
+            long[] values = pool.takeLongs(selectedCount);
             for (int index = 0; index < selectedCount; index++) {
                 values[index] = valueBytes == Long.BYTES
                         ? LittleEndian.getLong(bytes, start + indexes[index] * Long.BYTES)
@@ -55,7 +58,7 @@ final class PlainNumberDecoder implements ValueDecoder {
             }
             return new LongVector(values, null, selectedCount);
         }
-        double[] values = new double[selectedCount];
+        double[] values = pool.takeDoubles(selectedCount);
         for (int index = 0; index < selectedCount; index++) {
             values[index] = valueBytes == Long.BYTES
                     ? Double.longBitsToDouble(LittleEndian.getLong(bytes, start + indexes[index] * Long.BYTES))
@@ -69,8 +72,8 @@ final class PlainNumberDecoder implements ValueDecoder {
         input.skipBytes((long) count * valueBytes);
     }
 
-    private static void widenInts(byte[] bytes, int start, long[] values) {
-        for (int index = 0; index < values.length; index++) {
+    private static void widenInts(byte[] bytes, int start, long[] values, int count) {
+        for (int index = 0; index < count; index++) {
             values[index] = LittleEndian.getInt(bytes, start + index * Integer.BYTES);
         }
     }

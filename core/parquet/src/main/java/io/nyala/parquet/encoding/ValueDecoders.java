@@ -3,6 +3,7 @@ package io.nyala.parquet.encoding;
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
 import io.nyala.parquet.ParquetFormatException;
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.LongVector;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Type;
@@ -21,28 +22,35 @@ public final class ValueDecoders {
      */
     public static ValueDecoder createDecoder(
             Encoding encoding, Type type, int valueBytes, ByteCursor input, int maxCount) {
+        return createDecoder(encoding, type, valueBytes, input, maxCount, ArrayPool.UNPOOLED);
+    }
+
+    /** Returns a decoder that takes the arrays of numbers from pool. */
+    public static ValueDecoder createDecoder(
+            Encoding encoding, Type type, int valueBytes, ByteCursor input, int maxCount, ArrayPool pool) {
         boolean isInteger = type == Type.INT32 || type == Type.INT64;
         boolean isBinary = type == Type.BYTE_ARRAY || type == Type.FIXED_LEN_BYTE_ARRAY;
         if (encoding == Encoding.PLAIN) {
-            return createPlainDecoder(type, valueBytes, input, maxCount);
+            return createPlainDecoder(type, valueBytes, input, maxCount, pool);
         } else if (encoding == Encoding.RLE && type == Type.BOOLEAN) {
-            return new DictionaryIdDecoder(new HybridDecoder(input.readPrefixedSection(), 1), BOOLEAN_VALUES);
+            return new DictionaryIdDecoder(new HybridDecoder(input.readPrefixedSection(), 1), BOOLEAN_VALUES, pool);
         } else if (encoding == Encoding.DELTA_BINARY_PACKED && isInteger) {
-            return new DeltaIntegerDecoder(input, maxCount, type == Type.INT32);
+            return new DeltaIntegerDecoder(input, maxCount, type == Type.INT32, pool);
         } else if (encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY && type == Type.BYTE_ARRAY) {
             return new DecodedPageDecoder(DeltaBytes.decodeLengthsAndBytes(input, maxCount));
         } else if (encoding == Encoding.DELTA_BYTE_ARRAY && isBinary) {
             return new DecodedPageDecoder(DeltaBytes.decodePrefixedBytes(input, valueBytes, maxCount));
         } else if (encoding == Encoding.BYTE_STREAM_SPLIT && valueBytes > 0) {
-            return createPlainDecoder(type, valueBytes, interleaveStreams(input, valueBytes), maxCount);
+            return createPlainDecoder(type, valueBytes, interleaveStreams(input, valueBytes), maxCount, pool);
         }
         throw new ParquetFormatException("encoding " + encoding + " is not defined for type " + type);
     }
 
-    private static ValueDecoder createPlainDecoder(Type type, int valueBytes, ByteCursor input, int maxCount) {
+    private static ValueDecoder createPlainDecoder(
+            Type type, int valueBytes, ByteCursor input, int maxCount, ArrayPool pool) {
         return switch (type) {
-            case BOOLEAN -> new DictionaryIdDecoder(HybridDecoder.forPackedBits(input, maxCount), BOOLEAN_VALUES);
-            case INT32, INT64, FLOAT, DOUBLE -> new PlainNumberDecoder(input, type);
+            case BOOLEAN -> new DictionaryIdDecoder(HybridDecoder.forPackedBits(input, maxCount), BOOLEAN_VALUES, pool);
+            case INT32, INT64, FLOAT, DOUBLE -> new PlainNumberDecoder(input, type, pool);
             case INT96, FIXED_LEN_BYTE_ARRAY -> new PlainBytesDecoder(input, valueBytes);
             case BYTE_ARRAY -> new PlainBytesDecoder(input, PlainBytesDecoder.VARIABLE_LENGTH);
         };

@@ -8,6 +8,7 @@ import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.ColumnChunk;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.RowGroup;
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Vector;
@@ -132,7 +133,8 @@ public final class ColumnReader {
                     leaf.openPages(input, rowGroup, verifiesCrc, seeksPages),
                     type,
                     leaf.column.valueLevel(),
-                    nullMerger);
+                    nullMerger,
+                    leaf.buffers.pool);
         } else {
             nestedReader.openRowGroup(input, rowGroup, verifiesCrc, seeksPages);
             chunkReader = nestedReader;
@@ -150,11 +152,43 @@ public final class ColumnReader {
     public Vector readRows(int firstRow, int[] selectedRows, int selectedCount) {
         try {
             return Objects.requireNonNull(chunkReader).readRows(firstRow, selectedRows, selectedCount);
-        } catch (ArithmeticException | NumberFormatException e) {
-            throw new ParquetFormatException("a value of column \"" + column.name() + "\" is out of range", e);
-        } catch (InexactValueException e) {
-            throw new InexactValueException("column \"" + column.name() + "\": " + e.getMessage());
+        } catch (ArithmeticException | NumberFormatException | InexactValueException e) {
+            throw describeError(e);
         }
+    }
+
+    /** Makes later row groups of a scalar column take the arrays of their vectors from pool. */
+    public void setArrayPool(ArrayPool pool) {
+        if (nestedReader == null) {
+            leaves.getFirst().buffers.pool = pool;
+        }
+    }
+
+    /**
+     * Loads the page of firstRow, and returns the number of its rows from firstRow on, or 0 if matchRows does not support it.
+     *
+     * @param firstRow past every row of earlier calls of readRows and matchRows
+     */
+    public int countEncodedRows(int firstRow) {
+        try {
+            return chunkReader instanceof ScalarChunkReader reader ? reader.countEncodedRows(firstRow) : 0;
+        } catch (ArithmeticException | NumberFormatException | InexactValueException e) {
+            throw describeError(e);
+        }
+    }
+
+    /** Returns the dictionary of the page of countEncodedRows. If the column is optional, the last entry is NULL. */
+    public FlatVector getPageDictionary() {
+        return ((ScalarChunkReader) Objects.requireNonNull(chunkReader)).getPageDictionary();
+    }
+
+    /**
+     * Fills a bitmap of RowBitmaps for at most countEncodedRows(firstRow) rows. readRows can still return those rows.
+     *
+     * @param entryFlags the bit for each entry of getPageDictionary; must not change afterwards
+     */
+    public void matchRows(int firstRow, int rowCount, byte[] entryFlags, long[] bits) {
+        ((ScalarChunkReader) Objects.requireNonNull(chunkReader)).matchRows(firstRow, rowCount, entryFlags, bits);
     }
 
     /** Returns how many rows of this column one vector should have at most: a power of two, small for long values. */
@@ -252,5 +286,11 @@ public final class ColumnReader {
 
     private ColumnChunk getChunk(RowGroup rowGroup) {
         return leaves.getFirst().getChunk(rowGroup);
+    }
+
+    private RuntimeException describeError(RuntimeException error) {
+        return error instanceof InexactValueException
+                ? new InexactValueException("column \"" + column.name() + "\": " + error.getMessage())
+                : new ParquetFormatException("a value of column \"" + column.name() + "\" is out of range", error);
     }
 }

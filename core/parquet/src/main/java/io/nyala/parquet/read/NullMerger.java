@@ -3,9 +3,11 @@ package io.nyala.parquet.read;
 import io.nyala.parquet.encoding.DictionaryIdDecoder;
 import io.nyala.parquet.encoding.HybridDecoder;
 import io.nyala.parquet.read.PageReader.DataPage;
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.RowBitmaps;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
@@ -29,12 +31,17 @@ final class NullMerger {
     private @Nullable FlatVector plainDictionary;
     private @Nullable FlatVector nullableDictionary;
 
+    /** The last dictionary of a batch that may have had NULLs. */
+    private @Nullable FlatVector sharedDictionary;
+
     NullMerger(DataType type) {
         this.type = type;
     }
 
-    Vector readNullableValues(DataPage page, int valueLevel, int rowCount, int[] selectedRows, int selectedCount) {
-        int valueCount = readLevels(page, valueLevel, rowCount);
+    Vector readNullableValues(
+            DataPage page, int valueLevel, int rowCount, int[] selectedRows, int selectedCount, ArrayPool pool) {
+        int valueCount = readLevels(page.definitionLevels(), valueLevel, rowCount);
+        sharedDictionary = page.values() instanceof DictionaryIdDecoder ids ? ids.getDictionary() : null;
         if (page.values() instanceof DictionaryIdDecoder decoder
                 && decoder.getDictionary().size() > 0
                 && selectedCount > rowCount / 2) {
@@ -42,7 +49,7 @@ final class NullMerger {
                     getNullableDictionary(decoder.getDictionary()),
                     decoder.readNullableIds(valueBits, valueCount, rowCount),
                     rowCount);
-            return selectedCount == rowCount ? allRows : allRows.gatherRows(selectedRows, selectedCount);
+            return selectedCount == rowCount ? allRows : pool.gatherRows(allRows, selectedRows, selectedCount);
         }
         if (valueCount == 0) {
             return ConstantVector.of(type, null, selectedCount);
@@ -58,21 +65,41 @@ final class NullMerger {
         return nullCount == 0 ? values : ((FlatVector) values).withNulls(createNulls(nullCount, selectedCount));
     }
 
+    /** Fills bits with the entry of entryFlags of each row. That of NULL is the last one. */
+    void matchNullableIds(
+            HybridDecoder levels,
+            DictionaryIdDecoder ids,
+            int valueLevel,
+            int rowCount,
+            byte[] entryFlags,
+            long[] bits) {
+        ids.readMatches(entryFlags, bits, readLevels(levels, valueLevel, rowCount));
+        long nullMatches = -entryFlags[entryFlags.length - 1];
+        int lastIndex = (rowCount - 1) >>> 6;
+        // In descending order, the bits of the values are read before those of the rows overwrite them.
+        for (int index = lastIndex; index >= 0; index--) {
+            int rank = wordRanks[index];
+            long valueMatches = bits[rank >>> 6] >>> rank | bits[(rank >>> 6) + 1] << 1 << ~rank;
+            bits[index] = Long.expand(valueMatches, valueBits[index]) | (nullMatches & ~valueBits[index]);
+        }
+        bits[lastIndex] &= -1L >>> -rowCount;
+    }
+
     /** Gives values without NULLs the dictionary of earlier batches, so that work cached by its identity stays valid. */
     Vector shareDictionary(Vector values) {
-        return values instanceof DictionaryVector vector && vector.dictionary() == plainDictionary
+        return values instanceof DictionaryVector vector && vector.dictionary() == sharedDictionary
                 ? new DictionaryVector(getNullableDictionary(vector.dictionary()), vector.ids(), vector.size())
                 : values;
     }
 
     /** Fills valueBits and wordRanks, and returns the number of values. A row with a level below valueLevel is NULL. */
-    private int readLevels(DataPage page, int valueLevel, int rowCount) {
-        int wordCount = HybridDecoder.getMatchWordCount(rowCount);
+    private int readLevels(HybridDecoder levels, int valueLevel, int rowCount) {
+        int wordCount = RowBitmaps.getWordCount(rowCount);
         if (valueBits.length < wordCount) {
             valueBits = new long[wordCount];
             wordRanks = new int[wordCount];
         }
-        page.definitionLevels().readMatches(valueLevel, valueBits, rowCount);
+        levels.readMatches(valueLevel, valueBits, rowCount);
         int valueCount = 0;
         for (int index = 0; index < wordCount; index++) {
             wordRanks[index] = valueCount;
@@ -107,7 +134,7 @@ final class NullMerger {
     }
 
     /** Returns dictionary with a NULL entry appended: the same instance for as long as dictionary stays the same. */
-    private FlatVector getNullableDictionary(FlatVector dictionary) {
+    FlatVector getNullableDictionary(FlatVector dictionary) {
         if (nullableDictionary == null || plainDictionary != dictionary) {
             int size = dictionary.size();
             int[] entries = RowRanges.getRange(0, size + 1);

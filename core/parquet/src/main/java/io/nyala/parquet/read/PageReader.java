@@ -18,6 +18,7 @@ import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.footer.ThriftReader;
 import io.nyala.parquet.read.PageDecompressor.Range;
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.FlatVector;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -205,7 +206,7 @@ final class PageReader {
         }
     }
 
-    /** Decompresses the current page. The result is valid until the next call. */
+    /** Decompresses the current page. The result is valid until the next seekPage or advancePage. */
     DataPage loadPage() {
         int repetitionWidth = Integer.SIZE - Integer.numberOfLeadingZeros(column.repetitionLevel());
         int definitionWidth = Integer.SIZE - Integer.numberOfLeadingZeros(column.valueLevel());
@@ -285,14 +286,15 @@ final class PageReader {
 
     private ValueDecoder createDecoder(Encoding encoding, ByteCursor body, int maxCount) {
         if (!usesDictionary(encoding)) {
-            return new ConvertingDecoder(createPhysicalDecoder(encoding, body, maxCount), converter);
+            return new ConvertingDecoder(createPhysicalDecoder(encoding, body, maxCount, buffers.pool), converter);
         }
-        return new DictionaryIdDecoder(body, dictionary == null ? converter.createEmptyVector() : dictionary.entries);
+        return new DictionaryIdDecoder(
+                body, dictionary == null ? converter.createEmptyVector() : dictionary.entries, buffers.pool);
     }
 
-    private ValueDecoder createPhysicalDecoder(Encoding encoding, ByteCursor body, int maxCount) {
+    private ValueDecoder createPhysicalDecoder(Encoding encoding, ByteCursor body, int maxCount, ArrayPool pool) {
         return ValueDecoders.createDecoder(
-                encoding, column.scalar().physicalType(), column.scalar().valueBytes(), body, maxCount);
+                encoding, column.scalar().physicalType(), column.scalar().valueBytes(), body, maxCount, pool);
     }
 
     private static boolean usesDictionary(Encoding encoding) {
@@ -310,9 +312,10 @@ final class PageReader {
                 count >= 0 && count <= header.getUncompressed_page_size() / minValueBytes + 1,
                 "a dictionary has more values than bytes");
         ByteCursor body = readBody(chunk.codec(), 0, Encoding.PLAIN);
-        FlatVector entries = converter.convertValues(createPhysicalDecoder(Encoding.PLAIN, body, count)
-                .readValues(count)
-                .toFlat());
+        FlatVector entries =
+                converter.convertValues(createPhysicalDecoder(Encoding.PLAIN, body, count, ArrayPool.UNPOOLED)
+                        .readValues(count)
+                        .toFlat());
         dictionary = new Dictionary(entries, nextPosition);
     }
 
@@ -333,6 +336,12 @@ final class PageReader {
         // Text vectors refer to the page's array, so that array cannot be reused.
         boolean isRetained = converter.retainsBytes() && !usesDictionary(encoding);
         int paddedLength = targetLength + ByteCursor.PADDING_BYTES;
+        if (!isRetained
+                && codec == CompressionCodec.UNCOMPRESSED
+                && sourceLength == targetLength
+                && paddedLength <= source.bytes().length - source.start()) {
+            return new ByteCursor(source.bytes(), source.start(), source.start() + sourceLength);
+        }
         byte[] bytes = isRetained ? new byte[paddedLength] : buffers.getPageBytes(paddedLength);
         System.arraycopy(source.bytes(), source.start(), bytes, 0, (int) levelBytes);
         if (targetLength > levelBytes) {

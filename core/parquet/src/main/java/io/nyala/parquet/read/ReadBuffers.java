@@ -2,6 +2,7 @@ package io.nyala.parquet.read;
 
 import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.footer.BloomFilterLocation;
+import io.nyala.vector.ArrayPool;
 import org.jspecify.annotations.Nullable;
 
 /** The arrays that one column's reader reuses from page to page and from file to file. */
@@ -12,6 +13,9 @@ final class ReadBuffers {
     /** The Bloom filter whose file the bytes of filterWindow come from. */
     @Nullable
     BloomFilterLocation filterInWindow;
+
+    /** Provides the arrays of the vectors of data pages. */
+    ArrayPool pool = ArrayPool.UNPOOLED;
 
     long readByteCount;
     private byte[] pageBytes = new byte[0];

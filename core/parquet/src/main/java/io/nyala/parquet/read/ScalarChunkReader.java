@@ -1,6 +1,8 @@
 package io.nyala.parquet.read;
 
+import io.nyala.parquet.encoding.DictionaryIdDecoder;
 import io.nyala.parquet.read.PageReader.DataPage;
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Vector;
@@ -8,6 +10,7 @@ import io.nyala.vector.VectorBuilder;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a column that has one value or NULL per row. A page without a selected row is never decompressed. */
@@ -16,13 +19,21 @@ final class ScalarChunkReader implements ChunkReader {
     private final DataType type;
     private final int valueLevel;
     private final NullMerger nullMerger;
+    private final ArrayPool pool;
     private @Nullable DataPage page;
     private long pageEndRow;
 
     /** The row at which the decoders of the current page stand. */
     private int decoderRow;
 
-    ScalarChunkReader(PageReader pages, DataType type, int valueLevel, NullMerger nullMerger) {
+    /** Copies of the decoders of the current page for matchRows, which stand at matchRow. */
+    private @Nullable DataPage matchPage;
+
+    private @Nullable DictionaryIdDecoder matchIds;
+    private int matchRow;
+
+    ScalarChunkReader(PageReader pages, DataType type, int valueLevel, NullMerger nullMerger, ArrayPool pool) {
+        this.pool = pool;
         this.pages = pages;
         this.type = type;
         this.valueLevel = valueLevel;
@@ -55,6 +66,57 @@ final class ScalarChunkReader implements ChunkReader {
         pageEndRow = pages.rewindToCheckpoint();
     }
 
+    /** See ColumnReader.countEncodedRows. */
+    int countEncodedRows(int firstRow) {
+        pages.setRetryRow(firstRow);
+        seekPage(firstRow);
+        return loadPage().values() instanceof DictionaryIdDecoder ids && ids.canMatchIds()
+                ? Math.clamp(pageEndRow - firstRow, 0, Integer.MAX_VALUE)
+                : 0;
+    }
+
+    FlatVector getPageDictionary() {
+        FlatVector dictionary = ((DictionaryIdDecoder) loadPage().values()).getDictionary();
+        return valueLevel > 0 ? nullMerger.getNullableDictionary(dictionary) : dictionary;
+    }
+
+    /** See ColumnReader.matchRows. */
+    void matchRows(int firstRow, int rowCount, byte[] entryFlags, long[] bits) {
+        if (matchPage == null) {
+            DataPage current = loadPage();
+            matchIds = ((DictionaryIdDecoder) current.values()).copyDecoder(matchIds);
+            matchPage = new DataPage(
+                    current.repetitionLevels(), current.definitionLevels().copyDecoder(), matchIds);
+            matchRow = decoderRow;
+        }
+        DictionaryIdDecoder ids = Objects.requireNonNull(matchIds);
+        if (firstRow < matchRow) {
+            throw new IllegalArgumentException("firstRow " + firstRow + " has already been read or matched");
+        }
+        skipRows(matchPage, firstRow - matchRow);
+        matchRow = firstRow + rowCount;
+        if (valueLevel > 0 && !matchPage.definitionLevels().skipRepeatedValue(valueLevel, rowCount)) {
+            nullMerger.matchNullableIds(matchPage.definitionLevels(), ids, valueLevel, rowCount, entryFlags, bits);
+        } else {
+            ids.readMatches(entryFlags, bits, rowCount);
+        }
+    }
+
+    private DataPage loadPage() {
+        page = page == null ? pages.loadPage() : page;
+        return page;
+    }
+
+    private void skipRows(DataPage decoders, int rowCount) {
+        if (rowCount > 0) {
+            decoders.values()
+                    .skipValues(
+                            valueLevel > 0
+                                    ? decoders.definitionLevels().skipAndCountValue(valueLevel, rowCount)
+                                    : rowCount);
+        }
+    }
+
     private void seekPage(int row) {
         int soughtRow = row >= pageEndRow ? pages.seekPage(row) : -1;
         pageEndRow = soughtRow < 0 ? pageEndRow : soughtRow;
@@ -62,25 +124,18 @@ final class ScalarChunkReader implements ChunkReader {
             decoderRow = (int) pageEndRow;
             pageEndRow += pages.advancePage(decoderRow);
             page = null;
+            matchPage = null;
         }
     }
 
     /** Reads up to the last selected row, which is in the current page. */
     private Vector readFromPage(int firstRow, int[] selectedRows, int selectedCount) {
-        DataPage current = page == null ? pages.loadPage() : page;
-        page = current;
-        int skippedCount = firstRow - decoderRow;
-        if (skippedCount > 0) {
-            current.values()
-                    .skipValues(
-                            valueLevel > 0
-                                    ? current.definitionLevels().skipAndCountValue(valueLevel, skippedCount)
-                                    : skippedCount);
-        }
+        DataPage current = loadPage();
+        skipRows(current, firstRow - decoderRow);
         int rowCount = selectedRows[selectedCount - 1] + 1;
         decoderRow = firstRow + rowCount;
         if (valueLevel > 0 && !current.definitionLevels().skipRepeatedValue(valueLevel, rowCount)) {
-            return nullMerger.readNullableValues(current, valueLevel, rowCount, selectedRows, selectedCount);
+            return nullMerger.readNullableValues(current, valueLevel, rowCount, selectedRows, selectedCount, pool);
         }
         return nullMerger.shareDictionary(
                 selectedCount == rowCount

@@ -2,6 +2,7 @@ package io.nyala.parquet.encoding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.vector.RowBitmaps;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -44,8 +45,7 @@ class HybridDecoderTest {
         IntStream.range(0, expected.length)
                 .filter(index -> expected[index] == value)
                 .forEach(expectedBits::set);
-        long[] bits =
-                random.longs(HybridDecoder.getMatchWordCount(expected.length)).toArray();
+        long[] bits = random.longs(RowBitmaps.getWordCount(expected.length)).toArray();
         decoder.readMatches(value, bits, expected.length);
         assertThat(BitSet.valueOf(bits)).isEqualTo(expectedBits);
     }

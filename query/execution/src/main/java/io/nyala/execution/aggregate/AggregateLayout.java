@@ -2,6 +2,7 @@ package io.nyala.execution.aggregate;
 
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
+import io.nyala.execution.pipeline.InputUse;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.Sources;
 import io.nyala.function.AggregateFunction;
@@ -14,6 +15,7 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.AggregateStep;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.codec.BatchCodec;
 import io.nyala.vector.type.DataType;
@@ -30,6 +32,7 @@ public final class AggregateLayout {
     final List<AggregateFunction> functions = new ArrayList<>();
     private final List<Column> inputColumns;
     private final boolean retainsRows;
+    private final int[] argumentIndexes;
 
     public AggregateLayout(PlanNode.Aggregate node) {
         this.node = node;
@@ -47,8 +50,10 @@ public final class AggregateLayout {
                 }
             }
         }
-        node.keys().forEach(rowColumns::remove);
-        inputColumns.addAll(rowColumns);
+        rowColumns.stream().filter(column -> !node.keys().contains(column)).forEach(inputColumns::add);
+        argumentIndexes = readsStates()
+                ? RowRanges.getRange(getKeyCount(), inputColumns.size() - getKeyCount())
+                : Columns.getIndexes(inputColumns, List.copyOf(rowColumns));
         retainsRows = !isMergeable() || functions.stream().anyMatch(CollectingAccumulator.Definition.class::isInstance);
     }
 
@@ -67,6 +72,16 @@ public final class AggregateLayout {
         List<DataType> types = Columns.getTypes(node.keys());
         functions.forEach(function -> types.addAll(function.getStateTypes()));
         return types;
+    }
+
+    /** Returns the input columns that the calls read. The caller must not modify the array. */
+    int[] getArgumentIndexes() {
+        return argumentIndexes;
+    }
+
+    /** Returns the use of input by a PreAggregator whose addInput has returned bypassedRows. */
+    InputUse getInputUse(Batch input, Batch bypassedRows) {
+        return retainsRows ? InputUse.RETAINED : InputUse.ofKeptRows(input, bypassedRows);
     }
 
     int getKeyCount() {

@@ -7,6 +7,7 @@ import io.nyala.execution.buffer.PartitionedRows;
 import io.nyala.execution.buffer.RowPartitioner;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.hash.ArrayPolicy;
+import io.nyala.execution.pipeline.InputUse;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Sink;
@@ -16,6 +17,8 @@ import io.nyala.execution.pipeline.Sources;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -71,11 +74,9 @@ public final class Aggregation implements SinkFactory {
             }
 
         } else {
-            GroupAggregator merged = smallTables.isEmpty()
-                    ? new GroupAggregator(layout, ArrayPolicy.DENSE, context)
-                    : smallTables.remove();
+            GroupAggregator merged = takeMergeTarget();
             for (GroupAggregator table = smallTables.poll(); table != null; table = smallTables.poll()) {
-                table.drainStates().forEachBatch(merged::mergeStates);
+                merged.mergeTable(table);
             }
             smallInput.getBatches().forEach(merged::addInput);
             smallTables.add(merged);
@@ -86,9 +87,14 @@ public final class Aggregation implements SinkFactory {
 
     /** Returns the source of the results, for use after finishInput. */
     public SourceFactory createSourceFactory() {
-        return isPartitioned()
-                ? Sources.shareItems(getOrCreatePartitions(), AggregatePartition::openResults)
-                : Sources.shareItems(List.of(smallTables.remove()), table -> new SupplierSource(table.drainResults()));
+        if (isPartitioned()) {
+            return Sources.shareItems(getOrCreatePartitions(), AggregatePartition::openResults);
+        }
+        GroupAggregator merged = smallTables.remove();
+        return merged.hasBitmap()
+                ? Sources.shareItems(
+                        Collections.nCopies(context.getThreadCount(), merged.drainResults()), SupplierSource::new)
+                : Sources.shareItems(List.of(merged), table -> new SupplierSource(table.drainResults()));
     }
 
     @Override
@@ -98,6 +104,15 @@ public final class Aggregation implements SinkFactory {
             closedPartitions = partitions;
         }
         closedPartitions.forEach(AggregatePartition::close);
+    }
+
+    /** Prefers a bitmap, since its keys might not fit a hash table. */
+    private GroupAggregator takeMergeTarget() {
+        GroupAggregator target = smallTables.stream()
+                .max(Comparator.comparing(GroupAggregator::hasBitmap))
+                .orElseGet(() -> new GroupAggregator(layout, ArrayPolicy.DENSE, context));
+        smallTables.remove(target);
+        return target;
     }
 
     private synchronized boolean isPartitioned() {
@@ -139,11 +154,14 @@ public final class Aggregation implements SinkFactory {
         private @Nullable RowPartitioner inputPartitioner;
         private @Nullable RowPartitioner statePartitioner;
         private long collectedValueCount;
+        private InputUse inputUse = InputUse.RETAINED;
 
         @Override
         public void pushBatch(Batch batch) {
             if (!layout.retainsRows()) {
-                partitionRows(preAggregator.addInput(batch));
+                Batch bypassedRows = preAggregator.addInput(batch);
+                inputUse = layout.getInputUse(batch, bypassedRows);
+                partitionRows(bypassedRows);
                 GroupAggregator table = preAggregator.takeFullTable();
                 if (table != null) {
                     addStates(table);
@@ -156,11 +174,19 @@ public final class Aggregation implements SinkFactory {
         }
 
         @Override
+        public InputUse getInputUse() {
+            return inputUse;
+        }
+
+        @Override
         public boolean finishInput() {
             flushInput();
             firstRows.getBatches().forEach(smallInput::addBatch);
             GroupAggregator table = preAggregator.takeTable();
-            if (table != null && table.getGroupCount() > MAX_UNPARTITIONED_COUNT && sinkCount.get() > 1) {
+            if (table != null
+                    && !table.hasBitmap()
+                    && table.getGroupCount() > MAX_UNPARTITIONED_COUNT
+                    && sinkCount.get() > 1) {
                 addStates(table);
             } else if (table != null) {
                 smallTables.add(table);

@@ -3,10 +3,13 @@ package io.nyala.execution.aggregate;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.hash.ArrayPolicy;
+import io.nyala.execution.hash.BitmapKeySet;
 import io.nyala.execution.hash.GroupTable;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.SupplierSource;
+import io.nyala.vector.ArrayGather;
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.Batch;
 import io.nyala.vector.Vector;
 import java.util.Arrays;
@@ -19,8 +22,13 @@ final class GroupAggregator implements AutoCloseable {
     private final AggregateLayout layout;
     private final MemoryReservation tableReservation;
     private final MemoryReservation stateReservation;
-    private final @Nullable GroupTable table;
     private final CallState[] calls;
+    private final ArrayPool foundRowArrays = new ArrayPool();
+
+    /** Null without keys, and once keySet has replaced it. */
+    private @Nullable GroupTable table;
+
+    private @Nullable BitmapKeySet keySet;
     private int[] groupIds = new int[0];
     private int[] foundRows = new int[0];
     private int[] missingRows = new int[0];
@@ -66,6 +74,9 @@ final class GroupAggregator implements AutoCloseable {
     }
 
     int getGroupCount() {
+        if (keySet != null) {
+            return Math.clamp(keySet.getKeyCount(), 0, Integer.MAX_VALUE);
+        }
         return table == null ? 1 : table.getGroupCount();
     }
 
@@ -75,11 +86,45 @@ final class GroupAggregator implements AutoCloseable {
 
     /** Adds a batch of the node's input. */
     void addInput(Batch batch) {
-        addInput(batch, assignGroups(batch));
+        if (keySet == null) {
+            addInput(batch, assignGroups(batch));
+        } else {
+            keySet.addKeys(Arrays.copyOf(batch.columns(), layout.getKeyCount()), batch.rowCount());
+        }
     }
 
     void mergeStates(Batch batch) {
-        mergeStates(batch, assignGroups(batch));
+        if (keySet == null) {
+            mergeStates(batch, assignGroups(batch));
+        } else {
+            addInput(batch);
+        }
+    }
+
+    /** Adds the groups of other, and closes it. */
+    void mergeTable(GroupAggregator other) {
+        if (keySet != null && other.keySet != null && keySet.tryAddSet(other.keySet)) {
+            other.close();
+        } else {
+            other.drainStates().forEachBatch(this::mergeStates);
+        }
+    }
+
+    /** Replaces the table by a BitmapKeySet of about maxBytes or less if there are no calls and the keys so far are dense enough. */
+    boolean tryConvertToBitmap(long maxBytes) {
+        if (table != null && calls.length == 0) {
+            keySet = BitmapKeySet.convertTable(table, Columns.getTypes(layout.node.keys()), maxBytes, stateReservation);
+            if (keySet != null) {
+                table = null;
+                tableReservation.close();
+            }
+        }
+        return hasBitmap();
+    }
+
+    /** If so, the readers of drainStates and drainResults are thread-safe. */
+    boolean hasBitmap() {
+        return keySet != null;
     }
 
     /** Ends the addition of groups, which must have keys. Only addToExistingGroups may add rows afterwards. */
@@ -87,14 +132,22 @@ final class GroupAggregator implements AutoCloseable {
         Objects.requireNonNull(table).freezeGroups();
     }
 
-    /** Adds those rows of a batch of the node's input whose groups the frozen table finds, and returns the others. */
+    /** Adds those rows of a batch of the node's input whose groups the frozen table finds, and returns the others: batch itself, or a copy. */
     Batch addToExistingGroups(Batch batch) {
         int[] rowGroups = Objects.requireNonNull(assignGroups(batch));
         int foundCount = splitRows(rowGroups, batch.rowCount());
-        if (foundCount > 0) {
-            addInput(selectRows(batch, foundRows, foundCount), rowGroups);
+        if (foundCount == 0) {
+            return batch;
         }
-        return selectRows(batch, missingRows, batch.rowCount() - foundCount);
+        Vector[] arguments = new Vector[batch.columns().length];
+        foundRowArrays.recycleArrays();
+        for (int index : layout.getArgumentIndexes()) {
+            arguments[index] = foundRowArrays.gatherRows(batch.getColumn(index), foundRows, foundCount);
+        }
+        addInput(new Batch(arguments, foundCount), rowGroups);
+        int missingCount = batch.rowCount() - foundCount;
+        return Batches.flattenNumbers(
+                new Batch(Batches.gatherColumns(batch.columns(), missingRows, missingCount), missingCount));
     }
 
     /** Fills foundRows and missingRows, removes the negative entries of rowGroups, and returns the count of the others. */
@@ -111,16 +164,8 @@ final class GroupAggregator implements AutoCloseable {
             missing[row - foundCount] = row;
             foundCount += ~rowGroups[row] >>> 31;
         }
-        for (int index = 0; index < foundCount; index++) {
-            rowGroups[index] = rowGroups[found[index]];
-        }
+        ArrayGather.gatherInts(rowGroups, found, foundCount, rowGroups);
         return foundCount;
-    }
-
-    private static Batch selectRows(Batch batch, int[] rows, int rowCount) {
-        return rowCount == batch.rowCount()
-                ? batch
-                : new Batch(Batches.gatherColumns(batch.columns(), rows, rowCount), rowCount);
     }
 
     private void addInput(Batch batch, int @Nullable [] rowGroups) {
@@ -174,6 +219,9 @@ final class GroupAggregator implements AutoCloseable {
 
     private SupplierSource.BatchSupplier drainGroups(boolean emitsStates) {
 
+        if (keySet != null) {
+            return this::readBitmapKeys;
+        }
         AtomicInteger nextGroup = new AtomicInteger();
         return () -> {
             int firstGroup = nextGroup.getAndAdd(Batch.TARGET_ROW_COUNT);
@@ -191,6 +239,14 @@ final class GroupAggregator implements AutoCloseable {
             }
             return new Batch(columns, groupCount);
         };
+    }
+
+    private synchronized @Nullable Batch readBitmapKeys() {
+        Batch keys = Objects.requireNonNull(keySet).readNextKeys();
+        if (keys == null) {
+            close();
+        }
+        return keys;
     }
 
     private int @Nullable [] assignGroups(Batch batch) {

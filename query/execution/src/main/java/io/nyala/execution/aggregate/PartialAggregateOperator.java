@@ -1,5 +1,6 @@
 package io.nyala.execution.aggregate;
 
+import io.nyala.execution.pipeline.InputUse;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.SupplierSource;
@@ -15,6 +16,7 @@ public final class PartialAggregateOperator implements Operator {
     private final PartialTables tables;
     private final boolean ownsTables;
     private final Deque<PreAggregator> finishedTables = new ArrayDeque<>();
+    private InputUse inputUse = InputUse.RETAINED;
     private @Nullable Batch bypassedBatch;
     private SupplierSource.@Nullable BatchSupplier states;
 
@@ -33,6 +35,7 @@ public final class PartialAggregateOperator implements Operator {
         PreAggregator table = tables.borrowTable();
         try {
             Batch bypassedRows = table.addInput(batch);
+            inputUse = layout.getInputUse(batch, bypassedRows);
             if (bypassedRows.rowCount() > 0) {
                 bypassedBatch = GroupAggregator.convertToStates(bypassedRows, layout, context);
             }
@@ -40,6 +43,11 @@ public final class PartialAggregateOperator implements Operator {
         } finally {
             tables.returnTable(table);
         }
+    }
+
+    @Override
+    public InputUse getInputUse() {
+        return inputUse;
     }
 
     @Override

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * keys have a long tail, it is frozen while it still fits the processor's cache: it keeps aggregating its frequent keys,
  * and other rows bypass it, until a new table would do better. Otherwise a series of small tables combines clustered keys,
  * and if that gains too little, all rows bypass this step. Each choice ends after a while, since data changes.
- * See journal/aggregation-tables.md.
+ * Dense keys without calls move to a bitmap instead. See journal/aggregation-tables.md.
  */
 final class PreAggregator implements AutoCloseable {
     private static final int MAX_GROUP_COUNT = 250 * 1024;
@@ -38,6 +38,12 @@ final class PreAggregator implements AutoCloseable {
     /** One thread merges up to this many groups faster in one table than in partitions. */
     private static final int MAX_UNPARTITIONED_GROUP_COUNT = 48 * 1024;
 
+    /** The keys of this many groups decide whether a bitmap replaces a table without calls. */
+    private static final int BITMAP_SAMPLE_GROUP_COUNT = 24 * 1024;
+
+    /** A full bitmap that takes more than a hash table is not followed by another. */
+    private static final int MAX_BITMAP_BYTES_PER_KEY = 16;
+
     private static final long MIN_COLLECTED_BYTES = 1 << 20;
     private static final long COLLECTED_BYTES_PER_GROUP = 32 * 1024;
 
@@ -62,6 +68,7 @@ final class PreAggregator implements AutoCloseable {
     private NewKeyRates rates = new NewKeyRates();
 
     private boolean isFrozen;
+    private boolean mayUseBitmap = true;
     // The rows that the frozen table has received and missed in the current sample.
     private int probedRowCount;
     private int missedRowCount;
@@ -103,6 +110,19 @@ final class PreAggregator implements AutoCloseable {
             return null;
         }
         int groupCount = aggregator.getGroupCount();
+        if (mayUseBitmap && groupCount >= BITMAP_SAMPLE_GROUP_COUNT && !isFrozen) {
+            mayUseBitmap = false;
+            if (aggregator.tryConvertToBitmap(getMaxRetainedBytes() / 2)) {
+                context.addToCounter("bitmaps", 1);
+            }
+        }
+        if (aggregator.hasBitmap()) {
+            if (aggregator.getRetainedBytes() < getMaxRetainedBytes()) {
+                return null;
+            }
+            mayUseBitmap = aggregator.getRetainedBytes() / MAX_BITMAP_BYTES_PER_KEY < groupCount;
+            return takeTable();
+        }
         double groupsPerRow = (double) groupCount / aggregatedRowCount;
         int maxGroupCount = mode == Mode.SMALL_TABLES ? SMALL_TABLE_CAPACITY - Batch.TARGET_ROW_COUNT : MAX_GROUP_COUNT;
         boolean exceedsMemory =

@@ -29,6 +29,7 @@ public final class Batches {
     private static final int MAX_SHARED_DICTIONARY_BYTES = 1 << 20;
 
     private static final int MIN_DETACHED_DICTIONARY_BYTES = 16 * 1024;
+    private static final int MAX_ESTIMATED_STRING_BYTES = 16;
     private static final int MAX_CONSTANT_BYTES = 128;
     private static final int MAX_RETAINED_BYTES_PER_OWNED_BYTE = 8;
 
@@ -65,6 +66,27 @@ public final class Batches {
             }
         }
         return result;
+    }
+
+    /** Buffers hold only text in dictionaries, and one pass per column is cheaper than one per column and buffer. */
+    public static Batch flattenNumbers(Batch batch) {
+        Vector[] columns = new Vector[batch.columns().length];
+        for (int index = 0; index < columns.length; index++) {
+            Vector column = batch.getColumn(index);
+            columns[index] = getValues(column) instanceof BytesVector ? column : column.toFlat();
+        }
+        return new Batch(columns, batch.rowCount());
+    }
+
+    /** Whether batch, a result of gatherRows, may share arrays of numbers with its source, as a dictionary or as elements. */
+    public static boolean sharesNumbers(Batch batch) {
+        for (Vector column : batch.columns()) {
+            FlatVector values = getValues(column);
+            if (values instanceof NestedVector || (values != column && !(values instanceof BytesVector))) {
+                return batch.rowCount() > 0;
+            }
+        }
+        return false;
     }
 
     /** Returns the given rows of column without copying flat values. Retains rows, which must not change. */
@@ -180,6 +202,24 @@ public final class Batches {
                 case NestedVector _ -> ((NestedVector) column.toFlat()).estimateCopyBytes(0, column.size());
                 case LongVector _, DoubleVector _ -> 9L * batch.rowCount();
             };
+        }
+        return byteCount;
+    }
+
+    /** Like getStringBytes, but counts each row of a small dictionary of short strings with the longest of them. */
+    public static long estimateStringBytes(Batch batch) {
+        long byteCount = 0;
+        for (Vector column : batch.columns()) {
+            int maxLength = Integer.MAX_VALUE;
+            if (getValues(column) instanceof BytesVector entries && entries.size() < batch.rowCount() / 8) {
+                maxLength = 0;
+                for (int entry = 0; entry < entries.size(); entry++) {
+                    maxLength = Math.max(maxLength, entries.lengths()[entry]);
+                }
+            }
+            byteCount += maxLength <= MAX_ESTIMATED_STRING_BYTES
+                    ? (long) maxLength * batch.rowCount()
+                    : getStringBytes(column);
         }
         return byteCount;
     }

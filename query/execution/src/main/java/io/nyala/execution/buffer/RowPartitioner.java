@@ -7,7 +7,6 @@ import io.nyala.execution.hash.KeyHasher;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.vector.Batch;
-import io.nyala.vector.BytesVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
@@ -99,7 +98,7 @@ public final class RowPartitioner implements AutoCloseable {
 
     private void addSlice(Batch batch, @Nullable RowSelector selector) {
         int rowCount = batch.rowCount();
-        long stringBytes = Batches.getStringBytes(batch);
+        long stringBytes = Batches.estimateStringBytes(batch);
         long batchBytes = Math.clamp(
                 Math.min(MAX_BUFFERED_BYTES, context.getBufferBytes()) / buffers.length,
                 context.memory().getMinBufferBytes() / MIN_BATCHES_PER_BUFFER,
@@ -110,7 +109,7 @@ public final class RowPartitioner implements AutoCloseable {
         batchRowCount = Math.clamp(batchBytes / rowBytes, 1, maxRowCount);
         expectsFullBuffers |= rowCount >= Batch.TARGET_ROW_COUNT / 2 && stringBytes <= 16L * rowCount;
         if (selector != null) {
-            Batch flatBatch = flattenNumbers(batch);
+            Batch flatBatch = Batches.flattenNumbers(batch);
             selector.selectRows(flatBatch, (partition, rows, count) -> appendRows(partition, flatBatch, rows, count));
         } else if (buffers.length == 1) {
             if (rowCount >= batchRowCount / 2) {
@@ -121,7 +120,8 @@ public final class RowPartitioner implements AutoCloseable {
             }
         } else {
             boolean isNarrow = stringBytes <= 16L * rowCount && batchRowCount >= 4 * MIN_SCATTERED_ROWS_PER_PARTITION;
-            collectRows(flattenNumbers(batch), isNarrow ? MIN_SCATTERED_ROWS_PER_PARTITION * buffers.length : 0);
+            collectRows(
+                    Batches.flattenNumbers(batch), isNarrow ? MIN_SCATTERED_ROWS_PER_PARTITION * buffers.length : 0);
         }
         long byteCount = pendingRows == null ? 0 : pendingRows.getRetainedBytes();
         for (int partition = 0; partition < buffers.length; partition++) {
@@ -147,16 +147,6 @@ public final class RowPartitioner implements AutoCloseable {
     @Override
     public void close() {
         reservation.close();
-    }
-
-    /** Buffers hold numbers flat, and one pass per column is cheaper than one per column and partition. */
-    private static Batch flattenNumbers(Batch batch) {
-        Vector[] columns = new Vector[batch.columns().length];
-        for (int index = 0; index < columns.length; index++) {
-            Vector column = batch.getColumn(index);
-            columns[index] = Batches.getValues(column) instanceof BytesVector ? column : column.toFlat();
-        }
-        return new Batch(columns, batch.rowCount());
     }
 
     /** Scatters batch after the pending rows, once together they have minRowCount rows. */

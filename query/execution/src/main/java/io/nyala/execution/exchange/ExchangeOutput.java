@@ -4,6 +4,7 @@ import io.nyala.execution.batch.BatchSplitter;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowPartitioner;
+import io.nyala.execution.pipeline.InputUse;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Sink;
@@ -80,6 +81,12 @@ public final class ExchangeOutput implements SinkFactory {
                 } else {
                     routeBatch(batch, router, partitioner);
                 }
+            }
+
+            @Override
+            public InputUse getInputUse() {
+                boolean isScattered = fragment.output() == Fragment.Output.HASH && exchange.getReceiverCount() > 1;
+                return isScattered ? InputUse.COPIED : InputUse.RETAINED;
             }
 
             @Override

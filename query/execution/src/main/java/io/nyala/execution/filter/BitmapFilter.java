@@ -9,10 +9,11 @@ import io.nyala.vector.Vector;
 public record BitmapFilter(KeyBitmap bitmap, LongRange range) implements BoundedFilter {
     @Override
     public int filterRows(Vector vector, int[] rows, int rowCount, int[] selectedRows) {
-        int directCount = vector instanceof LongVector flat && rowCount == flat.size()
-                ? bitmap.trySelectRows(flat, rowCount, selectedRows)
-                : -1;
-        return directCount >= 0 ? directCount : filterByOffsets(vector, rows, rowCount, selectedRows);
+        if (vector instanceof LongVector flat && rowCount == flat.size()) {
+            bitmap.computeOffsets(flat, 0, rowCount, selectedRows);
+            return bitmap.selectRows(selectedRows, rowCount, selectedRows);
+        }
+        return filterByOffsets(vector, rows, rowCount, selectedRows);
     }
 
     private int filterByOffsets(Vector vector, int[] rows, int rowCount, int[] selectedRows) {

@@ -14,11 +14,13 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a VectorFilter to a column or an expression, once per entry for a dictionary. Confined to one thread at a time. */
 final class CachingFilter implements RowFilter {
     private final VectorFilter filter;
     private final Evaluator evaluator;
+    private final boolean testsColumn;
     private final DictionaryCache<EntrySelection> cache = new DictionaryCache<>(this::testEntries);
 
     /** The rows that have passed since the entries were tested. */
@@ -27,7 +29,8 @@ final class CachingFilter implements RowFilter {
     CachingFilter(VectorFilter filter, Expression value, List<Column> columns, EvaluationContext context) {
         this.filter = filter;
         int columnIndex = value instanceof Column column ? columns.indexOf(column) : -1;
-        evaluator = columnIndex >= 0
+        testsColumn = columnIndex >= 0;
+        evaluator = testsColumn
                 ? batch -> batch.getColumn(columnIndex)
                 : new CompiledProjection(List.of(value), columns, context);
     }
@@ -47,6 +50,12 @@ final class CachingFilter implements RowFilter {
             }
         }
         return filter.filterRows(vector, rows, rowCount, selectedRows);
+    }
+
+    @Override
+    public byte @Nullable [] matchEntries(FlatVector dictionary, int rowCount) {
+        EntrySelection selection = testsColumn && !filter.isDynamic() ? cache.findResult(dictionary, rowCount) : null;
+        return selection == null ? null : selection.getEntryFlags();
     }
 
     private EntrySelection testEntries(FlatVector entries) {

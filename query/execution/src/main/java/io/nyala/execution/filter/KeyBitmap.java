@@ -5,6 +5,7 @@ import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.vector.LongVector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public final class KeyBitmap {
     private static final int ALWAYS_ALLOWED_PAGE_COUNT = 1024;
     private static final int MIN_ROWS_PER_PAGE = 4;
     private static final int MIN_PAGING_GAIN = 4;
+    private static final int BLOCK_ROW_COUNT = 1024;
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
     private final long minimum;
@@ -34,6 +36,12 @@ public final class KeyBitmap {
 
     /** The bit at size is always clear. */
     private final long[] words;
+
+    @FunctionalInterface
+    public interface OffsetConsumer {
+        /** offsets[i] belongs to row firstRow + i. */
+        void acceptOffsets(int[] offsets, int firstRow, int rowCount);
+    }
 
     private KeyBitmap(
             long minimum, int size, int pageShift, int @Nullable [] pageOffsets, MemoryReservation reservation) {
@@ -86,30 +94,66 @@ public final class KeyBitmap {
     }
 
     /**
-     * Writes the rows below rowCount whose value is in the set to selectedRows, and returns their count. Returns -1 unless key
-     * has no NULL and its range maps to consecutive bits, so that no row needs getOffset.
+     * Returns a base such that getOffset is value - base for the rows from firstRow to endRow - 1. It is empty if key has NULLs or
+     * a value outside an unpaged bitmap. For a paged one, the first and the last value must bound all others, and consecutive bits.
      */
-    public int trySelectRows(LongVector key, int rowCount, int[] selectedRows) {
-        if (key.nulls() != null
-                || rowCount == 0
-                || getOffset(key.values()[0]) == size
-                || getOffset(key.values()[rowCount - 1]) == size) {
-            return -1;
-        }
-        LongRange range = LongRange.of(key, rowCount);
-        int firstOffset = getOffset(range.minimum());
-        int lastOffset = getOffset(range.maximum());
-        if (lastOffset == size || lastOffset - firstOffset + 1 != range.getSize()) {
-            return -1;
+    private OptionalLong findOffsetBase(LongVector key, int firstRow, int endRow) {
+        if (key.nulls() != null || firstRow == endRow || size == 0) {
+            return OptionalLong.empty();
         }
         long[] values = key.values();
+        long least = pageOffsets == null ? minimum : values[firstRow];
+        long greatest = pageOffsets == null ? minimum + size - 1 : values[endRow - 1];
+        int firstOffset = getOffset(least);
+        int lastOffset = getOffset(greatest);
+        long span = greatest - least;
+        if (lastOffset == size || span < 0 || lastOffset - firstOffset != span || getOffset(values[firstRow]) == size) {
+            return OptionalLong.empty();
+        }
+        long signs = 0;
+        for (int row = firstRow; row < endRow; row++) {
+            long distance = values[row] - least;
+            signs |= distance | (span - distance);
+        }
+        return signs < 0 ? OptionalLong.empty() : OptionalLong.of(least - firstOffset);
+    }
+
+    /** Writes getOffset of the rows from firstRow to endRow - 1 to offsets from index 0. A NULL gets getSize(). */
+    public void computeOffsets(LongVector key, int firstRow, int endRow, int[] offsets) {
+        long[] values = key.values();
+        for (int blockStart = firstRow; blockStart < endRow; blockStart += BLOCK_ROW_COUNT) {
+            int blockEnd = Math.min(endRow, blockStart + BLOCK_ROW_COUNT);
+            OptionalLong base = findOffsetBase(key, blockStart, blockEnd);
+            if (base.isPresent()) {
+                subtractBase(
+                        values, blockStart, blockEnd - blockStart, base.getAsLong(), offsets, blockStart - firstRow);
+            } else {
+                for (int row = blockStart; row < blockEnd; row++) {
+                    offsets[row - firstRow] = getOffset(values[row]);
+                }
+            }
+        }
+        boolean[] nulls = key.nulls();
+        for (int row = firstRow; nulls != null && row < endRow; row++) {
+            offsets[row - firstRow] = nulls[row] ? size : offsets[row - firstRow];
+        }
+    }
+
+    /** Writes the rows below rowCount whose offsets have a set bit to selectedRows, which may be offsets, and returns their count. */
+    public int selectRows(int[] offsets, int rowCount, int[] selectedRows) {
         long[] bits = words;
-        long base = range.minimum() - firstOffset;
         int selectedCount = 0;
-        for (int row = 0; row < rowCount; row++) {
-            int offset = (int) (values[row] - base);
-            selectedRows[selectedCount] = row;
-            selectedCount += (int) (bits[offset >>> 6] >>> offset) & 1;
+        for (int row = 0; row < rowCount; ) {
+            int blockEnd = Math.min(rowCount, row + BLOCK_ROW_COUNT);
+            if (areConsecutive(offsets, row, blockEnd)) {
+                selectedCount = selectConsecutiveRows(offsets[row], row, blockEnd, selectedRows, selectedCount);
+                row = blockEnd;
+            }
+            for (; row < blockEnd; row++) {
+                int offset = offsets[row];
+                selectedRows[selectedCount] = row;
+                selectedCount += (int) (bits[offset >>> 6] >>> offset) & 1;
+            }
         }
         return selectedCount;
     }
@@ -124,13 +168,25 @@ public final class KeyBitmap {
 
     /** Adds the non-NULL values of rows firstRow to endRow - 1. */
     public void addValues(LongVector key, int firstRow, int endRow, boolean isConcurrent) {
-        long[] values = key.values();
-        boolean[] nulls = key.nulls();
+        forEachBlock(key, firstRow, endRow, (offsets, _, rowCount) -> addOffsets(offsets, rowCount, isConcurrent));
+    }
+
+    /** Passes the results of computeOffsets to consumer, in blocks that fit the processor's cache. */
+    public void forEachBlock(LongVector key, int firstRow, int endRow, OffsetConsumer consumer) {
+        int[] offsets = new int[Math.min(BLOCK_ROW_COUNT, endRow - firstRow)];
+        for (int row = firstRow; row < endRow; row += offsets.length) {
+            int rowCount = Math.min(offsets.length, endRow - row);
+            computeOffsets(key, row, row + rowCount, offsets);
+            consumer.acceptOffsets(offsets, row, rowCount);
+        }
+    }
+
+    private void addOffsets(int[] offsets, int rowCount, boolean isConcurrent) {
         int wordIndex = 0;
         long pendingBits = 0;
-        for (int row = firstRow; row < endRow; row++) {
-            if (nulls == null || !nulls[row]) {
-                int offset = getOffset(values[row]);
+        for (int index = 0; index < rowCount; index++) {
+            int offset = offsets[index];
+            if (offset != size) {
                 if (offset >>> 6 != wordIndex) {
                     setBits(wordIndex, pendingBits, isConcurrent);
                     wordIndex = offset >>> 6;
@@ -140,6 +196,39 @@ public final class KeyBitmap {
             }
         }
         setBits(wordIndex, pendingBits, isConcurrent);
+    }
+
+    private static void subtractBase(
+            long[] values, int firstRow, int rowCount, long base, int[] offsets, int firstIndex) {
+        for (int index = 0; index < rowCount; index++) {
+            offsets[firstIndex + index] = (int) (values[firstRow + index] - base);
+        }
+    }
+
+    /** Serial keys are consecutive, so 64 of them are tested by one word. */
+    private static boolean areConsecutive(int[] offsets, int firstRow, int endRow) {
+        int shift = offsets[firstRow] - firstRow;
+        if (offsets[endRow - 1] != shift + endRow - 1) {
+            return false;
+        }
+        int differences = 0;
+        for (int row = firstRow + 1; row < endRow; row++) {
+            differences |= offsets[row] - offsets[row - 1] - 1;
+        }
+        return differences == 0;
+    }
+
+    private int selectConsecutiveRows(int firstOffset, int firstRow, int endRow, int[] selectedRows, int earlierCount) {
+        int selectedCount = earlierCount;
+        for (int row = firstRow; row < endRow; ) {
+            int offset = firstOffset + row - firstRow;
+            int bitCount = Math.min(endRow - row, Long.SIZE - (offset & 63));
+            for (long word = (words[offset >>> 6] >>> offset) & (-1L >>> -bitCount); word != 0; word &= word - 1) {
+                selectedRows[selectedCount++] = row + Long.numberOfTrailingZeros(word);
+            }
+            row += bitCount;
+        }
+        return selectedCount;
     }
 
     private static int[] assignOffsets(boolean[] hasValues, int pageShift, int size) {

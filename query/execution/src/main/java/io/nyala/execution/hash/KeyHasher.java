@@ -32,7 +32,7 @@ public final class KeyHasher {
     private static final long RUN_MASK = (1 << RUN_BITS) - 1;
 
     private static final long NULL_WORD = 0x082EFA98EC4E6C89L;
-    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+    static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final long SECOND_MULTIPLIER = 0xD6E8FEB86659FD93L;
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

@@ -46,27 +46,22 @@ final class DenseJoinIndex extends JoinIndex {
         return scope.processRows((firstRow, endRow) -> bitmap.addValues(key, firstRow, endRow, isConcurrent))
                 .thenCompose(_ -> {
                     boolean isUnique = allocateHeads(scope) == scope.rowCount();
-                    return scope.processRows(
-                            (firstRow, endRow) -> assignHeads(key, firstRow, endRow, isUnique, isConcurrent));
+                    return scope.processRows((firstRow, endRow) -> bitmap.forEachBlock(
+                            key,
+                            firstRow,
+                            endRow,
+                            (offsets, blockStart, rowCount) ->
+                                    assignHeads(offsets, blockStart, blockStart + rowCount, isUnique, isConcurrent)));
                 });
     }
 
     @Override
     int findMatches(Vector[] keys, int rowCount, int[] probeRows, int[] buildRows) {
-        LongVector key = (LongVector) keys[0].toFlat();
-        long[] values = key.values();
-        boolean[] nulls = key.nulls();
-        long[] words = bitmap.getWords();
-        int matchCount = 0;
-        for (int row = 0; row < rowCount; row++) {
-            int offset = bitmap.getOffset(values[row]);
-            probeRows[matchCount] = row;
-            buildRows[matchCount] = offset;
-            matchCount += nulls != null && nulls[row] ? 0 : (int) (words[offset >>> 6] >>> offset) & 1;
-        }
+        bitmap.computeOffsets((LongVector) keys[0].toFlat(), 0, rowCount, buildRows);
+        int matchCount = bitmap.selectRows(buildRows, rowCount, probeRows);
         int[] valueHeads = heads;
         for (int index = 0; index < matchCount; index++) {
-            buildRows[index] = valueHeads[getHeadIndex(buildRows[index])] - 1;
+            buildRows[index] = valueHeads[getHeadIndex(buildRows[probeRows[index]])] - 1;
         }
         return matchCount;
     }
@@ -87,14 +82,13 @@ final class DenseJoinIndex extends JoinIndex {
         return valueCount;
     }
 
-    private void assignHeads(LongVector key, int firstRow, int endRow, boolean isUnique, boolean isConcurrent) {
-        long[] values = key.values();
-        boolean[] nulls = key.nulls();
+    private void assignHeads(int[] offsets, int firstRow, int endRow, boolean isUnique, boolean isConcurrent) {
+
         for (int row = firstRow; row < endRow; row++) {
-            if (nulls != null && nulls[row]) {
+            if (offsets[row - firstRow] == bitmap.getSize()) {
                 continue;
             }
-            int headIndex = getHeadIndex(bitmap.getOffset(values[row]));
+            int headIndex = getHeadIndex(offsets[row - firstRow]);
             int headPlusOne = isUnique ? 0 : heads[headIndex];
             if (headPlusOne == 0 && (isUnique || !isConcurrent)) {
                 heads[headIndex] = row + 1;

@@ -2,6 +2,7 @@ package io.nyala.execution.join;
 
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
+import io.nyala.execution.pipeline.InputUse;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.plan.JoinKind;
 import io.nyala.vector.Batch;
@@ -62,6 +63,11 @@ final class ExistenceJoinOperator implements Operator {
         }
         isPaired = isMatched;
         finder.startPass(batch, pass, !finder.hasCondition());
+    }
+
+    @Override
+    public InputUse getInputUse() {
+        return InputUse.FORWARDED;
     }
 
     @Override

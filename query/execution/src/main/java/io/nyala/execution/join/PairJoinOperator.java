@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
+import io.nyala.execution.pipeline.InputUse;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.plan.JoinKind;
 import io.nyala.vector.Batch;
@@ -41,6 +42,11 @@ final class PairJoinOperator implements Operator {
         if (isMatched != null && earlierMatches != null) {
             earlierMatches.loadMatches(isMatched);
         }
+    }
+
+    @Override
+    public InputUse getInputUse() {
+        return InputUse.FORWARDED;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.nyala.execution.operator;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.execution.batch.Batches;
+import io.nyala.execution.pipeline.InputUse;
 import io.nyala.execution.pipeline.NodeStatistics;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.function.Projection;
@@ -38,6 +39,11 @@ public final class ProjectOperator implements Operator {
     public void pushBatch(Batch batch) {
         input = batch;
         nextRow = 0;
+    }
+
+    @Override
+    public InputUse getInputUse() {
+        return InputUse.FORWARDED;
     }
 
     @Override

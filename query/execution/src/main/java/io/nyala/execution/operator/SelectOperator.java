@@ -1,6 +1,7 @@
 package io.nyala.execution.operator;
 
 import io.nyala.execution.batch.Batches;
+import io.nyala.execution.pipeline.InputUse;
 import io.nyala.execution.pipeline.MappingOperator;
 import io.nyala.vector.Batch;
 
@@ -15,5 +16,10 @@ public final class SelectOperator extends MappingOperator {
     @Override
     protected Batch mapBatch(Batch batch) {
         return new Batch(Batches.selectColumns(batch, columnIndexes), batch.rowCount());
+    }
+
+    @Override
+    public InputUse getInputUse() {
+        return InputUse.FORWARDED;
     }
 }

@@ -8,6 +8,11 @@ public interface Operator extends AutoCloseable {
     /** Supplies a batch of at least one row. Called only after pollOutput has returned null. */
     void pushBatch(Batch batch);
 
+    /** Called after pushBatch, and applies to that batch. */
+    default InputUse getInputUse() {
+        return InputUse.RETAINED;
+    }
+
     /**
      * Does a bounded amount of work. Returns a batch, which is empty if that work gave no rows, or null when the input
      * so far is consumed.

@@ -31,6 +31,10 @@ final class PipelineTask extends Task {
     /** The first stage that may still have output. Its input has ended. */
     private int firstLiveStage;
 
+    /** The last stage whose current output may contain arrays of the source's latest batch. */
+    private int lastSharingStage;
+
+    private boolean isSourceBatchRetained;
     private long stepStartNanos;
     private boolean hasReadRow;
     private boolean shouldYield;
@@ -104,7 +108,7 @@ final class PipelineTask extends Task {
         if (source == null) {
             source = pipeline.source.createSource();
         }
-        Batch batch = splitters[0] == null ? splitBatch(source.pollBatch()) : takeSlice();
+        Batch batch = splitters[0] == null ? splitBatch(readSourceBatch(source)) : takeSlice();
         chargeStep(pipeline.sourceStatistics);
         if (batch != null) {
             if (!hasReadRow && batch.rowCount() > 0) {
@@ -123,6 +127,23 @@ final class PipelineTask extends Task {
             return future;
         }
         return future.isDone() ? Pipeline.READY : pipeline.awaitInputOrStop(future);
+    }
+
+    /** All stages have consumed the previous batch by now. */
+    private @Nullable Batch readSourceBatch(Source reader) {
+        if (!isSourceBatchRetained) {
+            reader.recycleBatch();
+        }
+        Batch batch = reader.pollBatch();
+        isSourceBatchRetained &= batch == null;
+        return batch;
+    }
+
+    private void recordInputUse(int stage, InputUse use) {
+        if (stage - 1 <= lastSharingStage) {
+            isSourceBatchRetained |= use == InputUse.RETAINED;
+            lastSharingStage = use == InputUse.COPIED ? stage - 1 : stage;
+        }
     }
 
     private CompletableFuture<?> pollOperator() {
@@ -175,6 +196,7 @@ final class PipelineTask extends Task {
             }
             currentStage++;
             operator.pushBatch(batch);
+            recordInputUse(currentStage, operator.getInputUse());
             chargeStep(pipeline.stages.get(currentStage - 1).statistics());
             return Pipeline.READY;
         }
@@ -182,6 +204,7 @@ final class PipelineTask extends Task {
             sink = sinkFactory.createSink();
         }
         sink.pushBatch(batch);
+        recordInputUse(currentStage + 1, sink.getInputUse());
         chargeStep(sinkStatistics);
         return sink.getWritableFuture();
     }

@@ -48,6 +48,11 @@ public interface Sink extends AutoCloseable {
     /** Always accepts batch, which has at least one row. */
     void pushBatch(Batch batch);
 
+    /** Called after pushBatch, and applies to that batch. */
+    default InputUse getInputUse() {
+        return InputUse.RETAINED;
+    }
+
     /** Called after each pushBatch. The instance waits for the future, and fails the query if the future fails. */
     default CompletableFuture<?> getWritableFuture() {
         return Pipeline.READY;

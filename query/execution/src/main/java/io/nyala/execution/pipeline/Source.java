@@ -13,6 +13,9 @@ public interface Source extends AutoCloseable {
     @Nullable
     Batch pollBatch();
 
+    /** Declares that nothing reads the last batch any more, so that the next one may overwrite its arrays. */
+    default void recycleBatch() {}
+
     /** Called after pollBatch returned null. Whether this instance will get no more rows. */
     boolean isFinished();
 

@@ -6,6 +6,8 @@ import io.nyala.function.RowFilter;
 import io.nyala.function.bounds.BoundsEvaluator;
 import io.nyala.function.expression.Expression;
 import io.nyala.vector.Batch;
+import io.nyala.vector.FlatVector;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +17,18 @@ final class FilterStep {
     private static final int MIN_SAMPLE_ROW_COUNT = 16 * Batch.TARGET_ROW_COUNT;
 
     final ScanPredicate predicate;
-    final RowFilter filter;
+
     private final List<Expression.Column> columns;
     private final EvaluationContext context;
+    private @Nullable RowFilter rowFilter;
     private @Nullable Expression boundsCondition;
     private @Nullable BoundsEvaluator boundsEvaluator;
+
+    /** Separate from rowFilter, which caches its result for another instance of the same dictionary. */
+    private @Nullable RowFilter entryFilter;
+
+    private byte @Nullable [] lastEntryFlags;
+    private boolean hasPassingEntry;
     private long inputRowCount;
     private long outputRowCount;
 
@@ -27,7 +36,27 @@ final class FilterStep {
         this.predicate = predicate;
         this.columns = columns;
         this.context = context;
-        filter = predicate.compileFilter(columns, context);
+    }
+
+    /** See RowFilter.matchEntries. */
+    byte @Nullable [] matchEntries(FlatVector dictionary, int rowCount) {
+        entryFilter = entryFilter == null ? predicate.compileFilter(columns, context) : entryFilter;
+        byte[] entryFlags = entryFilter.matchEntries(dictionary, rowCount);
+        if (entryFlags != null && entryFlags != lastEntryFlags) {
+            lastEntryFlags = entryFlags;
+            hasPassingEntry = !Arrays.equals(entryFlags, new byte[entryFlags.length]);
+        }
+        return entryFlags;
+    }
+
+    /** Whether the last result of matchEntries contains a 1. */
+    boolean hasPassingEntry() {
+        return hasPassingEntry;
+    }
+
+    RowFilter getRowFilter() {
+        rowFilter = rowFilter == null ? predicate.compileFilter(columns, context) : rowFilter;
+        return rowFilter;
     }
 
     void recordRows(int inputCount, int outputCount) {

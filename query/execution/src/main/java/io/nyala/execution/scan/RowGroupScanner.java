@@ -13,9 +13,11 @@ import io.nyala.parquet.read.ColumnReader;
 import io.nyala.parquet.read.RowSelection;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.storage.read.LiveRows;
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DictionaryVector;
+import io.nyala.vector.RowBitmaps;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import java.util.ArrayList;
@@ -63,6 +65,8 @@ final class RowGroupScanner {
     private final ScanProgram program;
     private final ScanColumnSource[] columns;
     private final RowGroupPruner pruner;
+    private final EncodedFilter encodedFilter;
+    private final ArrayPool pool;
     private final boolean hasManyFiles;
     private final long maxPlannedBytes;
     private final List<FilterStep> steps = new ArrayList<>();
@@ -87,12 +91,17 @@ final class RowGroupScanner {
     private double probeCreditRows = 2 * WIDE_STEP_ROW_COUNT;
 
     /** @param maxPlannedBytes the pages of a larger part are planned in several rounds */
-    RowGroupScanner(ScanProgram program, EvaluationContext context, int fileCount, long maxPlannedBytes) {
+    RowGroupScanner(
+            ScanProgram program, EvaluationContext context, int fileCount, long maxPlannedBytes, ArrayPool pool) {
+        this.pool = pool;
         this.maxPlannedBytes = maxPlannedBytes;
         hasManyFiles = fileCount > 1;
         this.program = program;
-        columns = program.scanColumns.stream().map(ScanColumnSource::new).toArray(ScanColumnSource[]::new);
+        columns = program.scanColumns.stream()
+                .map(column -> new ScanColumnSource(column, pool))
+                .toArray(ScanColumnSource[]::new);
         pruner = new RowGroupPruner(program, columns, hasManyFiles);
+        encodedFilter = new EncodedFilter(columns);
         lastUses = new int[columns.length];
         for (ScanPredicate predicate : program.rowPredicates) {
             steps.add(new FilterStep(predicate, program.columns, context));
@@ -260,9 +269,10 @@ final class RowGroupScanner {
             openColumns(part);
             return;
         }
-        int rowCount = countStepRows(part, firstRow, maxStepRowCount);
+        int rowCount;
         int passedCount;
         try {
+            rowCount = countStepRows(part, firstRow, maxStepRowCount);
             passedCount = filterRows(new Vector[columns.length], firstRow, rowCount);
         } catch (NyalaException _) {
             // The scan may end before these rows. If it does not, decodeRows raises the error again.
@@ -323,21 +333,25 @@ final class RowGroupScanner {
         return Objects.requireNonNull(part.rows);
     }
 
-    private static int countStepRows(RowGroupPart part, int firstRow, int stepRowCount) {
-        return Math.min(stepRowCount - firstRow % stepRowCount, getRows(part).getRangeEnd(firstRow) - firstRow);
+    private int countStepRows(RowGroupPart part, int firstRow, int stepRowCount) {
+        int rowCount =
+                Math.min(stepRowCount - firstRow % stepRowCount, getRows(part).getRangeEnd(firstRow) - firstRow);
+        return encodedFilter.limitToPage(activeSteps, firstRow, rowCount);
     }
 
     /** Leaves the passing rows in selectedRows, and returns their count. */
     private int filterRows(Vector[] vectors, int firstRow, int rowCount) {
+        int encodedStepCount = encodedFilter.applySteps(activeSteps, firstRow, rowCount);
         // Deleted rows go before any predicate that could raise an error for one of them.
-        RoaringBitmap deferredRows = isSelective
+        RoaringBitmap deferredRows = encodedStepCount == 0
+                        && isSelective
                         && !activeSteps.isEmpty()
                         && activeSteps.getFirst().predicate.isReorderable()
                 ? deletedRows
                 : null;
         int selectedCount = deferredRows == null ? selectLiveRows(firstRow, rowCount) : rowCount;
         int[] rows = selectedCount == rowCount ? RowRanges.getSequence(rowCount) : survivingRows;
-        for (int stepIndex = 0; stepIndex < activeSteps.size() && selectedCount > 0; stepIndex++) {
+        for (int stepIndex = encodedStepCount; stepIndex < activeSteps.size() && selectedCount > 0; stepIndex++) {
             int passedCount = applyStep(activeSteps.get(stepIndex), vectors, firstRow, rows, selectedCount);
             if (stepIndex == 0 && deferredRows != null && passedCount > 0) {
                 passedCount = LiveRows.retainRows(deferredRows, getRowIndex(firstRow), passedIndexes, passedCount);
@@ -352,13 +366,20 @@ final class RowGroupScanner {
         return selectedCount;
     }
 
-    /** Returns the number of rows that are not deleted. If it is below rowCount, they are in survivingRows. */
+    /** Returns the number of rows that have passed encodedFilter and are not deleted. If it is below rowCount, they are in survivingRows. */
     private int selectLiveRows(int firstRow, int rowCount) {
-        if (deletedRows == null) {
-            return rowCount;
+        int selectedCount = encodedFilter.getSelectedCount();
+        if (selectedCount == 0 || (selectedCount == rowCount && deletedRows == null)) {
+            return selectedCount;
         }
-        reserveSelections(rowCount);
-        return LiveRows.selectRows(deletedRows, getRowIndex(firstRow), rowCount, survivingRows);
+        reserveSelections(selectedCount);
+        if (selectedCount == rowCount && deletedRows != null) {
+            return LiveRows.selectRows(deletedRows, getRowIndex(firstRow), rowCount, survivingRows);
+        }
+        encodedFilter.selectRows(rowCount, survivingRows);
+        return deletedRows == null
+                ? selectedCount
+                : LiveRows.retainRows(deletedRows, getRowIndex(firstRow), survivingRows, selectedCount);
     }
 
     /** Returns the index in the file of a row of the open row group. */
@@ -367,9 +388,10 @@ final class RowGroupScanner {
     }
 
     private void reserveSelections(int rowCount) {
-        if (passedIndexes.length < rowCount) {
-            passedIndexes = new int[rowCount];
-            survivingRows = new int[rowCount];
+        if (passedIndexes.length < rowCount + RowBitmaps.SPARE_ROW_COUNT) {
+            passedIndexes =
+                    new int[Math.min(rowCount + rowCount / 4, WIDE_STEP_ROW_COUNT) + RowBitmaps.SPARE_ROW_COUNT];
+            survivingRows = new int[passedIndexes.length];
         }
     }
 
@@ -394,11 +416,12 @@ final class RowGroupScanner {
     private int applyStep(FilterStep step, Vector[] vectors, int firstRow, int[] rows, int selectedCount) {
         reserveSelections(selectedCount);
         loadColumns(step.predicate.columnIndexes(), vectors, firstRow, rows, selectedCount);
-        int passedCount = step.filter.filterRows(
-                new Batch(vectors.clone(), selectedCount),
-                RowRanges.getSequence(selectedCount),
-                selectedCount,
-                passedIndexes);
+        int passedCount = step.getRowFilter()
+                .filterRows(
+                        new Batch(vectors.clone(), selectedCount),
+                        RowRanges.getSequence(selectedCount),
+                        selectedCount,
+                        passedIndexes);
         step.recordRows(selectedCount, passedCount);
         return passedCount;
     }
@@ -416,7 +439,7 @@ final class RowGroupScanner {
         for (int index = 0; index < vectors.length; index++) {
             Vector vector = vectors[index];
             vectors[index] = vector != null && lastUses[index] > stepIndex
-                    ? vector.gatherRows(passedIndexes, passedCount)
+                    ? pool.gatherRows(vector, passedIndexes, passedCount)
                     : null;
         }
         int[] result = survivingRows;
@@ -432,11 +455,11 @@ final class RowGroupScanner {
         return result;
     }
 
-    private static Vector flattenLargeDictionary(Vector vector, long maxEntryCount) {
+    private Vector flattenLargeDictionary(Vector vector, long maxEntryCount) {
         return vector instanceof DictionaryVector encoded
                         && encoded.dictionary().size() > maxEntryCount
                         && !(encoded.dictionary() instanceof BytesVector)
-                ? encoded.toFlat()
+                ? pool.gatherRows(encoded.dictionary(), encoded.ids(), encoded.size())
                 : vector;
     }
 }

@@ -12,6 +12,7 @@ import io.nyala.parquet.read.ColumnReader;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.SystemColumns;
 import io.nyala.storage.importing.ValueValidator;
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class ScanColumnSource {
     private final ScanColumn column;
     private final DataType type;
+    private final ArrayPool pool;
 
     /** Kept from file to file with its buffers, for as long as the files store the column alike. */
     private @Nullable ColumnReader reader;
@@ -45,7 +47,8 @@ final class ScanColumnSource {
     /** The index in the file of the open row group's first row. */
     private long firstRowIndex;
 
-    ScanColumnSource(ScanColumn column) {
+    ScanColumnSource(ScanColumn column, ArrayPool pool) {
+        this.pool = pool;
         this.column = column;
         this.type = column.column().type();
     }
@@ -85,6 +88,7 @@ final class ScanColumnSource {
                 selected = selected.selectField(fieldName);
             }
             reader = new ColumnReader(selected, type, ReadOptions.requiresExactValues(options));
+            reader.setArrayPool(pool);
             readerColumn = stored;
             validatesText = ReadOptions.requiresExactValues(options)
                     && !selected.getType().equals(type)
@@ -120,6 +124,10 @@ final class ScanColumnSource {
     @Nullable
     ColumnReader findReader() {
         return constant == null ? reader : null;
+    }
+
+    boolean validatesText() {
+        return validatesText;
     }
 
     void openRowGroup(ParquetInput input, RowGroup rowGroup, boolean readsAllRows) {

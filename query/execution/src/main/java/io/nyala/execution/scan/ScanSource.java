@@ -13,6 +13,7 @@ import io.nyala.parquet.UncachedRangeException;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.storage.FileReadAccess;
 import io.nyala.storage.local.OpenFile;
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.Batch;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -32,6 +33,7 @@ final class ScanSource implements Source {
     private final FileReadAccess store;
     private final ScanProgram program;
     private final OperatorContext context;
+    private final ArrayPool pool = new ArrayPool();
     private @Nullable RowGroupScanner scanner;
     private @Nullable MemoryReservation reservation;
     private @Nullable ScanPiece piece;
@@ -49,6 +51,10 @@ final class ScanSource implements Source {
     private long allowanceBytes;
     private long diskWaitCount;
     private boolean wasDeferred;
+
+    /** Whether the last batch, whose arrays belong to pool, may still be read. */
+    private boolean isBatchInUse;
+
     private boolean isFinished;
 
     ScanSource(ScanQueue queue, FileReadAccess store, ScanProgram program, OperatorContext context) {
@@ -73,9 +79,20 @@ final class ScanSource implements Source {
                 reservePageMemory();
             }
         }
+        if (isBatchInUse) {
+            pool.detachArrays();
+        } else {
+            pool.recycleArrays();
+        }
         Batch batch = advancePiece(piece);
+        isBatchInUse = batch != null;
         requestPageMemory();
         return batch;
+    }
+
+    @Override
+    public void recycleBatch() {
+        isBatchInUse = false;
     }
 
     @Override
@@ -85,6 +102,10 @@ final class ScanSource implements Source {
 
     @Override
     public CompletableFuture<?> getReadyFuture() {
+        if (!readyFuture.isDone()) {
+            // Like a batch in flight, the arrays have no reservation, so an instance does not keep them while it waits.
+            pool.detachArrays();
+        }
         return readyFuture;
     }
 
@@ -284,7 +305,8 @@ final class ScanSource implements Source {
                         program,
                         context.getEvaluationContext(),
                         queue.getFileCount(),
-                        context.getReadBudget().getMaxPlannedBytes())
+                        context.getReadBudget().getMaxPlannedBytes(),
+                        pool)
                 : scanner;
         return scanner;
     }

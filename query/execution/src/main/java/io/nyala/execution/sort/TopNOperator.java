@@ -2,6 +2,7 @@ package io.nyala.execution.sort;
 
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowStore;
+import io.nyala.execution.pipeline.InputUse;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.function.expression.Expression.Column;
@@ -31,6 +32,7 @@ public final class TopNOperator implements Operator {
     private final TopNThreshold threshold;
     private final int leadingKeyIndex;
     private @Nullable RowBound lastRow;
+    private InputUse inputUse = InputUse.RETAINED;
     private int[] selectedRows = new int[0];
     private Iterator<Batch> output = Collections.emptyIterator();
 
@@ -52,6 +54,7 @@ public final class TopNOperator implements Operator {
         if (lastRow != null && remainingRows.rowCount() > 0) {
             remainingRows = lastRow.selectEarlierRows(remainingRows);
         }
+        inputUse = InputUse.ofKeptRows(batch, remainingRows);
         if (remainingRows.rowCount() > 0) {
             candidates.addBatch(remainingRows);
         }
@@ -63,6 +66,11 @@ public final class TopNOperator implements Operator {
             output = candidates.getBatches().iterator();
             candidates.close();
         }
+    }
+
+    @Override
+    public InputUse getInputUse() {
+        return inputUse;
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,13 +45,23 @@ class BitmapFilterTest {
                     .toArray();
             probes[0] = center;
             probes[PROBE_ROW_COUNT - 1] = random.nextBoolean() ? center : keys[random.nextInt(keys.length)];
-            int[] rows = RowRanges.getRange(0, PROBE_ROW_COUNT);
-            int selectedCount = new BitmapFilter(bitmap, range)
-                    .filterRows(new LongVector(probes, null, PROBE_ROW_COUNT), rows, PROBE_ROW_COUNT, rows);
-            assertThat(Arrays.copyOf(rows, selectedCount))
-                    .isEqualTo(IntStream.range(0, PROBE_ROW_COUNT)
-                            .filter(row -> keySet.contains(probes[row]))
-                            .toArray());
+            assertSelectsKeys(new BitmapFilter(bitmap, range), keySet, probes);
+            Arrays.sort(probes);
+            assertSelectsKeys(new BitmapFilter(bitmap, range), keySet, probes);
+            long[] serialProbes = LongStream.range(0, 1 + random.nextInt(3000))
+                    .map(offset -> center - 100 + offset)
+                    .toArray();
+            serialProbes[serialProbes.length / 2] += random.nextInt(2);
+            assertSelectsKeys(new BitmapFilter(bitmap, range), keySet, serialProbes);
         }
+    }
+
+    private static void assertSelectsKeys(BitmapFilter filter, LongSet keySet, long[] probes) {
+        int[] rows = RowRanges.getRange(0, probes.length);
+        int selectedCount = filter.filterRows(new LongVector(probes, null, probes.length), rows, probes.length, rows);
+        assertThat(Arrays.copyOf(rows, selectedCount))
+                .isEqualTo(IntStream.range(0, probes.length)
+                        .filter(row -> keySet.contains(probes[row]))
+                        .toArray());
     }
 }

@@ -21,6 +21,7 @@ import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.plan.PlanNode;
 import io.nyala.storage.local.OpenFile;
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
@@ -123,7 +124,8 @@ class RowGroupScannerTest {
                 new ScanProgram(new PlanNode.TableScan(0, 0, "t", scanColumns, filter, COLUMNS, false), List.of()),
                 TestEngine.CONTEXT,
                 1,
-                1 << 20);
+                1 << 20,
+                new ArrayPool());
         ParquetFooter footer = FooterParser.readFooter(new MemoryInput(content));
         scanner.openFile(
                 new SplitCursor(new ScanSplit(

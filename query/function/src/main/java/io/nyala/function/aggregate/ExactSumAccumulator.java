@@ -4,6 +4,7 @@ import static io.nyala.function.aggregate.EntryAccumulator.getEntry;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.AggregateFunction;
+import io.nyala.function.column.DictionaryCache;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.kernel.DecimalKernels;
 import io.nyala.function.number.DecimalDivision;
@@ -46,6 +47,16 @@ public final class ExactSumAccumulator extends StrictAccumulator implements Entr
     private @Nullable MultiwordSums wideSums;
     /** The values of one chunk of rows, encoded like words. */
     private long[] addends = new long[0];
+
+    /** A bound of the magnitude of every narrow sum. While it is small, loops need no overflow check. */
+    private double maxMagnitude;
+
+    private final DictionaryCache<EncodedEntries> entryCache =
+            new DictionaryCache<>(ExactSumAccumulator::encodeEntries);
+
+    /** The entries of a dictionary, encoded like words. They are valid only if magnitudeBits is at most NARROW_SUM_BITS. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record EncodedEntries(long[] addends, int magnitudeBits) {}
 
     private ExactSumAccumulator(DataType sumType, int scale, boolean isAverage) {
         this.scale = scale;
@@ -196,6 +207,9 @@ public final class ExactSumAccumulator extends StrictAccumulator implements Entr
         if (valueCounts != null) {
             valueCounts.scatterRows(groupIds, entries, ids, firstRow, endRow);
         }
+        if (tryScatterUnchecked(groupIds, entries, ids, firstRow, endRow)) {
+            return;
+        }
         addends = addends.length == 0 ? new long[CHUNK_ROW_COUNT] : addends;
         for (int row = firstRow; row < endRow; row += CHUNK_ROW_COUNT) {
             scatterChunk(groupIds, entries, ids, row, Math.min(CHUNK_ROW_COUNT, endRow - row));
@@ -235,6 +249,50 @@ public final class ExactSumAccumulator extends StrictAccumulator implements Entr
         }
     }
 
+    /** Returns false, having added nothing, if a sum might stop being narrow or the values need the general loops. */
+    private boolean tryScatterUnchecked(
+            int[] groupIds, FlatVector entries, int @Nullable [] ids, int firstRow, int endRow) {
+        long[] state = words;
+        if (ids == null) {
+            long[] values = requireNonNull(Vectors.findLongs(entries));
+            if (entries.nulls() != null
+                    || !extendMagnitude(Vectors.countMagnitudeBits(values, endRow), endRow - firstRow)) {
+                return false;
+            }
+            for (int row = firstRow; row < endRow; row++) {
+                int group = groupIds[row];
+                state[group] = (state[group] + (values[row] << 1)) | 1;
+            }
+            return true;
+        }
+        EncodedEntries encoded = entryCache.findResult(entries, (endRow - firstRow) / 2);
+        if (encoded == null || !extendMagnitude(encoded.magnitudeBits, endRow - firstRow)) {
+            return false;
+        }
+        long[] entryAddends = encoded.addends;
+        for (int row = firstRow; row < endRow; row++) {
+            int group = groupIds[row];
+            long addend = entryAddends[ids[row]];
+            state[group] = (state[group] & ~(addend & 1)) + addend;
+        }
+        return true;
+    }
+
+    private static EncodedEntries encodeEntries(FlatVector entries) {
+        long[] values = requireNonNull(Vectors.findLongs(entries));
+        long[] entryAddends = new long[entries.size()];
+        for (int entry = 0; entry < entryAddends.length; entry++) {
+            entryAddends[entry] = (values[entry] << 1 | 1) & getValueMask(entries.nulls(), entry);
+        }
+        return new EncodedEntries(entryAddends, Vectors.countMagnitudeBits(values, entries.size()));
+    }
+
+    /** Accounts for valueCount values in maxMagnitude, and returns whether all sums remain narrow, with a bit spare for rounding. */
+    private boolean extendMagnitude(int magnitudeBits, int valueCount) {
+        maxMagnitude += Math.scalb((double) valueCount, magnitudeBits);
+        return maxMagnitude < (double) (1L << (NARROW_SUM_BITS - 1));
+    }
+
     private void scatterChunk(int[] groupIds, FlatVector entries, int @Nullable [] ids, int firstRow, int rowCount) {
         long[] values = requireNonNull(Vectors.findLongs(entries));
         if (!tryEncodeAddends(values, entries.nulls(), ids, firstRow, rowCount)) {
@@ -262,7 +320,9 @@ public final class ExactSumAccumulator extends StrictAccumulator implements Entr
                 chunk[index] = values[ids[firstRow + index]];
             }
         }
-        if (Vectors.countMagnitudeBits(chunk, rowCount) > NARROW_SUM_BITS - CHUNK_BITS) {
+        int magnitudeBits = Vectors.countMagnitudeBits(chunk, rowCount);
+        extendMagnitude(magnitudeBits, rowCount);
+        if (magnitudeBits > NARROW_SUM_BITS - CHUNK_BITS) {
             return false;
         }
         for (int index = 0; index < rowCount; index++) {
@@ -302,6 +362,7 @@ public final class ExactSumAccumulator extends StrictAccumulator implements Entr
         // A sum that has wrapped around is not narrow either.
         if (high == low >> 63 && (narrowSum ^ (narrowSum >> 63)) >>> NARROW_SUM_BITS == 0) {
             words[group] = narrowSum << 1 | 1;
+            maxMagnitude += Math.abs((double) low);
         } else {
             addWideWord(group, 0, low);
             addWideWord(group, 1, high - (low >> 63));

@@ -27,6 +27,9 @@ public final class LongFoldAccumulator extends StrictAccumulator implements Entr
         XOR
     }
 
+    /** From this many rows per group on, a row rarely changes an extreme, so a branch is predictable. */
+    private static final long MIN_PREDICTABLE_ROWS_PER_GROUP = 64;
+
     private final Operation operation;
     private final boolean isDouble;
     private final long complementMask;
@@ -39,6 +42,8 @@ public final class LongFoldAccumulator extends StrictAccumulator implements Entr
 
     /** Whether the key of some value of min or max has been identity. Until then hasValue needs no update. */
     private boolean hasIdentityKey;
+
+    private long scatteredRowCount;
 
     public LongFoldAccumulator(DataType type, Operation operation) {
         this.operation = operation;
@@ -123,6 +128,16 @@ public final class LongFoldAccumulator extends StrictAccumulator implements Entr
         long[] keys = Vectors.getLongs(entries);
         long mask = complementMask;
         long[] state = results;
+        scatteredRowCount += endRow - firstRow;
+        if (scatteredRowCount >= MIN_PREDICTABLE_ROWS_PER_GROUP * state.length) {
+            for (int row = firstRow; row < endRow; row++) {
+                long key = keys[getEntry(ids, row)] ^ mask;
+                if (key < state[groupIds[row]]) {
+                    state[groupIds[row]] = key;
+                }
+            }
+            return;
+        }
         for (int row = firstRow; row < endRow; row++) {
             int group = groupIds[row];
             state[group] = Math.min(state[group], keys[getEntry(ids, row)] ^ mask);

@@ -25,6 +25,11 @@ public final class EntrySelection {
         }
     }
 
+    /** Returns 1 for each entry that passes, and 0 for the others. The caller must not modify the array. */
+    public byte[] getEntryFlags() {
+        return increments;
+    }
+
     /** Writes those of the ascending rows[0..rowCount) that pass to selectedRows, which may be rows, and returns their count. */
     public int selectRows(int[] ids, int[] rows, int rowCount, int[] selectedRows) {
         if (passingCount == 0 || rowCount == 0) {

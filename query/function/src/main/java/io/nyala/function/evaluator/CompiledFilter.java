@@ -3,10 +3,14 @@ package io.nyala.function.evaluator;
 import io.nyala.function.EvaluationBudget;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.RowFilter;
+import io.nyala.function.column.EntrySelection;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.vector.Batch;
+import io.nyala.vector.FlatVector;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The entry point of a compiled condition. */
 public final class CompiledFilter implements RowFilter {
@@ -23,5 +27,14 @@ public final class CompiledFilter implements RowFilter {
         return rowCount == 0
                 ? 0
                 : budget.runEvaluation(() -> node.selectRows(new Frame(input, rows, rowCount), selectedRows));
+    }
+
+    @Override
+    public byte @Nullable [] matchEntries(FlatVector dictionary, int rowCount) {
+        return node instanceof SingleColumnFilter filter
+                ? budget.runEvaluation(() -> Optional.ofNullable(filter.selectEntries(dictionary, rowCount)))
+                        .map(EntrySelection::getEntryFlags)
+                        .orElse(null)
+                : null;
     }
 }

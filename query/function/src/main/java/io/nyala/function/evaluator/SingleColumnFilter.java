@@ -8,6 +8,7 @@ import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Vector;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates a condition on one column once per dictionary entry, or once for a constant column. */
 final class SingleColumnFilter implements FilterNode {
@@ -32,12 +33,17 @@ final class SingleColumnFilter implements FilterNode {
             return selectedCount;
         }
         if (column instanceof DictionaryVector encoded) {
-            EntrySelection selection = cache.findResult(encoded.dictionary(), frame.getRowCount());
+            EntrySelection selection = selectEntries(encoded.dictionary(), frame.getRowCount());
             if (selection != null) {
                 return selection.selectRows(encoded.ids(), frame.getRows(), frame.getRowCount(), selectedRows);
             }
         }
         return node.selectRows(frame, selectedRows);
+    }
+
+    @Nullable
+    EntrySelection selectEntries(FlatVector dictionary, int rowCount) {
+        return cache.findResult(dictionary, rowCount);
     }
 
     private EntrySelection testEntries(FlatVector entries) {

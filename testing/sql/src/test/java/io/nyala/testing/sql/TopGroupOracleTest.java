@@ -149,7 +149,7 @@ class TopGroupOracleTest {
                 .formatted(keys, source, keys, order, keyOrder, limit);
     }
 
-    private static void compareAnswers(Connection nyala, Connection duckDb, String sql) throws SQLException {
+    static void compareAnswers(Connection nyala, Connection duckDb, String sql) throws SQLException {
         assertThat(QueryAnswer.fetchAnswer(nyala, sql).rows())
                 .as(sql)
                 .isEqualTo(QueryAnswer.fetchAnswer(duckDb, sql).rows());
