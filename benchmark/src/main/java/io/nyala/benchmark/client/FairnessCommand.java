@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -60,6 +61,7 @@ public final class FairnessCommand implements Callable<Integer> {
         SINGLE_INSERTS,
         INSERTS,
         VALUES_INSERTS,
+        BATCH_INSERTS,
         LARGE_INSERTS,
         COPY,
         WEIGHTED_SMALL_SCANS,
@@ -164,8 +166,9 @@ public final class FairnessCommand implements Callable<Integer> {
                     // Each role has sessions on all workers.
                     URI url = URI.create(urls.get(index / load.roleNames.size() % urls.size()));
                     String roleName = load.roleNames.get(index % load.roleNames.size());
-                    connections.add(BenchmarkCluster.openConnection("postgresql://%s:%s@%s:%d%s?preferQueryMode=simple"
-                            .formatted(roleName, password, url.getHost(), url.getPort(), url.getPath())));
+                    connections.add(BenchmarkCluster.openConnection(
+                            "postgresql://%s:%s@%s:%d%s?preferQueryMode=extendedForPrepared"
+                                    .formatted(roleName, password, url.getHost(), url.getPort(), url.getPath())));
                     loadsByConnection.add(load);
                 }
             }
@@ -214,6 +217,18 @@ public final class FairnessCommand implements Callable<Integer> {
                         GREEDY_ROLES, 200, insertSql + "SELECT i, md5(i::text) FROM generate_series(1, 10000) AS i");
             case VALUES_INSERTS ->
                 createLoads(GREEDY_ROLES, 200, insertSql + "VALUES " + formatRows(10_000, "(%d, '%x')", ", "));
+            case BATCH_INSERTS ->
+                createLoads(GREEDY_ROLES, 200, connection -> {
+                    try (PreparedStatement insert = connection.prepareStatement(insertSql + "VALUES (?, 'note')")) {
+                        for (int id = 0; id < 1000; id++) {
+                            insert.setLong(1, id);
+                            insert.addBatch();
+                        }
+                        connection.setAutoCommit(false);
+                        insert.executeBatch();
+                        connection.commit();
+                    }
+                });
             case LARGE_INSERTS ->
                 createLoads(GREEDY_ROLES, 16, insertSql + "SELECT id, region FROM fairness WHERE day < 25");
             case COPY -> {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -26,7 +27,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleUnaryOperator;
-import java.util.stream.Stream;
 
 /**
  * Sends open-loop traffic. Arrivals follow a Poisson process, with dashboards in bursts, and wait for an idle session.
@@ -59,6 +59,7 @@ public final class WorkloadDriver {
     private final SessionPool sessions;
     private final SessionPool trackingSessions;
     private final SessionPool greedySessions;
+    private final String greedyPassword = UUID.randomUUID().toString();
     private final int upsertPeriod;
     private final List<String> workerUrls;
     private final long runId = System.currentTimeMillis();
@@ -77,11 +78,13 @@ public final class WorkloadDriver {
         this.options = options;
         this.sessions = new SessionPool(target, options.sessionCount, options.settings);
         this.trackingSessions = new SessionPool(target, (int) Math.ceil(options.trackingRate), options.settings);
+        // Shares follow the role that has logged in, whatever SET ROLE says.
         this.greedySessions = new SessionPool(
-                target,
+                sessionIndex -> openConnection(writeUrls
+                        .get(sessionIndex % writeUrls.size())
+                        .replaceFirst("//[^@]*@", "//" + GREEDY_ROLE + ":" + greedyPassword + "@")),
                 (int) Math.ceil(options.sessionCount * options.greedyRate / options.rate),
-                Stream.concat(options.settings.stream(), Stream.of("ROLE " + GREEDY_ROLE))
-                        .toList());
+                options.settings);
         this.upsertPeriod = ShipmentUpserts.computePeriod(data, options.upsertRate * data.sliceShare);
         this.workerUrls = writeUrls;
         this.writes = new WriteTraffic(data, writeUrls);
@@ -202,6 +205,7 @@ public final class WorkloadDriver {
                 statement.execute(
                         "CREATE ROLE %s; GRANT SELECT ON ALL TABLES IN SCHEMA public TO %1$s".formatted(GREEDY_ROLE));
             }
+            statement.execute("ALTER ROLE %s LOGIN PASSWORD '%s'".formatted(GREEDY_ROLE, greedyPassword));
         }
     }
 
