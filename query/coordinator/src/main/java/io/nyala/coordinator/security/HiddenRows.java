@@ -51,6 +51,9 @@ public final class HiddenRows {
     private static boolean permitsOnlyWrites(
             MetadataSnapshot snapshot, TableMetadata table, Grant grant, List<Integer> columnIds) {
         return (grant.privilege() == Privilege.INSERT || grant.privilege() == Privilege.UPDATE)
+                && snapshot.getGrants(table.getId()).stream()
+                        .noneMatch(other ->
+                                other.granteeId() == grant.granteeId() && other.privilege() == Privilege.SELECT)
                 && (isSuperuser(snapshot, grant.granteeId())
                         || !ColumnGrant.canReadAllValues(snapshot, grant.granteeId(), table, columnIds));
     }
