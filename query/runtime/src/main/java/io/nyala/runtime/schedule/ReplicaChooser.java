@@ -72,6 +72,10 @@ final class ReplicaChooser {
     private final List<Participant> participants = new ArrayList<>();
     private final double occupyingWorkNanos;
     private final boolean isLargeCluster;
+
+    /** Whether most workers of a small cluster are congested. Shares that follow their queues would oscillate. See journal/resource-groups.md. */
+    private final boolean isSaturated;
+
     private final double jitter;
     private final double noiseDeviation;
     private final double openingNanos;
@@ -91,6 +95,12 @@ final class ReplicaChooser {
         this.input = input;
         int workerCount = input.view().getWorkers().size();
         isLargeCluster = workerCount >= LARGE_CLUSTER_WORKER_COUNT;
+        isSaturated = !isLargeCluster
+                && 2
+                                * input.view().getAvailableWorkers().stream()
+                                        .filter(worker -> worker.load() >= LoadLevels.CONGESTED)
+                                        .count()
+                        > workerCount;
         occupyingWorkNanos = isLargeCluster ? Double.POSITIVE_INFINITY : workerCount * MIN_OCCUPYING_NANOS;
         noiseDeviation = isLargeCluster && fileCount < MAX_NOISY_FILES_PER_WORKER * workerCount
                 ? Math.min(
@@ -260,9 +270,10 @@ final class ReplicaChooser {
         if (assignedWorkNanos < occupyingWorkNanos) {
             return (busyNanos + candidate.openingNanos) * candidate.slowdown;
         }
+        double loadPenalty = Math.clamp(candidate.worker.load() / LoadLevels.SATURATED, 1, MAX_LOAD_PENALTY);
         return (TOTAL_WORK_PER_SCAN_WORK * busyNanos + candidate.openingNanos)
                 * (candidate.slowdown / candidate.loadSlowdown)
-                * Math.clamp(candidate.worker.load() / LoadLevels.SATURATED, 1, MAX_LOAD_PENALTY);
+                * (isSaturated ? Math.sqrt(Math.sqrt(loadPenalty)) : loadPenalty);
     }
 
     /**
