@@ -296,6 +296,7 @@ public final class PlanRunner implements SourceQuery.Runner {
         new ScanLimit(session.getResourceGroup())
                 .checkBarrierEstimate(fragments, query::getInfo, files -> estimateFileBytes(files, plan.scope()));
         session.getFence().discardPoll();
+        session.getThrottle().releaseSlot();
         QueryRequest request = new QueryRequest(
                 fragments,
                 plan.scope().getSnapshot(),

@@ -250,6 +250,7 @@ public final class ProtocolSession implements ClientSession {
 
     private void finishRequest() {
         activity.setStatus(getTransactionStatus());
+        session.getThrottle().releaseSlot();
         session.getMemory().releaseStatement();
         session.updateRetainedBytes();
         portals.setScriptPortals(List.of());

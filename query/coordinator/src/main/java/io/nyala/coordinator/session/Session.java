@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class Session {
     private final Cancellation cancellation = new Cancellation();
     private final StatementRegistry statements = new StatementRegistry();
     private final PortalRegistry portals = new PortalRegistry();
+    private final RequestThrottle throttle = new RequestThrottle(this);
     private ResourceGroup resourceGroup = ResourceGroup.NONE;
     private @Nullable Transaction transaction;
     private @Nullable StatementContext uncommittedStatement;
@@ -170,6 +172,7 @@ public final class Session {
     public void commitTransaction(StatementContext statement) {
         Transaction current = getTransaction();
         StatementContext context = statement.createCommitContext();
+        throttle.releaseSlot();
         try {
             if (current.hasChanges()) {
                 cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT), resourceGroup);
@@ -366,11 +369,19 @@ public final class Session {
     /** The memory of the syntax tree stays reserved until the request ends or the next text is parsed. */
     List<ParsedStatement> parseStatements(String sql) {
         isCommitUnreported = false;
-        memory.reserveStatement(sql, grant -> {
-            cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT), resourceGroup);
-            cancellation.awaitResult(grant);
-        });
+        throttle.admitText(sql);
+        memory.reserveStatement(sql, this::awaitGrant);
         return SqlParser.parseStatements(sql);
+    }
+
+    /** Waits for grant, also before a statement has begun, until a cancellation or the statement timeout. */
+    void awaitGrant(CompletableFuture<Void> grant) {
+        cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT), resourceGroup);
+        cancellation.awaitResult(grant);
+    }
+
+    RequestThrottle getThrottle() {
+        return throttle;
     }
 
     void updateRetainedBytes() {

@@ -144,6 +144,7 @@ public final class StatementContext {
     /** Waits for future, and cancels it if the statement is cancelled. */
     public <T> T awaitResult(CompletableFuture<T> future) {
         session.getFence().discardPoll();
+        session.getThrottle().releaseSlot();
         CompletableFuture<T> copy = future.copy();
         getTrackedQuery().getCancellationFuture().thenAccept(copy::completeExceptionally);
         try {

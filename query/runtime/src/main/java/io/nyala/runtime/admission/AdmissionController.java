@@ -32,21 +32,28 @@ public final class AdmissionController {
     private static final int QUERIES_PER_PROCESSOR = 16;
     private static final int SATURATED_QUERIES_PER_PROCESSOR = 4;
 
+    private enum Work {
+        READ,
+        WRITE,
+        /** Of a session's own thread. Only the WriteThrottle counts it. */
+        PARSING
+    }
+
     /** The admission of one query. Close it whether or not it has been granted. */
     public final class Slot implements AutoCloseable {
         private final ShareOwner owner;
         private final long roleLimit;
         private final boolean isShort;
-        private final boolean isShortWrite;
+        private final Work work;
         private final CompletableFuture<Void> grantFuture = new CompletableFuture<>();
         /** When it was granted, or else when its role was last at its limit. */
         private long startNanos = clock.getNanos();
 
-        private Slot(ShareOwner owner, long roleLimit, boolean isShort, boolean isWrite) {
+        private Slot(ShareOwner owner, long roleLimit, boolean isShort, Work work) {
             this.owner = owner;
             this.roleLimit = roleLimit;
             this.isShort = isShort;
-            isShortWrite = isShort && isWrite;
+            this.work = work;
         }
 
         /** Completes when the query may run, or fails with 53000. Its callbacks must not block. */
@@ -56,9 +63,9 @@ public final class AdmissionController {
 
         /** @param delayNanos the longest time for which the finished query has waited for a processor on one worker */
         public void recordDelay(long delayNanos) {
-            if (isShort && !isShortWrite && delayNanos > WriteThrottle.MAX_READ_DELAY_NANOS) {
+            if (isShort && work == Work.READ) {
                 synchronized (AdmissionController.this) {
-                    writeThrottle.recordDelayedRead(owner, clock.getNanos());
+                    writeThrottle.recordRead(owner, delayNanos, clock.getNanos());
                 }
             }
         }
@@ -105,7 +112,15 @@ public final class AdmissionController {
         if (isShort && waiters.size() >= MAX_QUEUED_QUERY_COUNT && isQueueFull(owner.roleId())) {
             throw createOverloadError("%d queries are already queued on this worker".formatted(waiters.size()));
         }
-        Slot slot = new Slot(owner, roleLimit, isShort, isWrite);
+        return addWaiter(new Slot(owner, roleLimit, isShort, isWrite ? Work.WRITE : Work.READ));
+    }
+
+    /** For the parsing and analysis of a long request. It is never refused. */
+    public synchronized Slot requestParsingSlot(ShareOwner owner) {
+        return addWaiter(new Slot(owner, Long.MAX_VALUE, false, Work.PARSING));
+    }
+
+    private Slot addWaiter(Slot slot) {
         waiters.add(slot);
         admitWaiters();
         return slot;
@@ -119,12 +134,14 @@ public final class AdmissionController {
         }
         for (Slot slot = findNextWaiter(nowNanos); slot != null; slot = findNextWaiter(nowNanos)) {
             waiters.remove(slot);
-            runningCounts.addAmount(slot.owner, 1);
+            if (slot.work != Work.PARSING) {
+                runningCounts.addAmount(slot.owner, 1);
+            }
             slot.startNanos = nowNanos;
             if (slot.isShort) {
                 laneSlots.add(slot);
             }
-            if (slot.isShortWrite) {
+            if (slot.work != Work.READ) {
                 writeThrottle.addWrite(slot, slot.owner, nowNanos);
             }
             slot.grantFuture.complete(null);
@@ -139,8 +156,12 @@ public final class AdmissionController {
     private synchronized void releaseSlot(Slot slot) {
         if (!waiters.remove(slot) && !slot.grantFuture.isCompletedExceptionally()) {
             laneSlots.remove(slot);
-            writeThrottle.removeWrite(slot);
-            runningCounts.addAmount(slot.owner, -1);
+            if (slot.work != Work.READ) {
+                writeThrottle.removeWrite(slot, slot.owner, clock.getNanos());
+            }
+            if (slot.work != Work.PARSING) {
+                runningCounts.addAmount(slot.owner, -1);
+            }
             admitWaiters();
         }
     }
@@ -160,7 +181,7 @@ public final class AdmissionController {
             if (!isEligible(slot)) {
                 slot.startNanos = nowNanos;
             } else if (hasCapacity || !slot.isShort || (admitsIdleRole && getRunningCount(slot) == 0)) {
-                next = next == null || runningCounts.compare(slot.owner, next.owner) < 0 ? slot : next;
+                next = next == null || precedesSlot(slot, next) ? slot : next;
             } else if (nowNanos - slot.startNanos > MAX_QUEUE_TIME.toNanos()) {
                 iterator.remove();
                 slot.grantFuture.completeExceptionally(
@@ -168,6 +189,12 @@ public final class AdmissionController {
             }
         }
         return next;
+    }
+
+    /** Parsed statements go first, since their syntax trees lengthen every collection. */
+    private boolean precedesSlot(Slot slot, Slot other) {
+        int order = Boolean.compare(slot.work == Work.PARSING, other.work == Work.PARSING);
+        return (order == 0 ? runningCounts.compare(slot.owner, other.owner) : order) < 0;
     }
 
     private boolean hasCapacity(int queryCount) {
@@ -190,7 +217,7 @@ public final class AdmissionController {
 
     private boolean isEligible(Slot slot) {
         return isWithinRoleLimit(slot)
-                && (!slot.isShortWrite || writeThrottle.admitsWrite(slot.owner, clock.getNanos()));
+                && (slot.work == Work.READ || writeThrottle.admitsWrite(slot.owner, clock.getNanos()));
     }
 
     private boolean isWithinRoleLimit(Slot slot) {

@@ -161,6 +161,10 @@ public final class QueryRunner {
         return permits.getGrantedCount();
     }
 
+    public AdmissionController getAdmission() {
+        return admissionServices.admission();
+    }
+
     public CorrectionCache getCorrectionCache() {
         return correctionCache;
     }

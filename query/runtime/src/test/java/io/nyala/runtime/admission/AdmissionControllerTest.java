@@ -41,6 +41,42 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void aBurstOfWritesStartsSlowlyBesideAReaderAndGrowsUntilItIsDelayed() {
+        Slot read = requestSlots(1, 1, UNLIMITED, true).getFirst();
+        read.recordDelay(0);
+        List<Slot> writes = Stream.generate(() -> controller.requestSlot(ShareOwner.ofRole(2), UNLIMITED, false, true))
+                .limit(20)
+                .toList();
+        assertThat(writes).filteredOn(AdmissionControllerTest::isGranted).hasSize(1);
+
+        nowNanos.addAndGet(3 * WriteThrottle.INTERVAL_NANOS);
+        controller.admitWaiters();
+        assertThat(writes).filteredOn(AdmissionControllerTest::isGranted).hasSize(1 + 8);
+
+        read.recordDelay(WriteThrottle.MAX_READ_DELAY_NANOS + 1);
+        writes.subList(0, 9).forEach(Slot::close);
+        assertThat(writes).filteredOn(AdmissionControllerTest::isGranted).hasSize(9 + 1);
+    }
+
+    @Test
+    void parsingWaitsOnlyBesideAnotherRoleAndFollowsParsedWrites() {
+        ShareOwner writer = ShareOwner.ofRole(2);
+        requestSlots(1, 2, UNLIMITED, true).getFirst().recordDelay(Long.MAX_VALUE);
+        List<Slot> firstSlots = List.of(controller.requestParsingSlot(writer), controller.requestParsingSlot(writer));
+        assertThat(firstSlots).allMatch(AdmissionControllerTest::isGranted);
+
+        requestSlots(1, 1, UNLIMITED, true).getFirst().recordDelay(0);
+        Slot parsing = controller.requestParsingSlot(writer);
+        Slot write = controller.requestSlot(writer, UNLIMITED, true, true);
+        firstSlots.forEach(Slot::close);
+        assertThat(List.of(parsing, write))
+                .filteredOn(AdmissionControllerTest::isGranted)
+                .containsExactly(write);
+        write.close();
+        assertThat(isGranted(parsing)).isTrue();
+    }
+
+    @Test
     void queuesInOrderWhileTheClusterIsSaturated() {
         List<Slot> slots = requestSlots(7, 1, UNLIMITED, true);
         assertThat(slots)
