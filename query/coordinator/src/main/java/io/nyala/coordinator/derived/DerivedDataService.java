@@ -39,12 +39,15 @@ public final class DerivedDataService {
     private static final int MAX_MISS_COUNT = 64;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
-    private final Environment environment;
+    private static final Duration MIN_SHARD_PASS_INTERVAL = Duration.ofMillis(100);
+
+    final Environment environment;
+    volatile boolean isClosed;
     private final RollupCatalog rollups = new RollupCatalog();
     private final Map<Integer, DerivedStatus> usesByObjectId = new ConcurrentHashMap<>();
     private final Map<Integer, Long> missCountsByObjectId = new ConcurrentHashMap<>();
     private final IndexServer indexes;
-    private volatile @Nullable DerivedDataBuilder builder;
+    private volatile List<BuildLoop> loops = List.of();
     private volatile @Nullable AdvisorService advisor;
 
     public record Environment(
@@ -56,11 +59,8 @@ public final class DerivedDataService {
 
     public DerivedDataService(Environment environment) {
         this.environment = environment;
-        indexes = new IndexServer(
-                new IndexCluster(environment.transport, environment.membership, environment.metadata), digest -> {
-                    DerivedDataBuilder current = builder;
-                    return current == null ? null : current.findSet(digest);
-                });
+        indexes =
+                new IndexServer(new IndexCluster(environment.transport, environment.membership, environment.metadata));
         environment.transport.registerHandler(STATUS_MESSAGE, message -> message.respond(getLocalStatuses()));
     }
 
@@ -70,15 +70,31 @@ public final class DerivedDataService {
      * @param automaticLimitBytes the disk space of automatic rollups; 0 disables them
      */
     public AutoCloseable startBuilding(DerivedStore store, long automaticLimitBytes) {
-        DerivedDataBuilder newBuilder =
-                new DerivedDataBuilder(environment, rollups, indexes, store, automaticLimitBytes);
+        // A shard waits for the lists of other workers, and neither may wait for rollups, so each has its own thread.
+        SharedStore sharedStore = new SharedStore(store, 3);
+        MetadataService metadata = environment.metadata;
+        BuildLoop rollupLoop = new BuildLoop(
+                metadata,
+                new DerivedDataBuilder(this, ObjectKind.ROLLUP, sharedStore, automaticLimitBytes),
+                Duration.ZERO);
+        BuildLoop listLoop =
+                new BuildLoop(metadata, new DerivedDataBuilder(this, ObjectKind.INDEX, sharedStore, 0), Duration.ZERO);
+        ShardBuilder shards = new ShardBuilder(indexes, sharedStore);
+        BuildLoop shardLoop = new BuildLoop(metadata, shards, MIN_SHARD_PASS_INTERVAL);
+        indexes.serveLists(store, listLoop::requestPass);
+        metadata.addSnapshotListener(snapshot -> {
+            if (shards.isBehind(snapshot)) {
+                shardLoop.requestPass();
+            }
+        });
         AdvisorService newAdvisor = new AdvisorService(environment, this::collectStatuses, automaticLimitBytes > 0);
         advisor = newAdvisor;
-        builder = newBuilder;
-        newBuilder.startThread();
+        loops = List.of(rollupLoop, listLoop, shardLoop);
+        loops.forEach(BuildLoop::startThread);
         return () -> {
             newAdvisor.close();
-            newBuilder.close();
+            isClosed = true;
+            loops.forEach(BuildLoop::close);
         };
     }
 
@@ -166,7 +182,7 @@ public final class DerivedDataService {
     }
 
     private DerivedStatusResponse getLocalStatuses() {
-        DerivedDataBuilder current = builder;
+
         Set<Integer> objectIds =
                 environment.metadata.getSnapshot().getObjects().getObjectsById().keySet();
         usesByObjectId.keySet().retainAll(objectIds);
@@ -175,7 +191,7 @@ public final class DerivedDataService {
                 .setMetadataVersion(Long.MAX_VALUE)
                 .putAllStatusesByObjectId(usesByObjectId)
                 .build();
-        return current == null ? uses : addResponses(current.pollStatuses(), uses);
+        return loops.stream().map(BuildLoop::pollStatuses).reduce(uses, DerivedDataService::addResponses);
     }
 
     private static DerivedStatusResponse addResponses(DerivedStatusResponse left, DerivedStatusResponse right) {

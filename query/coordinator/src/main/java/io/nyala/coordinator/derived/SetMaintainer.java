@@ -53,6 +53,8 @@ final class SetMaintainer {
     private long retryDelayNanos = MIN_RETRY_DELAY.toNanos();
     private long lastRetryNanos = System.nanoTime();
     private long listingNanos = System.nanoTime();
+    private final ChangingSources changingSources = new ChangingSources(System::nanoTime);
+    private boolean hasPostponedSources;
     private long lossCount;
     private String error = "";
     private DerivedStatus status = DerivedStatus.getDefaultInstance();
@@ -99,7 +101,7 @@ final class SetMaintainer {
     void updateEntries(MetadataSnapshot snapshot, TableMetadata table, BitSet localSetIds) {
         boolean hasChanged = set.getLossCount() != lossCount;
         if (System.nanoTime() - listingNanos >= LISTING_INTERVAL_NANOS_PER_FILE * status.getFileCount()) {
-            hasChanged |= sources.updateSources(snapshot, table, localSetIds);
+            hasChanged |= sources.updateSources(snapshot, table, localSetIds) || hasPostponedSources;
             listingNanos = System.nanoTime();
         }
         if (failedKeys.isEmpty()) {
@@ -135,6 +137,9 @@ final class SetMaintainer {
                 .sorted(Comparator.comparingLong(
                         source -> source.getValue().getFirst().file().fileId()))
                 .forEachOrdered(pendingSources::addFirst);
+        hasPostponedSources =
+                pendingSources.removeIf(source -> changingSources.recordSource(source.getKey(), source.getValue()));
+        error = hasPostponedSources ? "the rows of a file change continually" : error;
     }
 
     private void buildPendingEntries() throws IOException {

@@ -6,11 +6,14 @@ import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.runtime.proto.IndexShardId;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -20,6 +23,7 @@ public record IndexCluster(RpcTransport transport, MembershipService membership,
     static final int LOOKUP_MESSAGE = 172;
 
     private static final long MIN_ROWS_PER_SHARD = 1 << 20;
+    private static final long MIN_SPREAD_ROW_COUNT = 10_000;
 
     /** Returns the binary logarithm of the number of shards, which is at most that of the workers. */
     int getShardBitCount(TableMetadata table) {
@@ -68,6 +72,16 @@ public record IndexCluster(RpcTransport transport, MembershipService membership,
             addBestWorker(seed, worker -> worker.state() != WorkerState.DEAD, owners);
         }
         return owners;
+    }
+
+    /** Returns the holders of file, in the order in which owners ask them for its postings. Only the first keeps those. */
+    static List<String> listSuppliers(MetadataSnapshot snapshot, DataFile file) {
+        List<String> names =
+                new ArrayList<>(snapshot.getReplicaSet(file.replicaSetId()).workerNames());
+        // The small files of one write then take one request.
+        long seed = HashCommon.mix(file.rowCount() < MIN_SPREAD_ROW_COUNT ? file.replicaSetId() : file.getContentId());
+        names.sort(Comparator.comparingLong(name -> HashCommon.murmurHash3(seed + name.hashCode())));
+        return names;
     }
 
     boolean isLocal(WorkerInfo worker) {

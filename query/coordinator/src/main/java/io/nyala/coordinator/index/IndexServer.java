@@ -1,12 +1,17 @@
 package io.nyala.coordinator.index;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.nyala.common.Futures;
 import io.nyala.common.share.ShareOwner;
 import io.nyala.execution.index.IndexSource;
 import io.nyala.execution.index.Postings;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.blob.BlobId;
+import io.nyala.metadata.file.DataFile;
 import io.nyala.rpc.Payloads;
 import io.nyala.runtime.proto.IndexLookupRequest;
 import io.nyala.runtime.proto.IndexLookupResponse;
@@ -15,21 +20,32 @@ import io.nyala.runtime.proto.PostingsRequest;
 import io.nyala.runtime.proto.PostingsResponse;
 import io.nyala.storage.derived.DerivedEntry;
 import io.nyala.storage.derived.DerivedSet;
+import io.nyala.storage.derived.DerivedStore;
 import io.nyala.storage.read.ReadAccount;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers lookups in this worker's shards, and serves the postings of its files to the owners of shards. Thread-safe. */
 public final class IndexServer {
     /** With more blocks, a scan is about as fast. */
     private static final int MAX_BLOCK_COUNT = 100_000;
+
+    private static final int MAX_REQUESTED_LIST_COUNT = 20_000;
+    private static final Duration REQUESTED_LIST_RETENTION = Duration.ofMinutes(10);
+    private static final Duration LIST_BUILD_TIMEOUT = Duration.ofSeconds(1);
 
     private static final IndexLookupResponse.Manifest UNKNOWN_MANIFEST =
             IndexLookupResponse.Manifest.newBuilder().setIsUnknown(true).build();
@@ -38,13 +54,40 @@ public final class IndexServer {
     final IndexCatalog catalog = new IndexCatalog();
     final Map<IndexShardId, ShardContent> contentsByShard = new ConcurrentHashMap<>();
 
-    private final Function<ByteString, @Nullable DerivedSet> setFinder;
+    private final Cache<ListKey, Boolean> requestedLists = Caffeine.newBuilder()
+            .maximumSize(MAX_REQUESTED_LIST_COUNT)
+            .expireAfterWrite(REQUESTED_LIST_RETENTION)
+            .executor(Runnable::run)
+            .build();
+    private volatile @Nullable Lists lists;
 
-    public IndexServer(IndexCluster cluster, Function<ByteString, @Nullable DerivedSet> setFinder) {
+    private record ListKey(ByteString indexDigest, ByteString sourceKey) {}
+
+    private record Lists(DerivedStore store, Supplier<CompletableFuture<Boolean>> passStarter) {}
+
+    public IndexServer(IndexCluster cluster) {
         this.cluster = cluster;
-        this.setFinder = setFinder;
         registerHandler(IndexCluster.LOOKUP_MESSAGE, IndexLookupRequest.parser(), this::lookUpHashes);
         registerHandler(IndexCluster.POSTINGS_MESSAGE, PostingsRequest.parser(), this::readPostings);
+    }
+
+    /** @param passStarter starts building the missing lists. Its result tells whether some are still pending afterwards */
+    public void serveLists(DerivedStore store, Supplier<CompletableFuture<Boolean>> passStarter) {
+        lists = new Lists(store, passStarter);
+    }
+
+    public boolean isFirstSupplier(MetadataSnapshot snapshot, DataFile file) {
+        return IndexCluster.listSuppliers(snapshot, file)
+                        .indexOf(cluster.transport().getLocalIdentity().name())
+                == 0;
+    }
+
+    /** Returns the source keys of the lists that an owner has recently found missing on this worker. */
+    public Set<ByteString> listRequestedKeys(ByteString indexDigest) {
+        return requestedLists.asMap().keySet().stream()
+                .filter(key -> key.indexDigest.equals(indexDigest))
+                .map(ListKey::sourceKey)
+                .collect(Collectors.toSet());
     }
 
     public IndexCatalog getCatalog() {
@@ -95,13 +138,22 @@ public final class IndexServer {
                 : result.setUncoveredFiles(coverage.encodeUncoveredFiles()).build();
     }
 
+    /** Blocks while it builds missing lists. */
     PostingsResponse readPostings(PostingsRequest request) {
         IndexShardId shard = request.getShard();
-        DerivedSet set = setFinder.apply(shard.getIndexDigest());
-        long firstHash = (long) shard.getPrefix() << IndexCluster.getHashBits(shard);
+        Lists current = lists;
         PostingsResponse.Builder response = PostingsResponse.newBuilder();
-        for (IndexSource source : IndexSource.decodeSources(request.getSources())) {
-            DerivedEntry entry = set == null ? null : set.findEntry(IndexSource.encodeSources(List.of(source)));
+        if (current == null) {
+            return response.setIsStalled(true).build();
+        }
+        List<ByteString> sourceKeys = IndexSource.decodeSources(request.getSources()).stream()
+                .map(source -> IndexSource.encodeSources(List.of(source)))
+                .toList();
+        boolean isBuilding = buildMissingLists(current, shard.getIndexDigest(), sourceKeys);
+        DerivedSet set = current.store.findSet(shard.getIndexDigest());
+        long firstHash = (long) shard.getPrefix() << IndexCluster.getHashBits(shard);
+        for (ByteString sourceKey : sourceKeys) {
+            DerivedEntry entry = set == null ? null : set.findEntry(sourceKey);
             Postings postings = new Postings(Postings.HASH_BITS, 0);
             boolean isRead = set != null
                     && entry != null
@@ -115,8 +167,23 @@ public final class IndexServer {
                             ReadAccount.MAINTENANCE,
                             postings::addPosting);
             response.addBuckets(isRead ? postings.encodeBucket() : ByteString.EMPTY);
+            response.setIsStalled(response.getIsStalled() || !(isRead || isBuilding));
         }
         return response.build();
+    }
+
+    /** Returns whether lists are still being built. */
+    private boolean buildMissingLists(Lists current, ByteString indexDigest, List<ByteString> sourceKeys) {
+        DerivedSet set = current.store.findSet(indexDigest);
+        List<ByteString> missingKeys = sourceKeys.stream()
+                .filter(key -> set == null || set.findEntry(key) == null)
+                .toList();
+        missingKeys.forEach(key -> requestedLists.put(new ListKey(indexDigest, key), true));
+        return !missingKeys.isEmpty()
+                && Futures.awaitResult(current.passStarter
+                        .get()
+                        .copy()
+                        .completeOnTimeout(true, LIST_BUILD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
     }
 
     private static @Nullable Map<IndexSource, IntArrayList> findBlocks(

@@ -31,12 +31,13 @@ record Run(DerivedSet set, ByteString id, SourceSet sources, int hashBits, int s
     static final int MAX_SOURCE_COUNT = 1 << 18;
 
     private static final int ID_BYTES = 16;
+    private static final SecureRandom RANDOM = new SecureRandom();
 
     /** Returns an unwritten run whose segments are expected to have at most maxSegmentPostingCount postings. */
     static Run createRun(
             DerivedSet set, SourceSet sources, int hashBits, long postingCount, int maxSegmentPostingCount) {
         byte[] id = new byte[ID_BYTES];
-        new SecureRandom().nextBytes(id);
+        RANDOM.nextBytes(id);
         int segmentBits = Math.max(
                 countBits(Math.ceilDiv(postingCount, maxSegmentPostingCount)),
                 hashBits + countBits(sources.getCount()) - Postings.HASH_AND_ORDINAL_BITS);

@@ -7,6 +7,7 @@ import io.nyala.execution.index.Postings;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.rpc.Lane;
 import io.nyala.runtime.proto.IndexShardId;
@@ -33,17 +34,22 @@ final class RunFetcher {
     private final IndexServer server;
     private final IndexShardId shard;
     private final MetadataSnapshot snapshot;
-    private final int roundIndex;
+    private final SupplierHealth suppliers;
     private final Map<WorkerInfo, List<IndexSource>> sourcesByHolder = new HashMap<>();
     private int sourceCount;
     private long postingCount;
+    private boolean hasWorkingSupplier;
 
-    /** @param roundIndex makes the holders of a file take turns */
-    RunFetcher(IndexServer server, IndexShardId shard, MetadataSnapshot snapshot, int roundIndex) {
+    RunFetcher(IndexServer server, IndexShardId shard, MetadataSnapshot snapshot, SupplierHealth suppliers) {
         this.server = server;
         this.shard = shard;
         this.snapshot = snapshot;
-        this.roundIndex = roundIndex;
+        this.suppliers = suppliers;
+    }
+
+    /** Whether a holder has answered fetchRun completely, or is still building its lists. */
+    boolean hasWorkingSupplier() {
+        return hasWorkingSupplier;
     }
 
     boolean isFull() {
@@ -55,20 +61,16 @@ final class RunFetcher {
         MembershipView view = server.cluster.membership().getView();
         int[] ordinals = IntArrays.shuffle(coverage.missingOrdinals().stream().toArray(), ThreadLocalRandom.current());
         for (int index = 0; index < ordinals.length && !isFull(); index++) {
-            int fileIndex = coverage.manifest().getFileIndex(ordinals[index]);
-            int setId = manifest.getReplicaSetId(fileIndex);
-            List<String> names = snapshot.getReplicaSet(setId).workerNames().stream()
-                    .filter(view::isAlive)
-                    .toList();
-            if (!names.isEmpty()) {
-                WorkerInfo holder = Objects.requireNonNull(
-                        view.findWorker(names.get(Math.floorMod(roundIndex + setId, names.size()))));
+            DataFile file = manifest.getFile(coverage.manifest().getFileIndex(ordinals[index]));
+            WorkerInfo holder = suppliers
+                    .chooseSupplier(IndexCluster.listSuppliers(snapshot, file), view)
+                    .orElse(null);
+            if (holder != null) {
                 sourcesByHolder
                         .computeIfAbsent(holder, _ -> new ArrayList<>())
                         .add(coverage.manifest().sources.asList().get(ordinals[index]));
                 sourceCount++;
-                postingCount +=
-                        Math.min(manifest.getRowCount(fileIndex), IndexSource.MAX_ROW_COUNT) >> shard.getBitCount();
+                postingCount += Math.min(file.rowCount(), IndexSource.MAX_ROW_COUNT) >> shard.getBitCount();
             }
         }
     }
@@ -76,11 +78,14 @@ final class RunFetcher {
     /** Blocks. Returns a run of one segment, or null if no holder had the postings of any source. */
     @Nullable
     Run fetchRun(DerivedSet set) throws IOException {
-        Map<List<IndexSource>, CompletableFuture<PostingsResponse>> responses = new HashMap<>();
-        sourcesByHolder.forEach((holder, sources) -> responses.put(sources, requestPostings(holder, sources)));
+        Map<WorkerInfo, CompletableFuture<PostingsResponse>> responses = new HashMap<>();
+        sourcesByHolder.forEach((holder, sources) -> responses.put(holder, requestPostings(holder, sources)));
         Map<IndexSource, ByteString> bucketsBySource = new HashMap<>();
-        responses.forEach((sources, future) -> {
-            List<ByteString> buckets = Futures.awaitResult(future).getBucketsList();
+        sourcesByHolder.forEach((holder, sources) -> {
+            PostingsResponse response = Futures.awaitResult(Objects.requireNonNull(responses.get(holder)));
+            suppliers.recordResponse(holder, response);
+            hasWorkingSupplier |= !response.getIsStalled();
+            List<ByteString> buckets = response.getBucketsList();
             for (int index = 0; index < buckets.size(); index++) {
                 bucketsBySource.put(sources.get(index), buckets.get(index));
             }
@@ -118,6 +123,7 @@ final class RunFetcher {
                 ? CompletableFuture.supplyAsync(() -> server.readPostings(request), Thread::startVirtualThread)
                 : holder.getConnection(server.cluster.transport(), Lane.BULK)
                         .request(IndexCluster.POSTINGS_MESSAGE, request, PostingsResponse.parser(), REQUEST_TIMEOUT);
-        return response.exceptionally(_ -> PostingsResponse.getDefaultInstance());
+        return response.exceptionally(
+                _ -> PostingsResponse.newBuilder().setIsStalled(true).build());
     }
 }

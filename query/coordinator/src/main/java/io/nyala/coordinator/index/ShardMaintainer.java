@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class ShardMaintainer {
     static final int MAX_SEGMENT_POSTING_COUNT = (int) (HeapBudget.INDEX_RUN.getLimitBytes() / Long.BYTES);
 
-    /** Missing sources count as pending until no holder has had any for this long. */
+    /** Missing sources count as pending until no holder has supplied or built any for this long. */
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration RETRY_DELAY = Duration.ofMillis(30);
 
     /** While sources are still being fetched, fewer runs are not merged. */
     private static final int MIN_BACKLOG_INPUT_COUNT = 16;
@@ -57,7 +60,7 @@ final class ShardMaintainer {
 
     private long replacedSourceCount;
     private long lossCount;
-    private int roundCount;
+    private final SupplierHealth suppliers = new SupplierHealth();
     private long progressNanos = System.nanoTime();
     private boolean hasFetchBacklog;
 
@@ -100,7 +103,7 @@ final class ShardMaintainer {
 
     private DerivedStatus describeShard() {
         long missingCount = countMissingSources();
-        progressNanos = hasFetchBacklog || missingCount == 0 ? System.nanoTime() : progressNanos;
+        progressNanos = missingCount == 0 ? System.nanoTime() : progressNanos;
         Set<SourceSet> initial = Objects.requireNonNullElseGet(initialSources, () -> Set.copyOf(listLiveSources()));
         long pendingCount = 0;
         for (Coverage coverage : coverageByManifest.values()) {
@@ -153,15 +156,19 @@ final class ShardMaintainer {
         List<Manifest> manifests = new ArrayList<>(table.getManifests());
         manifests.removeIf(manifest -> getCoverage(manifest).missingOrdinals().isEmpty());
         Collections.shuffle(manifests);
-        RunFetcher fetcher = new RunFetcher(server, shard, snapshot, roundCount++);
+        RunFetcher fetcher = new RunFetcher(server, shard, snapshot, suppliers);
         int manifestCount = 0;
         for (; manifestCount < manifests.size() && !fetcher.isFull(); manifestCount++) {
             fetcher.addSources(manifests.get(manifestCount), getCoverage(manifests.get(manifestCount)));
         }
         Run run = fetcher.fetchRun(set);
         if (run == null) {
+            hasFetchBacklog = !manifests.isEmpty() && suppliers.hasRecentStall();
+            LockSupport.parkNanos(hasFetchBacklog ? RETRY_DELAY.toNanos() : 0);
+            progressNanos = fetcher.hasWorkingSupplier() ? System.nanoTime() : progressNanos;
             return false;
         }
+        progressNanos = System.nanoTime();
         runs.add(run);
         for (Manifest manifest : manifests.subList(0, manifestCount)) {
             coverageByManifest.put(

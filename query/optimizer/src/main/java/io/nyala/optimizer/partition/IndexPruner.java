@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Narrows scans to the files and blocks of rows in which an index has a key of their filter. Lookups are cached for the statement. */
 public final class IndexPruner {
     /** Scanning fewer rows costs about as much as a lookup. */
-    private static final long MIN_ROW_COUNT = 100_000;
+    public static final long MIN_ROW_COUNT = 100_000;
     /** A lookup must be expected to exclude most blocks. */
     private static final double MAX_SELECTIVITY = 0.25 / SystemColumns.BLOCK_ROW_COUNT;
 

@@ -105,6 +105,23 @@ class IndexTest extends DerivedDataTestBase {
     }
 
     @Test
+    void otherHoldersSupplyTheFilesOfAStoppedWorker() throws SQLException {
+        execute(
+                "INSERT INTO facts (id, code, part) SELECT i, 'other ' || i, 4 + i % 24 FROM generate_series(1, 240000) i");
+        String name = cluster.getWorkerNames().getLast();
+        cluster.killNodes(name);
+        try {
+            execute("CREATE INDEX by_code ON facts (code)");
+            Await.waitUntil(
+                    "all files are covered",
+                    () -> execute("EXPLAIN " + LOOKUP).contains("files with a key: 1, files not covered: 0"));
+            checkResult(LOOKUP);
+        } finally {
+            cluster.startNodes(name);
+        }
+    }
+
+    @Test
     void creationEndsDuringSteadyLoads() throws Exception {
         FutureTask<String> creation =
                 new FutureTask<>(() -> readNotice("SET statement_timeout = '60s'; CREATE INDEX ON facts (code)"));
