@@ -123,10 +123,9 @@ public record ManifestList(List<Blob> blobs, long fileCount, long rowCount, long
             if (tailHasRoom || previous.getFileCount() + last.getFileCount() > ManifestWriter.MAX_FILE_COUNT) {
                 return;
             }
-            List<ManifestEntry> entries = new ArrayList<>(previous.getEntries());
-            entries.addAll(last.getEntries());
+
             blobs.removeLast();
-            blobs.set(blobs.size() - 1, ManifestWriter.writeEntries(entries).getFirst());
+            blobs.set(blobs.size() - 1, ManifestMerger.mergeManifests(previous, last));
         }
     }
 }
