@@ -11,6 +11,9 @@ final class SnapshotPolicy {
     /** Replaying an entry costs about as much as loading this many bytes of a snapshot. */
     private static final long ENTRY_OVERHEAD_BYTES = 8 << 10;
 
+    /** Limits the snapshots of a replica that applies entries all the time to 20 MB/s. */
+    private static final long APPLY_NANOS_PER_SNAPSHOT_BYTE = 50;
+
     private final int maxEntryCount;
 
     /** A restart repeats the work of applying, which neither the count nor the size of the entries predicts. */
@@ -53,7 +56,10 @@ final class SnapshotPolicy {
     /** A large state is saved less often, so that the work of saving stays proportional to the work of applying. */
     synchronized boolean isSnapshotDue() {
         return hasLevelRisen
-                || applyNanos >= Math.max(maxApplyNanos, 2 * lastSnapshotNanos)
+                || applyNanos
+                        >= Math.max(
+                                maxApplyNanos,
+                                Math.max(2 * lastSnapshotNanos, lastSnapshotBytes * APPLY_NANOS_PER_SNAPSHOT_BYTE))
                 || ((entryCount >= maxEntryCount || logBytes >= MAX_LOG_BYTES)
                         && logBytes + entryCount * ENTRY_OVERHEAD_BYTES >= lastSnapshotBytes);
     }

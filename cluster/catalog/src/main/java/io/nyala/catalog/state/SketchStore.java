@@ -90,7 +90,7 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
             Stream.of(earlier.sketchesByColumnId().get(column.id()), added.get(column.id()))
                     .filter(Objects::nonNull)
                     .map(sketch -> normalizeBounds(sketch, column.type()))
-                    .reduce(ColumnSketch::mergeSketch)
+                    .reduce(ColumnSketch::accumulateSketch)
                     .ifPresent(sketch -> {
                         merged.put(column.id(), sketch);
                         ColumnStatistics summary = sketch.toStatistics();

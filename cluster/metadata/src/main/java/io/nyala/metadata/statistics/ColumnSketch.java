@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.vector.Values;
 import org.apache.datasketches.hll.HllSketch;
 import org.apache.datasketches.hll.HllUnion;
+import org.apache.datasketches.hll.TgtHllType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,15 @@ public record ColumnSketch(
 
     /** Both sketches must hold values of one boxed class. */
     public ColumnSketch mergeSketch(ColumnSketch other) {
+        return mergeSketch(other, TgtHllType.HLL_4);
+    }
+
+    /** Gives the same statistics as mergeSketch. The result has twice the size, and its next merge needs no conversion. */
+    public ColumnSketch accumulateSketch(ColumnSketch other) {
+        return mergeSketch(other, TgtHllType.HLL_8);
+    }
+
+    private ColumnSketch mergeSketch(ColumnSketch other, TgtHllType resultType) {
         boolean keepsMaximum =
                 other.maximum == null || (maximum != null && Values.compareValues(maximum, other.maximum) >= 0);
         return new ColumnSketch(
@@ -36,7 +46,7 @@ public record ColumnSketch(
                 nullCount + other.nullCount,
                 Values.compareValues(minimum, other.minimum) <= 0 ? minimum : other.minimum,
                 keepsMaximum ? maximum : other.maximum,
-                mergeDistinctSketch(other.distinctSketch));
+                mergeDistinctSketch(other.distinctSketch, resultType));
     }
 
     public ColumnStatistics toStatistics() {
@@ -46,13 +56,13 @@ public record ColumnSketch(
         return new ColumnStatistics(distinctCount, rowCount == 0 ? 0 : (double) nullCount / rowCount, minimum, maximum);
     }
 
-    private ByteString mergeDistinctSketch(ByteString other) {
+    private ByteString mergeDistinctSketch(ByteString other, TgtHllType resultType) {
         if (distinctSketch.isEmpty() || other.isEmpty()) {
             return distinctSketch.concat(other);
         }
         HllUnion union = new HllUnion(LOG_BUCKET_COUNT);
         union.update(HllSketch.heapify(distinctSketch.toByteArray()));
         union.update(HllSketch.heapify(other.toByteArray()));
-        return ByteString.copyFrom(union.getResult().toCompactByteArray());
+        return ByteString.copyFrom(union.getResult(resultType).toCompactByteArray());
     }
 }
