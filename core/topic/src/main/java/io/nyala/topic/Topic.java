@@ -4,8 +4,9 @@ import io.nyala.rpc.RpcTransport;
 
 /** The topics of a cluster. Each owns five message types. */
 public enum Topic {
-    MEMBERSHIP(20),
-    METADATA(25);
+    MEMBERSHIP(20, 20_000),
+    /** A query obtains the versions that it needs through the visibility fence, so it does not wait for a round. */
+    METADATA(25, 2_500);
 
     final int subscribeType;
     final int updateType;
@@ -13,7 +14,11 @@ public enum Topic {
     final int fetchType;
     final int unsubscribeType;
 
-    Topic(int firstMessageType) {
+    final long sustainedNanosPerMessage;
+
+    /** @param sustainedMessageRate the messages a second that the rounds of a TopicPublisher exceed only in bursts */
+    Topic(int firstMessageType, int sustainedMessageRate) {
+        sustainedNanosPerMessage = 1_000_000_000 / sustainedMessageRate;
         subscribeType = firstMessageType;
         updateType = firstMessageType + 1;
         acknowledgeType = firstMessageType + 2;

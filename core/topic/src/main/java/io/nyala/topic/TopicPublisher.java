@@ -12,7 +12,6 @@ import io.nyala.topic.proto.TopicAcknowledgement;
 import io.nyala.topic.proto.TopicCursor;
 import io.nyala.topic.proto.TopicUpdate;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +22,7 @@ import java.util.Set;
  * Pushes a topic to subscribers and answers fetches. A subscriber is a cursor and a send window, so a frozen one costs
  * one window and delays nobody. Current subscribers are served in slices, between which the control loop handles other
  * messages. Subscribers that lag are served after the current ones, from a shared byte budget.
- * The first slice and the expedited subscribers get each version at once. The others get it with the next round, and rounds are
+ * The first subscribers get each version at once. The others get it with the next round, and rounds are
  * paced, so that frequent versions share messages. State is confined to the control loop; publishChanges and setAvailable are thread-safe.
  */
 public final class TopicPublisher {
@@ -31,7 +30,13 @@ public final class TopicPublisher {
 
     /** Limits the rounds to 20,000 messages a second, which is one round per 50 ms for 1,000 subscribers. */
     private static final long ROUND_NANOS_PER_SUBSCRIBER = 50_000;
+    /** A burst may use the messages that the topic's sustained rate allows in this time. */
+    private static final long MAX_CREDIT_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** The sustained rate does not count this many messages of each round, so it does not slow a small cluster. */
+    private static final int UNMETERED_SUBSCRIBER_COUNT = 32;
+
+    private static final int PRIORITY_SUBSCRIBER_COUNT = 6;
     private static final int SLICE_SUBSCRIBER_COUNT = 12;
     private static final int CATCH_UP_BYTES_PER_INTERVAL = 512 << 10;
     private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(10);
@@ -45,10 +50,11 @@ public final class TopicPublisher {
     private final Set<Subscription> waitingSubscriptions = new LinkedHashSet<>();
 
     private final Set<Subscription> laggards = new LinkedHashSet<>();
-    private final List<Subscription> expeditedSubscriptions = new ArrayList<>();
+
     private long publishedVersion;
     private long roundVersion;
     private long nextRoundNanos;
+    private long debtEndNanos;
     private boolean roundScheduled;
     private boolean sliceScheduled;
     private boolean catchUpScheduled;
@@ -77,6 +83,7 @@ public final class TopicPublisher {
         this.encoder = new UpdateEncoder(source);
         this.controlLoop = transport.getControlLoop();
         this.nextRoundNanos = controlLoop.getNanos();
+        this.debtEndNanos = nextRoundNanos - MAX_CREDIT_NANOS;
         transport.registerHandler(topic.subscribeType, this::handleSubscribe);
         transport.registerHandler(topic.acknowledgeType, this::handleAcknowledgement);
         transport.registerHandler(topic.unsubscribeType, this::handleUnsubscribe);
@@ -88,8 +95,8 @@ public final class TopicPublisher {
         controlLoop.execute(() -> {
             publishedVersion = source.getLog().getLastVersion();
             encoder.clearCache();
-            subscriptions.values().stream().limit(SLICE_SUBSCRIBER_COUNT).forEach(this::serveIfCurrent);
-            expeditedSubscriptions.forEach(this::serveIfCurrent);
+            subscriptions.values().stream().limit(PRIORITY_SUBSCRIBER_COUNT).forEach(this::serveIfCurrent);
+
             long delayNanos = nextRoundNanos - controlLoop.getNanos();
             if (roundScheduled) {
                 return;
@@ -102,18 +109,16 @@ public final class TopicPublisher {
         });
     }
 
-    /** Sends each version at once to the subscriber on connection, if any, until the result is closed. Call on the control loop. */
-    public Registration expediteSubscriber(Connection connection) {
+    /** Sends the present versions to the subscriber on connection, if any, before the next round. Call on the control loop. */
+    public void expediteSubscriber(Connection connection) {
         controlLoop.checkInLoop();
         Subscription subscription = subscriptions.get(connection);
-        if (subscription == null) {
-            return () -> {};
+        if (subscription != null) {
+            serveIfCurrent(subscription);
         }
-        expeditedSubscriptions.add(subscription);
-        return () -> controlLoop.execute(() -> expeditedSubscriptions.remove(subscription));
     }
 
-    /** Moves the subscriber on connection, if any, to the start of the first slice. Call on the control loop. */
+    /** Moves the subscriber on connection, if any, to the first position. Call on the control loop. */
     public void prioritizeSubscriber(Connection connection) {
         controlLoop.checkInLoop();
         Subscription subscription = subscriptions.get(connection);
@@ -184,7 +189,7 @@ public final class TopicPublisher {
         if (subscription != null) {
             waitingSubscriptions.remove(subscription);
             laggards.remove(subscription);
-            expeditedSubscriptions.removeIf(subscription::equals);
+
             subscription.closeListener.close();
         }
     }
@@ -226,7 +231,12 @@ public final class TopicPublisher {
             }
         }
         roundVersion = publishedVersion;
-        nextRoundNanos = controlLoop.getNanos() + waitingSubscriptions.size() * ROUND_NANOS_PER_SUBSCRIBER;
+        long nowNanos = controlLoop.getNanos();
+        long debtNanos = Math.max(debtEndNanos - nowNanos, -MAX_CREDIT_NANOS)
+                + Math.max(0, waitingSubscriptions.size() - UNMETERED_SUBSCRIBER_COUNT)
+                        * topic.sustainedNanosPerMessage;
+        debtEndNanos = nowNanos + debtNanos;
+        nextRoundNanos = nowNanos + Math.max(debtNanos, waitingSubscriptions.size() * ROUND_NANOS_PER_SUBSCRIBER);
         scheduleSlice();
     }
 

@@ -111,6 +111,19 @@ public final class TopicSubscriber implements AutoCloseable {
                         applyExecutor);
     }
 
+    /** Applies those of deltas, which follow baseVersion in the sink's epoch, that the sink lacks. After a failure the other routes deliver them. */
+    public void offerDeltas(long baseVersion, List<ByteString> deltas) {
+        applyExecutor.execute(() -> {
+            try {
+                if (!closed) {
+                    applyDeltas(baseVersion, deltas);
+                }
+            } catch (RuntimeException e) {
+                LOG.debug("Cannot apply the offered deltas of topic {} after version {}", topic, baseVersion, e);
+            }
+        });
+    }
+
     @Override
     public void close() {
         closed = true;

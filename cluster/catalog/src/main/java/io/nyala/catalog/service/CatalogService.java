@@ -20,7 +20,6 @@ import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.proto.AdmissionRequest;
 import io.nyala.metadata.proto.AdmissionResponse;
 import io.nyala.metadata.proto.CommitRequest;
-import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.proto.RecoveryRequest;
 import io.nyala.metadata.proto.RecoveryResponse;
 import io.nyala.metadata.proto.RecoveryStatus;
@@ -340,13 +339,19 @@ public final class CatalogService implements AutoCloseable {
         if (leader == null) {
             message.respond(CommitHandler.createRefusal(NOT_SERVING));
         } else {
-            // The sender applies the commit before it answers its client.
-            CompletableFuture<CommitResponse> outcome =
-                    leader.getCommitHandler().handleCommit(request);
-            Registration priority = publisher.expediteSubscriber(message.getConnection());
-            outcome.whenComplete((_, _) -> priority.close());
-            message.respondWhenComplete(outcome.thenApply(response ->
-                    response.toBuilder().setReading(clock.createReading()).build()));
+            message.respondWhenComplete(leader.getCommitHandler()
+                    .handleCommit(request)
+                    .thenApplyAsync(
+                            response -> {
+                                if (request.getCommitId() != 0) {
+                                    // The sender applies the commit before it answers its client.
+                                    publisher.expediteSubscriber(message.getConnection());
+                                }
+                                return response.toBuilder()
+                                        .setReading(clock.createReading())
+                                        .build();
+                            },
+                            controlLoop));
         }
     }
 

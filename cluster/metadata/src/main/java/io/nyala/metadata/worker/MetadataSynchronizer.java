@@ -90,6 +90,11 @@ final class MetadataSynchronizer implements TopicSink, AutoCloseable {
         subscriber.start();
     }
 
+    /** As TopicSubscriber.offerDeltas. */
+    void offerDeltas(long baseVersion, List<ByteString> deltas) {
+        subscriber.offerDeltas(baseVersion, deltas);
+    }
+
     void resubscribe() {
         subscriber.resubscribe();
     }

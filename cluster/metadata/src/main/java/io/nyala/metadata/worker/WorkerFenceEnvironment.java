@@ -2,6 +2,7 @@ package io.nyala.metadata.worker;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UInt64Value;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.MembershipService;
@@ -19,6 +20,7 @@ import io.nyala.metadata.proto.WitnessReply;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.Connection;
+import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Payloads;
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** Connects the visibility fence to the network, and answers the polls of other workers on the event loop. */
 final class WorkerFenceEnvironment implements FenceEnvironment {
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(8);
+    private static final int MAX_REPLY_DELTA_BYTES = 16 << 10;
 
     private final RpcTransport transport;
     private final MembershipService membership;
@@ -84,16 +87,16 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     void start(Supplier<CompletableFuture<MetadataSnapshot>> roundStarter) {
         transport.registerHandler(
                 MetadataMessages.POLL_DELEGATE,
-                message -> message.respondWhenComplete(delegates
-                        .joinNextRound(roundStarter)
-                        .thenApply(snapshot -> addCatalogHash(status.createReply()).toBuilder()
-                                .setPosition(((MetadataState) snapshot).getPosition())
-                                .build())));
+                message -> answerPoll(
+                        message,
+                        delegates
+                                .joinNextRound(roundStarter)
+                                .thenApply(snapshot -> status.createReply().toBuilder()
+                                        .setPosition(((MetadataState) snapshot).getPosition())
+                                        .build())));
 
         transport.registerHandler(
-                MetadataMessages.POLL_WITNESS,
-                message -> message.respondWhenComplete(
-                        status.pollResponder.answerPoll().thenApply(this::addCatalogHash)));
+                MetadataMessages.POLL_WITNESS, message -> answerPoll(message, status.pollResponder.answerPoll()));
         transport.registerHandler(MetadataMessages.POLL_FOR_RECOVERY, message -> {
             status.recordRecoveryAnswer();
             message.respond(addCatalogHash(status.createReply()));
@@ -133,11 +136,7 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
                     ? CompletableFuture.completedFuture(status.createReply())
                     : status.pollResponder.answerPoll();
         }
-        return sendRequest(
-                        witnessName,
-                        recovering ? MetadataMessages.POLL_FOR_RECOVERY : MetadataMessages.POLL_WITNESS,
-                        ByteString.EMPTY,
-                        WitnessReply.parser())
+        return sendPoll(witnessName, recovering ? MetadataMessages.POLL_FOR_RECOVERY : MetadataMessages.POLL_WITNESS)
                 .thenApplyAsync(
                         reply -> {
                             if (!reply.hasStable()) {
@@ -190,7 +189,7 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
                 .chooseDelegate(membership.getView(), getState().getWitnessNames())
                 .filter(name -> status.isCaughtUp()
                         && !name.equals(transport.getLocalIdentity().name()))
-                .map(name -> sendRequest(name, MetadataMessages.POLL_DELEGATE, ByteString.EMPTY, WitnessReply.parser())
+                .map(name -> sendPoll(name, MetadataMessages.POLL_DELEGATE)
                         .thenComposeAsync(reply -> catchUpWithReply(name, reply), transport.getControlLoop()))
                 .orElse(null);
     }
@@ -241,6 +240,44 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         return Histories.containsPosition(getState(), position)
                 ? CompletableFuture.completedFuture(position)
                 : catchUpFromWitness(delegateName, position).thenApply(_ -> position);
+    }
+
+    /** If the poller lacks a stable version, adds the deltas up to the reply, which saves it a fetch. */
+    private void answerPoll(InboundMessage message, CompletableFuture<WitnessReply> pendingReply) {
+        long pollerVersion = message.parsePayload(UInt64Value.parser()).getValue();
+        message.respondWhenComplete(pendingReply.thenApply(this::addCatalogHash).thenApply(reply -> {
+            long deltaCount =
+                    Math.max(reply.getPosition().getVersion(), reply.getStable().getVersion()) - pollerVersion;
+            // The first delta of any cluster would continue version 0.
+            if (pollerVersion == 0
+                    || reply.getStable().getVersion() <= pollerVersion
+                    || !Histories.containsPosition(getState(), reply.getStable())) {
+                return reply;
+            }
+            return reply.toBuilder()
+                    .setDeltaBaseVersion(pollerVersion)
+                    .addAllDeltas(metadata.getLog().readDeltasAfter(pollerVersion, MAX_REPLY_DELTA_BYTES).stream()
+                            .limit(deltaCount)
+                            .toList())
+                    .build();
+        }));
+    }
+
+    private CompletableFuture<WitnessReply> sendPoll(String workerName, int messageType) {
+        return sendRequest(
+                        workerName,
+                        messageType,
+                        UInt64Value.of(getState().getVersion()).toByteString(),
+                        WitnessReply.parser())
+                .thenApply(reply -> {
+                    if (reply.getDeltasCount() > 0
+                            && reply.getPosition().getEpochId()
+                                    == getState().getLineage().getEpochId()
+                            && link.findLeader() != null) {
+                        synchronizer.offerDeltas(reply.getDeltaBaseVersion(), reply.getDeltasList());
+                    }
+                    return reply;
+                });
     }
 
     private WitnessReply addCatalogHash(WitnessReply reply) {

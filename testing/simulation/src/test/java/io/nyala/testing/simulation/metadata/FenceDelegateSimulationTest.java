@@ -2,6 +2,7 @@ package io.nyala.testing.simulation.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.UInt64Value;
 import io.nyala.metadata.fence.FenceRule;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.rpc.RpcTransport;
@@ -24,10 +25,13 @@ class FenceDelegateSimulationTest {
 
         assertThat(workload.readCount).isEqualTo(READS_PER_SECOND * READ_DURATION.toSeconds());
         assertThat(workload.failedReadCount).isZero();
+        int pollBytes = RpcTransport.FRAME_HEADER_BYTES
+                + UInt64Value.of(cluster.getService("worker-0").getSnapshot().getVersion())
+                        .getSerializedSize();
         assertThat(cluster.getService("worker-0").getSnapshot().getWitnessNames())
                 .allSatisfy(name -> assertThat(
                                 cluster.network.getProcess(name).getReceivedBytes(MetadataMessages.POLL_WITNESS))
-                        .isLessThan(workload.readCount / 4L * RpcTransport.FRAME_HEADER_BYTES));
+                        .isLessThan(workload.readCount / 4L * pollBytes));
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.Unpooled;
+import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.testing.simulation.SimulatedNetwork;
@@ -20,7 +21,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -151,8 +154,8 @@ class TopicSimulationTest {
     void frequentVersionsShareMessagesExceptForAnExpeditedSubscriber() {
         startCluster(0, 1000, 1 << 20);
         Replica expedited = replicas.get("subscriber-999");
-        source.process.registerHandler(
-                PRIORITY_MESSAGE, message -> source.publisher.expediteSubscriber(message.getConnection()));
+        AtomicReference<Connection> connection = new AtomicReference<>();
+        source.process.registerHandler(PRIORITY_MESSAGE, message -> connection.set(message.getConnection()));
         expedited
                 .process
                 .getConnection(SimulatedNetwork.getAddress(PUBLISHER), Lane.CONTROL)
@@ -161,6 +164,7 @@ class TopicSimulationTest {
 
         for (int index = 0; index < 200; index++) {
             publishDelta();
+            source.process.execute(() -> source.publisher.expediteSubscriber(Objects.requireNonNull(connection.get())));
             simulator.runFor(Duration.ofMillis(5));
             assertThat(isCurrent(expedited)).isTrue();
         }
@@ -170,6 +174,22 @@ class TopicSimulationTest {
                         .mapToInt(replica -> replica.batchCount)
                         .sum())
                 .isLessThan(25_000);
+    }
+
+    @Test
+    void steadyVersionsAreSentAtTheSustainedRate() {
+        startCluster(0, 250, 1 << 20);
+
+        for (int index = 0; index < 1000; index++) {
+            publishDelta();
+            simulator.runFor(Duration.ofMillis(10));
+        }
+
+        awaitAllCurrent(Duration.ofMillis(110));
+        assertThat(replicas.values().stream()
+                        .mapToInt(replica -> replica.batchCount)
+                        .sum())
+                .isLessThan(70_000);
     }
 
     @Test
