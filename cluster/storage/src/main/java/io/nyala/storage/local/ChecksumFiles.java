@@ -2,6 +2,7 @@ package io.nyala.storage.local;
 
 import io.nyala.parquet.ChannelInput;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -49,9 +50,16 @@ public final class ChecksumFiles {
     /** Copies source to the new file target in one pass, without fsync, and also passes its bytes to contentListener. */
     static BlockChecksums copySource(Path source, Path target, Consumer<ByteBuffer> contentListener)
             throws IOException {
-        try (FileChannel input = FileChannel.open(source, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
-                OutputStream output = Files.newOutputStream(target, StandardOpenOption.CREATE_NEW)) {
-            return BlockChecksums.computeChecksums(Channels.newInputStream(input), input.size(), (_, bytes) -> {
+        try (FileChannel input = FileChannel.open(source, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS)) {
+            return copyStream(Channels.newInputStream(input), input.size(), target, contentListener);
+        }
+    }
+
+    /** As copySource, for up to maxBytes of source. */
+    public static BlockChecksums copyStream(
+            InputStream source, long maxBytes, Path target, Consumer<ByteBuffer> contentListener) throws IOException {
+        try (OutputStream output = Files.newOutputStream(target, StandardOpenOption.CREATE_NEW)) {
+            return BlockChecksums.computeChecksums(source, maxBytes, (_, bytes) -> {
                 output.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
                 contentListener.accept(bytes);
             });

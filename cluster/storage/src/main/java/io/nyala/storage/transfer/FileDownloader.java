@@ -20,15 +20,18 @@ import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.proto.ReadRequest;
-import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Enumeration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +70,9 @@ public final class FileDownloader {
     private final LocalReplicas replicas;
     private final Map<String, Silence> silencesByName = new ConcurrentHashMap<>();
 
+    /** The running transfers by source. A busy source keeps them longer, and so gets fewer new ones. */
+    private final Map<String, Integer> transferCountsByName = new ConcurrentHashMap<>();
+
     public FileDownloader(ClusterServices services, LocalReplicas replicas) {
         this.services = services;
         this.replicas = replicas;
@@ -104,26 +110,30 @@ public final class FileDownloader {
     /** Like downloadFile, but needs no disk. */
     byte[] downloadContent(FileIdentity file, List<String> sourceNames, long requestNanos) {
         return tryEachSource(file, sourceNames, requestNanos, (name, shouldPostpone) -> {
-            FastByteArrayOutputStream output = new FastByteArrayOutputStream(Math.toIntExact(file.sizeBytes()));
-            copyChunks(file, services.getConnection(name), output, Throttle.UNLIMITED, shouldPostpone);
-            verifyChecksums(file, name, BlockChecksums.computeChecksums(output.array));
-            return output.array;
+            byte[] content = new byte[Math.toIntExact(file.sizeBytes())];
+            openChunks(file, services.getConnection(name), Throttle.UNLIMITED, shouldPostpone)
+                    .readNBytes(content, 0, content.length);
+            verifyChecksums(file, name, BlockChecksums.computeChecksums(content));
+            return content;
         });
     }
 
     /**
-     * Tries the responsive sources first, in random order. The error is DATA_CORRUPTED only if every source has answered,
+     * Tries the responsive sources first, by their number of running transfers. The error is DATA_CORRUPTED only if every source has answered,
      * since an unreachable one may have an intact replica.
      */
     private <T> T tryEachSource(FileIdentity file, List<String> sourceNames, long requestNanos, Transfer<T> transfer) {
         List<String> candidates = new ArrayList<>(sourceNames);
         Collections.shuffle(candidates);
+        Map<String, Integer> transferCounts = new HashMap<>(transferCountsByName);
+        candidates.sort(Comparator.comparingInt(name -> transferCounts.getOrDefault(name, 0)));
         sortSources(candidates);
         Set<String> postponedNames = new HashSet<>();
         Set<String> probedNames = new HashSet<>();
         ReplicaFailureException failure = null;
         while (!candidates.isEmpty()) {
             String sourceName = candidates.removeFirst();
+            transferCountsByName.merge(sourceName, 1, Integer::sum);
             try {
                 Silence silence = silencesByName.get(sourceName);
                 if (silence != null && silence.timeNanos - requestNanos > 0) {
@@ -146,6 +156,8 @@ public final class FileDownloader {
                 recordFailure(sourceName, e);
             } catch (IOException e) {
                 throw StorageErrors.createWriteError(e);
+            } finally {
+                transferCountsByName.computeIfPresent(sourceName, (_, count) -> count == 1 ? null : count - 1);
             }
         }
         throw Objects.requireNonNullElseGet(
@@ -203,10 +215,11 @@ public final class FileDownloader {
 
         boolean isComplete = false;
         try {
-            try (OutputStream output = Files.newOutputStream(path)) {
-                copyChunks(file, services.getConnection(sourceName), output, throttle, shouldPostpone);
-            }
-            BlockChecksums checksums = ChecksumFiles.computeChecksums(path);
+            BlockChecksums checksums = ChecksumFiles.copyStream(
+                    openChunks(file, services.getConnection(sourceName), throttle, shouldPostpone),
+                    file.sizeBytes(),
+                    path,
+                    _ -> {});
             verifyChecksums(file, sourceName, checksums);
             isComplete = true;
             return new Download(path, checksums);
@@ -224,24 +237,31 @@ public final class FileDownloader {
         }
     }
 
-    /** Keeps one request in flight while it writes the previous chunk. */
-    private static void copyChunks(
-            FileIdentity file,
-            Connection source,
-            OutputStream output,
-            Throttle throttle,
-            Predicate<Duration> shouldPostpone)
-            throws IOException {
+    /** Keeps one request in flight while the previous chunk is read. The stream holds no resource, and closing it reads the rest. */
+    @SuppressWarnings("JdkObsolete")
+    private static InputStream openChunks(
+            FileIdentity file, Connection source, Throttle throttle, Predicate<Duration> shouldPostpone) {
         boolean isRepair = throttle != Throttle.UNLIMITED;
-        CompletableFuture<byte[]> nextChunk = requestChunk(source, file, 0, isRepair);
-        for (long position = 0; position < file.sizeBytes(); position += CHUNK_BYTES) {
-            byte[] chunk = awaitChunk(nextChunk, shouldPostpone);
-            throttle.acquireBytes(chunk.length);
-            if (position + CHUNK_BYTES < file.sizeBytes()) {
-                nextChunk = requestChunk(source, file, position + CHUNK_BYTES, isRepair);
+        return new SequenceInputStream(new Enumeration<>() {
+            private CompletableFuture<byte[]> nextChunk = requestChunk(source, file, 0, isRepair);
+            private long position;
+
+            @Override
+            public boolean hasMoreElements() {
+                return position < file.sizeBytes();
             }
-            output.write(chunk);
-        }
+
+            @Override
+            public InputStream nextElement() {
+                byte[] chunk = awaitChunk(nextChunk, shouldPostpone);
+                throttle.acquireBytes(chunk.length);
+                position += CHUNK_BYTES;
+                if (hasMoreElements()) {
+                    nextChunk = requestChunk(source, file, position, isRepair);
+                }
+                return new ByteArrayInputStream(chunk);
+            }
+        });
     }
 
     /**
