@@ -149,7 +149,7 @@ final class Disks {
         runCommand("mount", "-o", "remount,size=" + sizeBytes, directory.toString());
     }
 
-    private static void runCommand(String... command) throws IOException, InterruptedException {
+    static void runCommand(String... command) throws IOException, InterruptedException {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         if (process.waitFor() != 0) {

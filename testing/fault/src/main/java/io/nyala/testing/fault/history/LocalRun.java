@@ -38,9 +38,9 @@ record LocalRun(
     private static final int CATALOG_REPLICA_COUNT = 3;
     private static final long HEAP_BYTES = 512L << 20;
     /** Longer than every bound that the checker applies. */
-    private static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(75);
+    static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(75);
     /** Makes repair, compaction and deletion happen within a run, and turns the dispatch records on. */
-    private static final Map<String, String> SETTINGS = Map.of(
+    static final Map<String, String> SETTINGS = Map.of(
             DaemonSetting.LOG_LEVEL.key(), "debug",
             DaemonSetting.REPAIR_DELAY.key(), "5s",
             DaemonSetting.COMPACTION_DELAY.key(), "10s",
@@ -91,8 +91,8 @@ record LocalRun(
         }
     }
 
-    private List<WorkerUri> listEndpoints(LocalCluster nodes) {
-        return IntStream.range(0, workerCount)
+    static List<WorkerUri> listEndpoints(LocalCluster nodes) {
+        return IntStream.range(0, nodes.getWorkerNames().size())
                 .mapToObj(index -> new WorkerUri(nodes.getWorkerNames().get(index), URI.create(nodes.getSqlUrl(index))))
                 .toList();
     }
