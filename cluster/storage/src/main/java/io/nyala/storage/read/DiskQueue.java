@@ -17,7 +17,8 @@ import java.util.concurrent.Executor;
  * its own queue and threads, so one that hangs delays no other. Thread-safe.
  */
 public final class DiskQueue {
-    private static final int MAX_BACKLOG = 3;
+    /** A few large scans keep a disk busy for minutes, which must not pass for a rate of arrivals that it cannot serve. */
+    private static final int MAX_LARGE_QUERY_COUNT = 3;
 
     private record Request<T>(ReadAccount account, Callable<T> read, CompletableFuture<T> future) {}
 
@@ -89,11 +90,13 @@ public final class DiskQueue {
     }
 
     /**
-     * Returns how many queries wait behind another, up to MAX_BACKLOG. It is 0 unless a read has ended since the last call, because
-     * a disk that hangs must not pass for a busy one. For one consumer.
+     * Returns how many queries wait behind another, counting up to MAX_LARGE_QUERY_COUNT large ones. It is 0 unless a read has ended
+     * since the last call, because a disk that hangs must not pass for a busy one. For one consumer.
      */
     public synchronized int sampleBacklog() {
-        int backlog = hasCompletedRead ? Math.max(0, waitingRequests.countWaitingQueries(MAX_BACKLOG + 1) - 1) : 0;
+        int queryCount = waitingRequests.countWaitingQueries(ReadAccount::isLarge, MAX_LARGE_QUERY_COUNT)
+                + waitingRequests.countWaitingQueries(account -> !account.isLarge(), Integer.MAX_VALUE);
+        int backlog = hasCompletedRead ? Math.max(0, queryCount - 1) : 0;
         hasCompletedRead = false;
         return backlog;
     }

@@ -13,6 +13,9 @@ public final class ReadAccount {
     /** Less than a hard disk transfers in the time of a seek, so that a lookup of many columns ranks before a scan. */
     private static final long SEEK_COST_BYTES = 128 << 10;
 
+    /** Over a second of a hard disk. */
+    static final long LARGE_COST_BYTES = 256 << 20;
+
     final ShareOwner owner;
 
     private final LongPredicate bufferAcquirer;
@@ -44,6 +47,10 @@ public final class ReadAccount {
 
     public long getBufferBytes() {
         return bufferBytes.get();
+    }
+
+    boolean isLarge() {
+        return costBytes.get() > LARGE_COST_BYTES;
     }
 
     /** Counts a read of byteCount bytes, and returns the cost of all reads so far, with seeks converted to bytes. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,11 +105,12 @@ final class ReadOrder<T> {
         requests.add(request);
     }
 
-    /** Returns the number of queries with waiting requests, up to maxCount. */
-    int countWaitingQueries(int maxCount) {
+    /** Returns the number of queries with waiting requests whose accounts pass filter, up to maxCount. */
+    int countWaitingQueries(Predicate<ReadAccount> filter, int maxCount) {
         return (int) Stream.of(shortLane, longLane)
                 .flatMap(lane -> lane.queuesByOwner.values().stream())
                 .flatMap(role -> role.requestsByAccount.keySet().stream())
+                .filter(filter)
                 .limit(maxCount)
                 .count();
     }

@@ -87,6 +87,20 @@ class DiskQueueTest {
     }
 
     @Test
+    void theBacklogCountsAllSmallScansButOnlyThreeLargeOnes() {
+        occupyAllSlots();
+        for (int index = 0; index < 20; index++) {
+            ReadAccount largeAccount = createAccount();
+            largeAccount.chargeRead(ReadAccount.LARGE_COST_BYTES);
+            submitReads("large", largeAccount, 2);
+            submitReads("small", createLongAccount(), 2);
+        }
+        startedReads.remove().run();
+
+        assertThat(queue.sampleBacklog()).isEqualTo(20 + 3 - 1);
+    }
+
+    @Test
     void dropsCancelledReads() {
         occupyAllSlots();
         submitReads("cancelled", createAccount(), 3).forEach(future -> future.cancel(false));

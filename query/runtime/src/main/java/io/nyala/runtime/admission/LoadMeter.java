@@ -46,7 +46,7 @@ public final class LoadMeter {
         (totalCpuNanos < LONG_QUERY_CPU_NANOS ? demandNanos : longQueryDemandNanos).add(nanos);
     }
 
-    /** The queries that wait for each disk count like long ones per processor, since short queries overtake them too. */
+    /** The queries that wait for each disk count like long ones per processor, and alone can exceed the bound of those. */
     public void setDiskBacklog(DoubleSupplier queriesPerDisk) {
         diskBacklog = queriesPerDisk;
     }
@@ -56,11 +56,10 @@ public final class LoadMeter {
         long nowNanos = clock.getNanos();
         double loadPerNano = LOAD_PER_QUERY / processorCount / (double) Math.max(1, nowNanos - lastReadNanos);
         lastReadNanos = nowNanos;
+        double diskLoad = LOAD_PER_QUERY * diskBacklog.getAsDouble();
+        double longQueryLoad = loadPerNano * (double) longQueryDemandNanos.sumThenReset();
         double reading = loadPerNano * (double) demandNanos.sumThenReset()
-                + Math.min(
-                        loadPerNano * (double) longQueryDemandNanos.sumThenReset()
-                                + LOAD_PER_QUERY * diskBacklog.getAsDouble(),
-                        LoadLevels.MAX_OF_LONG_QUERIES);
+                + Math.max(diskLoad, Math.min(longQueryLoad + diskLoad, LoadLevels.MAX_OF_LONG_QUERIES));
         load += READING_WEIGHT * (Math.min(reading, 100_000) - load);
         return (int) load;
     }

@@ -41,6 +41,15 @@ class LoadMeterTest {
     }
 
     @Test
+    void aBacklogOfTheDisksCongestsTheClusterWithoutProcessorDemand() {
+        LoadMeter meter = new LoadMeter(nowNanos::get, 1);
+        meter.setDiskBacklog(() -> 60);
+
+        assertThat(createMonitor(createView(WORKER_COUNT, meter.readLoad()), 60).isShedding())
+                .isTrue();
+    }
+
+    @Test
     void theTailFactorFollowsTheLoadOfTheBusiestTenth() {
         assertThat(LoadMeter.estimateTailFactor(createView(10, 1000))).isEqualTo(1);
         assertThat(LoadMeter.estimateTailFactor(createView(11, 60))).isEqualTo(4);
