@@ -46,8 +46,11 @@ public final class ExchangeService {
     private static final class AttemptInboxes {
         final Map<Integer, Inbox> inboxes = new HashMap<>();
         boolean isStarted;
-        boolean isEnded;
         int idleSweepCount;
+
+        void abortInputs() {
+            inboxes.values().forEach(Inbox::abortInput);
+        }
     }
 
     private final RpcTransport transport;
@@ -79,26 +82,22 @@ public final class ExchangeService {
 
     /** Keeps the attempt's inboxes until endAttempt. Returns false if it has already ended on this node. */
     public synchronized boolean startAttempt(long attemptId) {
-        AttemptInboxes attempt = getAttempt(attemptId);
-        attempt.isStarted = !attempt.isEnded;
-        return attempt.isStarted;
+        if (endedIds.contains(attemptId)) {
+            return false;
+        }
+        getAttempt(attemptId).isStarted = true;
+        return true;
     }
 
     /** Discards the attempt's buffered rows, and refuses its later frames and its start. */
     public void endAttempt(long attemptId) {
-        List<Inbox> inboxes;
+        AttemptInboxes attempt;
         synchronized (this) {
-            AttemptInboxes attempt = getAttempt(attemptId);
-            attempt.isEnded = true;
-            attempt.isStarted = false;
-            if (endedIds.add(attemptId) && endedIds.size() > MAX_ENDED_ID_COUNT) {
-                endedIds.removeFirstLong();
-            }
-            attempt.idleSweepCount = 0;
-            inboxes = List.copyOf(attempt.inboxes.values());
-            attempt.inboxes.clear();
+            attempt = removeAttempt(attemptId);
         }
-        inboxes.forEach(Inbox::abortInput);
+        if (attempt != null) {
+            attempt.abortInputs();
+        }
     }
 
     /** @param files the files that the senders scan together */
@@ -218,39 +217,40 @@ public final class ExchangeService {
     }
 
     private synchronized Inbox getInbox(long attemptId, int fragmentId) {
-        AttemptInboxes attempt = getAttempt(attemptId);
-        if (attempt.isEnded) {
+        if (endedIds.contains(attemptId)) {
             Inbox inbox = new Inbox(memory::addBytes);
             inbox.abortInput();
             return inbox;
         }
-        return attempt.inboxes.computeIfAbsent(fragmentId, _ -> new Inbox(memory::addBytes));
+        return getAttempt(attemptId).inboxes.computeIfAbsent(fragmentId, _ -> new Inbox(memory::addBytes));
     }
 
     @GuardedBy("this")
     private AttemptInboxes getAttempt(long attemptId) {
-        AttemptInboxes attempt = attempts.computeIfAbsent(attemptId, _ -> new AttemptInboxes());
-        attempt.isEnded |= endedIds.contains(attemptId);
-        return attempt;
+        return attempts.computeIfAbsent(attemptId, _ -> new AttemptInboxes());
+    }
+
+    @GuardedBy("this")
+    private @Nullable AttemptInboxes removeAttempt(long attemptId) {
+        if (endedIds.add(attemptId) && endedIds.size() > MAX_ENDED_ID_COUNT) {
+            endedIds.removeFirstLong();
+        }
+        return attempts.remove(attemptId);
     }
 
     /** Counts sweeps instead of time, so that a pause of this process expires nothing. */
     private void expireAttempts() {
-        List<Long> orphanIds = new ArrayList<>();
+        List<AttemptInboxes> orphans = new ArrayList<>();
         synchronized (this) {
-            attempts.entrySet().removeIf(entry -> {
+            for (Map.Entry<Long, AttemptInboxes> entry : Map.copyOf(attempts).entrySet()) {
                 AttemptInboxes attempt = entry.getValue();
-                boolean isExpired =
-                        !attempt.isStarted && ++attempt.idleSweepCount > RETENTION.dividedBy(SWEEP_INTERVAL);
-                if (isExpired && !attempt.isEnded) {
-                    attempt.isEnded = true;
-                    orphanIds.add(entry.getKey());
-                    return false;
+                if (!attempt.isStarted && ++attempt.idleSweepCount > RETENTION.dividedBy(SWEEP_INTERVAL)) {
+                    removeAttempt(entry.getKey());
+                    orphans.add(attempt);
                 }
-                return isExpired;
-            });
+            }
         }
-        orphanIds.forEach(this::endAttempt);
+        orphans.forEach(AttemptInboxes::abortInputs);
     }
 
     /** Copies the payload once; the batches of the result refer to that copy. */
