@@ -201,8 +201,7 @@ final class WorkerNode implements Node {
                     settings.getValue(DaemonSetting.DATA_DIRECTORY).resolve("warm-up"),
                     settings.getValue(DaemonSetting.WARM_UP_ROUNDS),
                     settings.getValue(DaemonSetting.WARM_UP_TIMEOUT),
-                    () -> coordinator.getQueryRunner().getReceivedStartCount() > 0
-                            || coordinator.getQueryHistory().getRunningQueryCount() > 0));
+                    () -> WarmUp.hasSteadyWork(coordinator)));
         }
         membership.joinCluster();
         while (!metadataLoaded.await(WAIT_NOTICE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {

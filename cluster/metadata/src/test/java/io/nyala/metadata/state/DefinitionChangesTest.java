@@ -17,6 +17,7 @@ import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.statistics.ColumnStatistics;
 import io.nyala.metadata.statistics.WriteStatistics;
@@ -50,6 +51,31 @@ class DefinitionChangesTest {
         assertThat(mapping.findName(
                         log.getTable().findColumn("note").orElseThrow().id()))
                 .isNull();
+    }
+
+    @Test
+    void changedTablesAreThoseCreatedOrAlteredSinceTheOtherState() {
+        for (int tableId = TABLE_ID + 1; tableId < TABLE_ID + 200; tableId++) {
+            createTable(tableId);
+        }
+        MetadataState previous = log.getState();
+        log.commit(
+                new Change.RenameColumn(TABLE_ID + 96, 1, "mass"), new Change.RenameColumn(TABLE_ID + 95, 1, "mass"));
+        log.addDays(1);
+        createTable(TABLE_ID + 1000);
+
+        assertThat(log.getState().listChangedTables(previous))
+                .map(table -> table.getId() - TABLE_ID)
+                .containsExactly(0, 95, 96, 1000);
+        assertThat(previous.listChangedTables(log.getState()))
+                .map(table -> table.getId() - TABLE_ID)
+                .containsExactly(0, 95, 96);
+        assertThat(previous.listChangedTables(previous)).isEmpty();
+    }
+
+    private void createTable(int tableId) {
+        log.commit(new Change.CreateTable(
+                tableId, Schema.PUBLIC_ID, "table_" + tableId, Role.ADMINISTRATOR_ID, TestLog.COLUMNS, List.of(2, 3)));
     }
 
     @Test

@@ -25,6 +25,9 @@ record JvmSizing(int processorCount, long memoryBytes) {
     /** Each virtual thread that waits for an fsync takes a further carrier thread, by default up to 256. */
     private static final int SPARE_CARRIER_COUNT = 15;
 
+    /** With this many processors, C2 gets the methods of the AOT profile at their 128th call. See journal/compiler-tiers.md. */
+    private static final int MIN_EARLY_COMPILATION_PROCESSOR_COUNT = 4;
+
     private static final long MIN_HEAP_BYTES = 160 * MIB;
     /** The largest heap with compressed references, which the AOT cache assumes. */
     private static final long MAX_HEAP_BYTES = 30L << 30;
@@ -94,6 +97,8 @@ record JvmSizing(int processorCount, long memoryBytes) {
         if (role != NodeRole.WORKER) {
             // A worker instead fails the statement that has run out of memory.
             options.add("-XX:+ExitOnOutOfMemoryError");
+        } else if (nodeProcessorCount >= MIN_EARLY_COMPILATION_PROCESSOR_COUNT) {
+            options.addAll(List.of("-XX:Tier0InvokeNotifyFreqLog=6", "-XX:Tier2InvokeNotifyFreqLog=7"));
         }
         if (usesG1) {
             options.addAll(createG1Options(heapBytes));
@@ -124,7 +129,8 @@ record JvmSizing(int processorCount, long memoryBytes) {
             options.add("-XX:G1HeapRegionSize=8m");
         }
         if (heapBytes > MAX_SMALL_HEAP_BYTES) {
-            options.add("-XX:MaxGCPauseMillis=50");
+            // By default each of 15 young collections would copy the metadata and the caches again.
+            options.addAll(List.of("-XX:MaxGCPauseMillis=50", "-XX:MaxTenuringThreshold=1"));
             if (heapBytes <= MAX_RETAINED_HEAP_BYTES) {
                 options.addAll(List.of("-XX:MaxHeapFreeRatio=100", "-XX:GCTimeRatio=49"));
             }

@@ -86,7 +86,7 @@ public final class NodeProcess {
         // By default a method that was not hot in the training run is not profiled before its 50,000th call.
         Optional.ofNullable(System.getProperty(AOT_CACHE_PROPERTY))
                 .ifPresent(file -> command.addAll(List.of(
-                        "-XX:AOTCache=" + file, "-XX:+UnlockDiagnosticVMOptions", "-XX:Tier2ProfileDelayFactor=5")));
+                        "-XX:AOTCache=" + file, "-XX:+UnlockDiagnosticVMOptions", "-XX:Tier2ProfileDelayFactor=15")));
         command.add("@" + optionsFile);
         // bin/build keeps a build directory while a command line names it.
         command.add("-Dnyala.build=" + System.getProperty("nyala.build", ""));

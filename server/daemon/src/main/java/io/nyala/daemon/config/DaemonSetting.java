@@ -382,7 +382,7 @@ public record DaemonSetting<T>(
             ValueParsers.createIntegerParser(0, 10_000),
             "40",
             EnumSet.of(WORKER),
-            "How often a starting worker runs its sample queries on private tables, unless real queries arrive first. A local cluster sets 1.");
+            "How often a starting worker runs its sample queries on private tables, unless steady traffic arrives first. A local cluster sets 1.");
     public static final DaemonSetting<Duration> WARM_UP_TIMEOUT = define(
             "warm-up-timeout",
             "DURATION",

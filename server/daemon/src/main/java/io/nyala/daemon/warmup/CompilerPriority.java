@@ -31,6 +31,8 @@ public final class CompilerPriority {
 
     private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+    /** C1 searches its whole queue for each method, so it needs twice the time if it falls behind. See journal/compiler-tiers.md. */
+    private static final Duration C1_LOWERING_DELAY = Duration.ofSeconds(30);
     /** A thread of this policy does not preempt the thread that wakes it. */
     private static final int SCHED_BATCH = 3;
 
@@ -38,7 +40,7 @@ public final class CompilerPriority {
 
     private CompilerPriority() {}
 
-    /** Lowers C2 now, and C1 once isWarm, since a cold worker's kernels stay interpreted while C1 waits. */
+    /** Lowers C2 now, and C1 some time after isWarm, since a cold worker's kernels stay interpreted while C1 waits. */
     public static AutoCloseable startLowering(BooleanSupplier isWarm) {
         Thread thread = Thread.startVirtualThread(() -> {
             lowerThreads("C2 Compiler");
@@ -46,6 +48,7 @@ public final class CompilerPriority {
                 while (!isWarm.getAsBoolean()) {
                     Thread.sleep(POLL_INTERVAL);
                 }
+                Thread.sleep(C1_LOWERING_DELAY);
                 lowerThreads("C1 Compiler");
             } catch (InterruptedException _) {
                 // The worker is stopping.

@@ -45,6 +45,8 @@ public final class WarmUp implements AutoCloseable {
 
     private static final Duration FIRST_ROUND_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final int MAX_IGNORED_START_COUNT = 10;
+
     /** The earlier rounds are short, so that the planner is compiled before the worker joins. */
     static final int FIRST_LARGE_ROUND_INDEX = 8;
 
@@ -107,6 +109,12 @@ public final class WarmUp implements AutoCloseable {
             isClosed.set(true);
             thread.join(FIRST_ROUND_TIMEOUT);
         };
+    }
+
+    /** A few queries, such as a readiness check, must not end the warm-up, since they compile almost nothing. */
+    public static boolean hasSteadyWork(Coordinator coordinator) {
+        return coordinator.getQueryRunner().getReceivedStartCount() > MAX_IGNORED_START_COUNT
+                || coordinator.getQueryHistory().getRunningQueryCount() > 1;
     }
 
     private void runAndClose(int roundCount, BooleanSupplier isStopped) {
