@@ -125,7 +125,7 @@ final class AggregatePartition implements AutoCloseable {
     /** Returns a little more than the likely number of groups in the queue. */
     private int estimateGroupCount() {
         return (int)
-                Math.min(queue.getRowCount(), firstPartition.mergedGroupCount * 17L / 16 + 2 * Batch.TARGET_ROW_COUNT);
+                Math.min(queue.getRowCount(), firstPartition.mergedGroupCount * 17L / 16 + Batch.TARGET_ROW_COUNT / 2);
     }
 
     /** The queues of all partitions together take two buffers per thread. */

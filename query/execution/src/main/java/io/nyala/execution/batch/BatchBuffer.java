@@ -1,6 +1,7 @@
 package io.nyala.execution.batch;
 
 import io.nyala.vector.Batch;
+import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import java.util.List;
@@ -29,6 +30,19 @@ public final class BatchBuffer {
     public void appendRows(Batch batch, int[] rows, int selectedCount) {
         for (int index = 0; index < columns.length; index++) {
             columns[index].appendRows(batch.getColumn(index), rows, selectedCount);
+        }
+        rowCount += selectedCount;
+    }
+
+    /** Like appendRows, but a column stays a ConstantVector while all its batches have the same constant integer. */
+    public void appendKeepingConstants(Batch batch, int[] rows, int selectedCount) {
+        for (int index = 0; index < columns.length; index++) {
+            Vector column = batch.getColumn(index);
+            if (Batches.isConstantInteger(column)) {
+                columns[index].appendConstant(((LongVector) Batches.getValues(column)).values()[0], selectedCount);
+            } else {
+                columns[index].appendRows(column, rows, selectedCount);
+            }
         }
         rowCount += selectedCount;
     }

@@ -73,9 +73,17 @@ public final class Batches {
         Vector[] columns = new Vector[batch.columns().length];
         for (int index = 0; index < columns.length; index++) {
             Vector column = batch.getColumn(index);
-            columns[index] = getValues(column) instanceof BytesVector ? column : column.toFlat();
+            columns[index] =
+                    getValues(column) instanceof BytesVector || isConstantInteger(column) ? column : column.toFlat();
         }
         return new Batch(columns, batch.rowCount());
+    }
+
+    /** Whether column repeats one integer that is not NULL, as the counts of single rows do. */
+    static boolean isConstantInteger(Vector column) {
+        return column instanceof ConstantVector constant
+                && constant.value() instanceof LongVector value
+                && !value.isNull(0);
     }
 
     /** Whether batch, a result of gatherRows, may share arrays of numbers with its source, as a dictionary or as elements. */

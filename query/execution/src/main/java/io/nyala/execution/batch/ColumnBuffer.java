@@ -1,8 +1,10 @@
 package io.nyala.execution.batch;
 
 import io.nyala.vector.BytesVectorBuilder;
+import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
 import io.nyala.vector.type.DataType;
@@ -32,6 +34,11 @@ public final class ColumnBuffer {
     private int[] ids = NO_IDS;
     private int idCount;
 
+    /** The value of all rows so far, if they have come from appendConstant. */
+    private long constantValue;
+
+    private int constantCount;
+
     /**
      * @param stringBytesSupplier called before strings are first copied; returns the total length of all rows, or 0 to
      *     extrapolate it from the first rows
@@ -40,6 +47,16 @@ public final class ColumnBuffer {
         this.type = type;
         this.expectedRowCount = expectedRowCount;
         this.stringBytesSupplier = stringBytesSupplier;
+    }
+
+    /** Appends rowCount copies of an integer. For as long as all rows are equal, build returns a ConstantVector. */
+    void appendConstant(long value, int rowCount) {
+        if (flatValues == null && (constantCount == 0 || value == constantValue)) {
+            constantValue = value;
+            constantCount += rowCount;
+        } else {
+            convertToFlat().appendVector(createConstant(value, rowCount));
+        }
     }
 
     public void appendRows(Vector source, int[] rows, int rowCount) {
@@ -54,23 +71,29 @@ public final class ColumnBuffer {
                 return;
             }
         }
+        convertToFlat().appendRows(source, rows, rowCount);
+    }
+
+    private VectorBuilder convertToFlat() {
         if (flatValues == null) {
             VectorBuilder builder = VectorBuilder.create(type, expectedRowCount);
             if (builder instanceof BytesVectorBuilder strings) {
                 strings.reserveBytes(stringBytesSupplier.getAsLong());
             }
-            if (idCount > 0) {
+            if (idCount > 0 || constantCount > 0) {
                 builder.appendVector(build());
             }
             flatValues = builder;
             ids = NO_IDS;
         }
-        flatValues.appendRows(source, rows, rowCount);
+        return flatValues;
     }
 
     public Vector build() {
         if (flatValues != null) {
             return flatValues.build();
+        } else if (constantCount > 0) {
+            return createConstant(constantValue, constantCount);
         }
         FlatVector dictionary = mergedDictionary == null ? firstDictionary : mergedDictionary.build();
         return dictionary == null
@@ -129,5 +152,9 @@ public final class ColumnBuffer {
             targetIds[firstIndex + index] = sourceIds[rows[index]] + offset;
         }
         idCount += rowCount;
+    }
+
+    private static ConstantVector createConstant(long value, int rowCount) {
+        return new ConstantVector(new LongVector(new long[] {value}, null, 1), rowCount);
     }
 }

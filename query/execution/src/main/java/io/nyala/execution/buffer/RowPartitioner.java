@@ -159,7 +159,7 @@ public final class RowPartitioner implements AutoCloseable {
         if (pendingRows == null) {
             pendingRows = new BatchBuffer(types, batch.rowCount() + (expectsFullBuffers ? minRowCount * 9 / 8 : 0));
         }
-        pendingRows.appendRows(batch, RowRanges.getSequence(batch.rowCount()), batch.rowCount());
+        pendingRows.appendKeepingConstants(batch, RowRanges.getSequence(batch.rowCount()), batch.rowCount());
         if (pendingRows.getRowCount() >= minRowCount) {
             scatterPendingRows();
         }
@@ -230,7 +230,7 @@ public final class RowPartitioner implements AutoCloseable {
             buffer = new BatchBuffer(types, expectsFullBuffers ? Math.max(batchRowCount, rowCount) : rowCount);
             buffers[partition] = buffer;
         }
-        buffer.appendRows(batch, rows, rowCount);
+        buffer.appendKeepingConstants(batch, rows, rowCount);
     }
 
     private void flushPartition(int partition) {

@@ -54,6 +54,12 @@ public final class CountAccumulator implements Accumulator, EntryAccumulator {
     @Override
     public void mergeStates(int @Nullable [] groupIds, int groupCount, Vector[] states, int rowCount) {
         reserveGroups(groupCount);
+        if (states[0] instanceof ConstantVector constant
+                && !constant.isNull(0)
+                && Vectors.getLongs(constant.value())[0] == 1) {
+            addRows(groupIds, groupCount, new Vector[0], rowCount);
+            return;
+        }
         FlatVector state = states[0].toFlat();
         long[] values = Vectors.getLongs(state);
         for (int row = 0; row < rowCount; row++) {

@@ -40,6 +40,7 @@ class LongScanOracleTest {
             "CASE WHEN id < 110003 THEN id END, CASE WHEN id >= 110003 THEN id END",
             "CASE WHEN id % 2 = 0 THEN 9223372036854775807 - id ELSE -9223372036854775807 + (id - 2) END");
     private static final List<String> QUERIES = List.of(
+            "SELECT count(*), sum(total % 1009 * (id % 1013)) FROM (SELECT id, sum(tag) AS total FROM (SELECT id, 1 AS tag FROM facts UNION ALL SELECT noise, 2 FROM facts UNION ALL SELECT id, percent FROM facts) u JOIN facts USING (id) GROUP BY 1) g",
             "SELECT id, noise FROM facts WHERE percent > 5 ORDER BY noise, id LIMIT 50",
             "SELECT id, noise FROM facts ORDER BY id % 100000 DESC, id LIMIT 5000",
             "SELECT label, percentile_disc(0.5) WITHIN GROUP (ORDER BY noise) FROM facts GROUP BY 1 ORDER BY 1",
